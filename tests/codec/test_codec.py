@@ -10,24 +10,31 @@ from rokstad.codec.lanes import Lanes
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.codec.quantizer import (
     ABSENT,
+    ERROR_BOUND,
+    MAX_ERROR_BOUND,
+    MIN_ERROR_BOUND,
     MISSING,
     OVERWRITTEN,
-    STEP,
+    compute_step,
     quantize_values,
+    reconstruct_runs,
     reconstruct_values,
 )
 from rokstad.codec.search import Search
 from rokstad.codec.self_contained import decode_block, encode_block, get_max_code_size
 from rokstad.prediction.group import Group
-from tests.support.link import assert_within_bound
 from tests.support.strategies import seeded, symbol_lists
 
 
-def test_every_kind_of_float64_is_reconstructed_within_the_bound():
+@pytest.mark.parametrize(
+    "error_bound", [ERROR_BOUND, MIN_ERROR_BOUND, MAX_ERROR_BOUND, 0.001, 1 / 3, 7, 2e-9 / 7]
+)
+def test_every_kind_of_float64_is_reconstructed_within_the_bound(error_bound):
     rng = np.random.default_rng(1)
     indices = np.concatenate([np.arange(-999, 999), rng.integers(-(2**31), 2**31, 50_000)])
+    limits = [0, 2e9 * error_bound, np.inf]
     edges = np.concatenate(
-        [(indices + 0.5) * STEP, [0, 1e8, np.inf], 2.0 ** np.arange(-1074, 1024)]
+        [(indices + 0.5) * compute_step(error_bound), limits, 2.0 ** np.arange(-1074, 1024)]
     )
     with np.errstate(invalid="ignore", over="ignore"):
         patterns = np.frombuffer(rng.bytes(1_600_000), np.float64)
@@ -35,9 +42,22 @@ def test_every_kind_of_float64_is_reconstructed_within_the_bound():
             [edges, np.nextafter(edges, 0), np.nextafter(edges, np.inf), patterns]
         )
         values = np.concatenate([values, -values])
-        symbols = quantize_values(values)
+        symbols = quantize_values(values, error_bound)
         assert not np.isin(symbols, [ABSENT, OVERWRITTEN]).any()
-        assert_within_bound(reconstruct_values(symbols), values)
+        actual = reconstruct_values(symbols, error_bound)
+        np.testing.assert_allclose(actual, values, rtol=0, atol=error_bound)
+
+
+def test_default_bound_keeps_the_stored_symbols_and_values():
+    values = np.random.default_rng(2).uniform(-1e8, 1e8, 10_000)
+    symbols = quantize_values(values)
+    assert np.array_equal(symbols, np.rint(values / 0.0999))
+    assert np.array_equal(reconstruct_values(symbols), symbols * 999.0 / 10_000)
+
+
+def test_each_run_is_reconstructed_with_its_own_bound():
+    values = reconstruct_runs(np.array([3, MISSING, 3, 3]), [0.05, 9, 0.001], [2, 0, 2])
+    np.testing.assert_array_equal(values, [0.2997, np.nan, 0.005994, 0.005994])
 
 
 @seeded

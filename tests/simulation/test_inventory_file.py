@@ -13,6 +13,7 @@ from rokstad.simulation.inventory_file import (
 )
 
 HEADER = "sensor_id,dam,link,kind,x,y,z\n"
+INSTRUMENT_HEADER = "sensor_id,dam,link,kind,error_bound,interval_seconds,valid_min,valid_max\n"
 
 
 def parse_inventory(directory, text, encoding="utf-8"):
@@ -27,7 +28,7 @@ def parse_inventory(directory, text, encoding="utf-8"):
         HEADER + "007,Åsen,01,strain,1.5,-2,3",
         "\ufeff" + HEADER.replace("\n", "\r\n") + "007,Åsen,01,strain,1.5,-2,3\r\n,,,,,,\r\n",
         "sep=;\nInventory;;\n\nSensor ID;Dam;Link;Kind;X;Y;Z\n007;Åsen;01;strain;1,5;-2;3\n",
-        "z\ty\tx\tkind\tlink\tdam\tsensor_id\towner\n3\t-2\t1.5\tstrain\t01\tÅsen\t007\tNVE\n",
+        "z\ty\tx\tkind\tlink\tdam\tsensor_id\n3\t-2\t1.5\tstrain\t01\tÅsen\t007\n",
         "sensor_id, dam, link, kind, x, y, z\n007, Åsen, 01, strain, 1.5, -2, 3,\n",
     ],
 )
@@ -39,6 +40,19 @@ def test_spreadsheet_dialects_give_the_same_sensor(tmp_path, text):
 def test_incomplete_coordinates_give_no_position(tmp_path):
     sensors = parse_inventory(tmp_path, HEADER + "a,d,l,k,,,\nb,d,l,k,1,2,NA\nc,d,l,k\n")
     assert [sensor.position for sensor in sensors] == [None] * 3
+
+
+def test_instrument_columns_and_attributes_survive_a_round_trip(tmp_path):
+    header = "sensor_id;dam;link;kind;Error bound;interval_seconds;valid_min;valid_max;Serial;n;n\n"
+    sensors = parse_inventory(tmp_path, header + "a;d;l;k;0,002;900;-1,5;20;0042;p;q\nb;d;l;k\n")
+    attributes = (("Serial", "0042"), ("n", "p"), ("n (column 11)", "q"))
+    fields = {"error_bound": 0.002, "interval_seconds": 900, "valid_min": -1.5, "valid_max": 20}
+    assert sensors == [
+        SensorInfo("a", "d", "l", "k", address=0, attributes=attributes, **fields),
+        SensorInfo("b", "d", "l", "k", address=1),
+    ]
+    write_inventory(tmp_path / "copy.csv", sensors)
+    assert read_inventory(tmp_path / "copy.csv") == sensors
 
 
 def test_opaque_ids_survive_a_round_trip(tmp_path):
@@ -57,6 +71,11 @@ def test_opaque_ids_survive_a_round_trip(tmp_path):
         ("sensor_id,dam,link,kind,x,X\n", "expected one column 'x', got 2"),
         (HEADER + "a,d,l,k\n\na,d,l,k\n", "line 4: sensor_id 'a' is also on line 2"),
         (HEADER + "a,d, ,k\n", "line 2: link must not be blank"),
+        (INSTRUMENT_HEADER + "a,d,l,k,0\n", "error_bound must be in .* got 0.0"),
+        (INSTRUMENT_HEADER + "a,d,l,k,,0.5\n", "interval_seconds must be a whole number"),
+        (INSTRUMENT_HEADER + "a,d,l,k,,0\n", "interval_seconds must be in"),
+        (INSTRUMENT_HEADER + "a,d,l,k,,,2,1\n", "valid_min must not exceed"),
+        (INSTRUMENT_HEADER + "a,d,l,k,,,,inf\n", "valid_max must be empty or a finite number"),
         (HEADER + "timestamp,d,l,k\n", "reserved"),
         (HEADER + "a" * 257 + ",d,l,k\n", "at most 256 characters"),
         (HEADER + "a,d,l,k,1,inf,3\n", "y must be .* got 'inf'"),

@@ -18,9 +18,9 @@ from rokstad.importer.series import Series, extract_series, select_unit
 from rokstad.importer.table import Table, format_names, validate_cell_count
 from rokstad.importer.text_table import read_text_table
 from rokstad.importer.time_column import format_time
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, validate_sensor
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.inventory_file import read_inventory, validate_sensor
+from rokstad.simulation.inventory_file import read_inventory
 from rokstad.simulation.readings_file import allocate_series
 from rokstad.simulation.scenario import ScenarioSettings, claim_directory, write_scenario
 

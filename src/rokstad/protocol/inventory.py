@@ -1,11 +1,34 @@
 """The sensors of a fleet and their addresses on the radio links."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from rokstad.codec.quantizer import ERROR_BOUND, MAX_ERROR_BOUND, MIN_ERROR_BOUND
+from rokstad.errors import InvalidInputError
+
+# The number of installations that a link can have, retired ones included.
 MAX_LINK_ADDRESSES = 4096
+# The longest sampling interval: one day.
+MAX_INTERVAL_SECONDS = 86_400
+# The limit of a text field or an attribute name, in characters.
+MAX_NAME_LENGTH = 256
+# The limit of a description or an attribute value, in characters.
+MAX_DESCRIPTION_LENGTH = 4096
+# The number of attributes that a sensor can have.
+MAX_ATTRIBUTE_COUNT = 100
+# The name of the time column of wide tables, which no sensor may have as its id.
+TIMESTAMP_COLUMN = "timestamp"
+# The text fields that must not be blank.
+REQUIRED_FIELDS = ("sensor_id", "dam", "link", "kind")
+# The columns of `sensors.csv` that are not attributes.
+INVENTORY_COLUMNS = (
+    *REQUIRED_FIELDS,
+    *("x", "y", "z", "unit", "description"),
+    *("error_bound", "interval_seconds", "valid_min", "valid_max"),
+)
 
 
 class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -14,6 +37,9 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     `(link, address)` keys its records and is never reused. The installation covers the Unix
     seconds `[valid_from, valid_until)`, where None is unbounded. A retired sensor keeps its
     entry, and a moved sensor has one entry per installation, with disjoint ranges.
+
+    `error_bound` gives the stored symbols their values, so it never changes within an
+    installation. `attributes` has the `(name, value)` pairs of the inventory's other columns.
     """
 
     sensor_id: str
@@ -26,6 +52,58 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     address: int = -1
     valid_from: int | None = None
     valid_until: int | None = None
+    error_bound: float = ERROR_BOUND
+    interval_seconds: int = 1
+    valid_min: float | None = None
+    valid_max: float | None = None
+    attributes: tuple[tuple[str, str], ...] = ()
+
+
+def validate_sensor(sensor: SensorInfo) -> None:
+    """Raise `InvalidInputError` if a field of `sensor` is blank, reserved or out of range."""
+    for name in REQUIRED_FIELDS:
+        validate_text(name, getattr(sensor, name), MAX_NAME_LENGTH, is_required=True)
+    validate_text("unit", sensor.unit, MAX_NAME_LENGTH)
+    validate_text("description", sensor.description, MAX_DESCRIPTION_LENGTH)
+    if sensor.sensor_id == TIMESTAMP_COLUMN:
+        raise InvalidInputError(f"sensor_id {TIMESTAMP_COLUMN!r} is reserved for the time column")
+    if len(sensor.attributes) > MAX_ATTRIBUTE_COUNT:
+        raise InvalidInputError(
+            f"a sensor has at most {MAX_ATTRIBUTE_COUNT} attributes, got {len(sensor.attributes)}"
+        )
+    for name, value in sensor.attributes:
+        validate_text("an attribute name", name, MAX_NAME_LENGTH, is_required=True)
+        validate_text(f"attribute {name!r}", value, MAX_DESCRIPTION_LENGTH)
+    _validate_numbers(sensor)
+
+
+def validate_text(name: str, text: str, max_length: int, *, is_required: bool = False) -> None:
+    """Raise `InvalidInputError` if the field `name` is too long, has a NUL or is wrongly blank."""
+    if len(text) > max_length or "\0" in text:
+        raise InvalidInputError(
+            f"{name} must have at most {max_length} characters and no NUL, got {text[:60]!r}"
+        )
+    if is_required and not text.strip():
+        raise InvalidInputError(f"{name} must not be blank, got {text!r}")
+
+
+def _validate_numbers(sensor: SensorInfo) -> None:
+    if not MIN_ERROR_BOUND <= sensor.error_bound <= MAX_ERROR_BOUND:
+        raise InvalidInputError(
+            f"error_bound must be in [{MIN_ERROR_BOUND:g}, {MAX_ERROR_BOUND:g}], "
+            f"got {sensor.error_bound}"
+        )
+    if not 1 <= sensor.interval_seconds <= MAX_INTERVAL_SECONDS:
+        raise InvalidInputError(
+            f"interval_seconds must be in [1, {MAX_INTERVAL_SECONDS}], "
+            f"got {sensor.interval_seconds}"
+        )
+    minimum, maximum = sensor.valid_min, sensor.valid_max
+    for name, limit in (("valid_min", minimum), ("valid_max", maximum)):
+        if limit is not None and not math.isfinite(limit):
+            raise InvalidInputError(f"{name} must be empty or a finite number, got {limit}")
+    if minimum is not None and maximum is not None and minimum > maximum:
+        raise InvalidInputError(f"valid_min must not exceed valid_max {maximum}, got {minimum}")
 
 
 def assign_addresses(

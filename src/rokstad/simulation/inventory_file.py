@@ -8,27 +8,31 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 
+from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo, assign_addresses
+from rokstad.protocol.inventory import (
+    INVENTORY_COLUMNS,
+    MAX_LINK_ADDRESSES,
+    REQUIRED_FIELDS,
+    SensorInfo,
+    assign_addresses,
+    validate_sensor,
+)
 from rokstad.simulation.delimited import Row, find_header, normalize_column_name, select_cells
 from rokstad.simulation.number_text import NumberParser
 
 MAX_SENSORS = 1_000_000
-MAX_NAME_LENGTH = 256
-MAX_DESCRIPTION_LENGTH = 4096
 MAX_COORDINATE_METRES = 1e8
-TIMESTAMP_COLUMN = "timestamp"
 
-_REQUIRED_COLUMNS = ("sensor_id", "dam", "link", "kind")
 _AXES = ("x", "y", "z")
-_COLUMNS = (*_REQUIRED_COLUMNS, *_AXES, "unit", "description")
+_INSTRUMENT_COLUMNS = ("error_bound", "interval_seconds", "valid_min", "valid_max")
 
 
 def read_inventory(path: Path) -> list[SensorInfo]:
     """Return the sensors in file order, with their addresses assigned."""
-    delimiter, header, all_rows = find_header(path, _REQUIRED_COLUMNS + _AXES)
+    delimiter, header, all_rows = find_header(path, REQUIRED_FIELDS + _AXES)
     rows = list(islice(all_rows, MAX_SENSORS + 1))
-    numbers = NumberParser(select_cells(header, rows, _AXES), delimiter)
+    numbers = NumberParser(select_cells(header, rows, _AXES + _INSTRUMENT_COLUMNS), delimiter)
     column_indices = _index_columns(path, header)
     # Ids are opaque, so their spaces are kept unless the header shows that cells are padded.
     is_padded = any(cell != cell.strip() for cell in header.cells)
@@ -38,7 +42,7 @@ def read_inventory(path: Path) -> list[SensorInfo]:
         try:
             if any(map(str.strip, cells[len(header.cells) :])):
                 raise ValueError(f"expected {len(header.cells)} cells, got {len(cells)}")
-            fields = dict.fromkeys(_COLUMNS, "")
+            fields = dict.fromkeys(INVENTORY_COLUMNS, "")
             for name, index in column_indices.items():
                 if index < len(cells):
                     fields[name] = cells[index].strip() if is_padded else cells[index]
@@ -55,28 +59,15 @@ def read_inventory(path: Path) -> list[SensorInfo]:
 
 def write_inventory(path: Path, sensors: Iterable[SensorInfo]) -> None:
     """Write `sensors` in the format that `read_inventory` reads."""
+    sensors = list(sensors)
+    attribute_names = dict.fromkeys(name for sensor in sensors for name, _ in sensor.attributes)
     with path.open("w", encoding="utf-8", newline="") as file:
-        writer = csv.writer(file)
-        writer.writerow(_COLUMNS)
+        writer = csv.DictWriter(file, (*INVENTORY_COLUMNS, *attribute_names))
+        writer.writeheader()
         for sensor in sensors:
-            names = (sensor.sensor_id, sensor.dam, sensor.link, sensor.kind)
-            position = sensor.position or ("", "", "")
-            writer.writerow((*names, *position, sensor.unit, sensor.description))
-
-
-def validate_sensor(sensor: SensorInfo) -> None:
-    """Raise `InvalidInputError` if a text field of `sensor` is blank, reserved or too long."""
-    for name in (*_REQUIRED_COLUMNS, "unit", "description"):
-        text = getattr(sensor, name)
-        limit = MAX_DESCRIPTION_LENGTH if name == "description" else MAX_NAME_LENGTH
-        if len(text) > limit or "\0" in text:
-            raise InvalidInputError(
-                f"{name} must have at most {limit} characters and no NUL, got {text[:60]!r}"
-            )
-        if name in _REQUIRED_COLUMNS and not text.strip():
-            raise InvalidInputError(f"{name} must not be blank, got {text!r}")
-    if sensor.sensor_id == TIMESTAMP_COLUMN:
-        raise InvalidInputError(f"sensor_id {TIMESTAMP_COLUMN!r} is reserved for the time column")
+            row = {name: getattr(sensor, name) for name in INVENTORY_COLUMNS if name not in _AXES}
+            row.update(zip(_AXES, sensor.position or (), strict=False))
+            writer.writerow(dict(sensor.attributes) | row)
 
 
 def describe_similar_names(sensors: Sequence[SensorInfo]) -> Iterator[str]:
@@ -90,18 +81,29 @@ def describe_similar_names(sensors: Sequence[SensorInfo]) -> Iterator[str]:
 
 
 def _index_columns(path: Path, header: Row) -> dict[str, int]:
+    """Return the index of each named column. An attribute keeps the header's spelling."""
     names = [normalize_column_name(cell) for cell in header.cells]
-    for name in _COLUMNS:
+    for name in INVENTORY_COLUMNS:
         count = names.count(name)
-        if count > 1 or (count == 0 and name in _REQUIRED_COLUMNS):
+        if count > 1 or (count == 0 and name in REQUIRED_FIELDS):
             raise InvalidInputError(
                 f"{path}: line {header.line_number}: expected one column {name!r}, got {count}"
             )
-    return {name: names.index(name) for name in _COLUMNS if name in names}
+    indices: dict[str, int] = {}
+    for index, (name, cell) in enumerate(zip(names, header.cells, strict=True)):
+        key = name if name in INVENTORY_COLUMNS else cell.strip()
+        if key:
+            indices[f"{key} (column {index + 1})" if key in indices else key] = index
+    return indices
 
 
 def _parse_sensor(fields: dict[str, str], numbers: NumberParser) -> SensorInfo:
     x, y, z = (_parse_coordinate(axis, fields[axis].strip(), numbers) for axis in _AXES)
+    error_bound, interval, valid_min, valid_max = (
+        _parse_optional_number(name, fields[name].strip(), numbers) for name in _INSTRUMENT_COLUMNS
+    )
+    if interval is not None and not interval.is_integer():
+        raise ValueError(f"interval_seconds must be a whole number, got {interval}")
     sensor = SensorInfo(
         sensor_id=fields["sensor_id"],
         dam=fields["dam"].strip(),
@@ -110,16 +112,30 @@ def _parse_sensor(fields: dict[str, str], numbers: NumberParser) -> SensorInfo:
         position=None if math.isnan(x + y + z) else (x, y, z),
         unit=fields["unit"].strip(),
         description=fields["description"].strip(),
+        error_bound=ERROR_BOUND if error_bound is None else error_bound,
+        interval_seconds=1 if interval is None else int(interval),
+        valid_min=valid_min,
+        valid_max=valid_max,
+        attributes=tuple(
+            (name, text.strip())
+            for name, text in islice(fields.items(), len(INVENTORY_COLUMNS), None)
+            if text.strip()
+        ),
     )
     validate_sensor(sensor)
     return sensor
 
 
+def _parse_optional_number(name: str, text: str, numbers: NumberParser) -> float | None:
+    is_empty = text.lower() in ("", "na", "n/a", "nan", "null")
+    return None if is_empty else numbers.parse_number(name, text)
+
+
 def _parse_coordinate(axis: str, text: str, numbers: NumberParser) -> float:
     """Return the coordinate in metres, or NaN if it is unknown."""
-    if text.lower() in ("", "na", "n/a", "nan", "null"):
+    if (coordinate := _parse_optional_number(axis, text, numbers)) is None:
         return math.nan
-    if not abs(coordinate := numbers.parse_number(axis, text)) <= MAX_COORDINATE_METRES:
+    if not abs(coordinate) <= MAX_COORDINATE_METRES:
         raise ValueError(f"{axis} must be within ±{MAX_COORDINATE_METRES:g} m, got {text[:60]!r}")
     return coordinate
 

@@ -1,0 +1,58 @@
+"""Which reconstructed values are instrument faults rather than measurements.
+
+The limits and codes pass through the quantizer before the comparison, as the sample did. So a
+sample within `[valid_min, valid_max]` is never invalid, and one that is outside by more than twice
+the error bound always is.
+"""
+
+import math
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from rokstad.arrays import BoolArray, FloatArray
+from rokstad.codec.quantizer import quantize_values, reconstruct_values
+from rokstad.protocol.inventory import SensorInfo
+
+# Values that data loggers write for a failed measurement.
+ERROR_CODES = (-6999.0, -7999.0, -9999.0, -99999.0, -2147483648.0)
+
+
+class Validity(NamedTuple):
+    """The valid reconstructed values: those in `[minimum, maximum]`, except `error_codes`."""
+
+    minimum: float
+    maximum: float
+    error_codes: tuple[float, ...]
+
+    def find_invalid(self, values: FloatArray) -> BoolArray:
+        """Return whether each reconstructed value is invalid. NaN, for no sample, is not."""
+        return self.may_contain_invalid(values, values)
+
+    def may_contain_invalid(self, minima: FloatArray, maxima: FloatArray) -> BoolArray:
+        """Return whether each interval `[minimum, maximum]` includes an invalid value."""
+        result = (minima < self.minimum) | (maxima > self.maximum)
+        for code in self.error_codes:
+            result |= (minima <= code) & (maxima >= code)
+        return result
+
+
+def get_validity(sensor: SensorInfo) -> Validity:
+    """Return the valid values of `sensor`. `ERROR_CODES` apply unless it has a `valid_min`."""
+    return _compute_validity(sensor.error_bound, sensor.valid_min, sensor.valid_max)
+
+
+@lru_cache(maxsize=4096)
+def _compute_validity(
+    error_bound: float, valid_min: float | None, valid_max: float | None
+) -> Validity:
+    samples = [
+        -math.inf if valid_min is None else valid_min,
+        math.inf if valid_max is None else valid_max,
+        *(ERROR_CODES if valid_min is None else ()),
+    ]
+    symbols = quantize_values(np.array(samples, np.float64), error_bound)
+    minimum, maximum, *codes = reconstruct_values(symbols, error_bound).tolist()
+    # A bound that is larger than a code makes it indistinguishable from a measured zero.
+    return Validity(minimum, maximum, tuple(code for code in codes if code))
