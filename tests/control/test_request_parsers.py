@@ -74,7 +74,7 @@ def test_mutated_request_is_answered_or_refused(tmp_path, monkeypatch):
         ChangeCommitter(context)
         ConfigurationWriter(AsyncMock(copy=context), transport, MagicMock())
         for call in (calls.POLL, calls.READ, calls.GAPS):
-            call.register_handler(context, AsyncMock(return_value=None))
+            call.register_handler(context.transport, AsyncMock(return_value=None))
         for channel, message in list_requests(configuration):
             peer = "admin/1" if channel == PROPOSE_CHANNEL else "node-01"
             responses = [

@@ -46,7 +46,7 @@ class Node:
             self.commit_reading(link, 0)
         self.stream = self.service.follow_stream(Cursor(Selection()))
 
-    def register_request_handler(self, channel, handler):
+    def register_request_handler(self, channel, handler, *, senders):
         self.handlers[channel] = handler
 
     async def send_request(self, peer, channel, payload, *, timeout_seconds):

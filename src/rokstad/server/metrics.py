@@ -64,7 +64,7 @@ def create_metrics_router(
     async def get_metrics() -> Response:
         """The metrics of this node and of the links that it owns, in Prometheus' text format."""
         report = await calls.NODE.send_request(
-            context, context.name, None, calls.SURVEY_TIMEOUT_SECONDS
+            context.transport, context.name, None, calls.SURVEY_TIMEOUT_SECONDS
         )
         families = [
             *process.collect(),

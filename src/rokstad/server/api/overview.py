@@ -110,7 +110,7 @@ async def _survey_cluster(context: NodeContext, delivery: DeliveryService) -> vi
     async def survey_node(node: str) -> None:
         with suppress(UnavailableError):
             reports[node] = await calls.NODE.send_request(
-                context, node, None, calls.SURVEY_TIMEOUT_SECONDS
+                context.transport, node, None, calls.SURVEY_TIMEOUT_SECONDS
             )
 
     await asyncio.gather(*map(survey_node, context.configuration.nodes))

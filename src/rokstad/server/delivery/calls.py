@@ -3,17 +3,17 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Any, Generic, TypeVar
+from collections.abc import Iterable, Mapping
+from typing import Any, TypeVar
 
 import msgspec
 
 from rokstad.delivery import messages
-from rokstad.errors import DECODE_ERRORS, UnavailableError
+from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import Range
+from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 
-_Request = TypeVar("_Request")
 _Reply = TypeVar("_Reply")
 
 # How long a query waits for a link's next owner before it fails.
@@ -22,42 +22,17 @@ SURVEY_TIMEOUT_SECONDS = 3.0
 _RETRY_DELAY_SECONDS = 0.25
 
 
-class Call(Generic[_Request, _Reply]):
-    """A request channel of the transport, with the types of its messages."""
-
-    def __init__(self, name: str, request_type: type[_Request], reply_type: type[_Reply]) -> None:
-        self._channel = f"delivery/1/{name}"
-        self._request_decoder = msgspec.msgpack.Decoder(request_type)
-        self._reply_decoder = msgspec.msgpack.Decoder(reply_type)
-
-    def register_handler(
-        self, context: NodeContext, handler: Callable[[_Request], Awaitable[_Reply]]
-    ) -> None:
-        async def handle_payload(_peer: str, payload: bytes) -> bytes:
-            try:
-                request = self._request_decoder.decode(payload)
-            except DECODE_ERRORS as error:
-                raise UnavailableError(f"malformed request on {self._channel}: {error}") from error
-            return msgspec.msgpack.encode(await handler(request))
-
-        context.transport.register_request_handler(self._channel, handle_payload)
-
-    async def send_request(
-        self, context: NodeContext, node: str, request: _Request, timeout_seconds: float
-    ) -> _Reply:
-        reply = await context.transport.send_request(
-            node, self._channel, msgspec.msgpack.encode(request), timeout_seconds=timeout_seconds
-        )
-        return self._reply_decoder.decode(reply)
-
-
-POLL = Call("poll", messages.PollRequest, dict[str, messages.LinkDelta])
-READ = Call("read", messages.ReadRequest, bytes)
-EXTENTS = Call("extents", messages.SurveyRequest, dict[str, dict[int, Range]])
-GAPS = Call("gaps", messages.SurveyRequest, dict[str, list[messages.GapReport]])
-LATEST = Call("latest", messages.SurveyRequest, dict[str, dict[int, messages.LatestReport]])
-SENSORS = Call("sensors", messages.SurveyRequest, dict[str, dict[int, messages.SensorReport]])
-NODE = Call("node", type(None), messages.NodeReport)
+POLL = Call("delivery/1/poll", messages.PollRequest, dict[str, messages.LinkDelta])
+READ = Call("delivery/1/read", messages.ReadRequest, bytes)
+EXTENTS = Call("delivery/1/extents", messages.SurveyRequest, dict[str, dict[int, Range]])
+GAPS = Call("delivery/1/gaps", messages.SurveyRequest, dict[str, list[messages.GapReport]])
+LATEST = Call(
+    "delivery/1/latest", messages.SurveyRequest, dict[str, dict[int, messages.LatestReport]]
+)
+SENSORS = Call(
+    "delivery/1/sensors", messages.SurveyRequest, dict[str, dict[int, messages.SensorReport]]
+)
+NODE = Call("delivery/1/node", type(None), messages.NodeReport)
 
 
 def group_by_owner(links: Iterable[str], owners: Mapping[str, str]) -> dict[str, list[str]]:
@@ -93,7 +68,9 @@ async def survey_owners(
         addresses = {link: request.addresses[link] for link in links}
         node_request = msgspec.structs.replace(request, addresses=addresses)
         try:
-            reply = await call.send_request(context, node, node_request, SURVEY_TIMEOUT_SECONDS)
+            reply = await call.send_request(
+                context.transport, node, node_request, SURVEY_TIMEOUT_SECONDS
+            )
         except UnavailableError as error:
             errors.update(dict.fromkeys(links, str(error)))
             return
@@ -124,7 +101,7 @@ async def read_from_owner(context: NodeContext, request: messages.ReadRequest) -
     while (remaining_seconds := deadline - time.monotonic()) > 0:
         if (owner := context.owners.get(request.link)) is not None:
             task = asyncio.create_task(
-                READ.send_request(context, owner, request, remaining_seconds)
+                READ.send_request(context.transport, owner, request, remaining_seconds)
             )
             try:
                 # A slow owner and a paused one differ only in that the latter gets replaced.

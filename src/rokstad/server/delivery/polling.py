@@ -91,7 +91,7 @@ class OwnerPoller:
     async def _poll_node(self, node: str, request: PollRequest) -> dict[str, LinkDelta]:
         try:
             return await calls.POLL.send_request(
-                self._context, node, request, _POLL_TIMEOUT_SECONDS
+                self._context.transport, node, request, _POLL_TIMEOUT_SECONDS
             )
         except UnavailableError:
             return {}

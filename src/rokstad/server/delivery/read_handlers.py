@@ -28,8 +28,8 @@ class ReadHandlers:
         self._served = served
         self._stream_workers = stream_workers
         self._query_workers = query_workers
-        calls.POLL.register_handler(context, self._answer_poll)
-        calls.READ.register_handler(context, self._answer_read)
+        calls.POLL.register_handler(context.transport, self._answer_poll)
+        calls.READ.register_handler(context.transport, self._answer_read)
 
     async def _answer_poll(self, request: PollRequest) -> dict[str, LinkDelta]:
         deadline = time.monotonic() + request.wait_seconds

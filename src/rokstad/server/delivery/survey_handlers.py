@@ -45,11 +45,11 @@ class SurveyHandlers:
         self._collection = collection
         self._served = served
         self._workers = workers
-        calls.EXTENTS.register_handler(context, self._answer_extents)
-        calls.GAPS.register_handler(context, self._answer_gaps)
-        calls.LATEST.register_handler(context, self._answer_latest)
-        calls.SENSORS.register_handler(context, self._answer_sensors)
-        calls.NODE.register_handler(context, self._answer_node)
+        calls.EXTENTS.register_handler(context.transport, self._answer_extents)
+        calls.GAPS.register_handler(context.transport, self._answer_gaps)
+        calls.LATEST.register_handler(context.transport, self._answer_latest)
+        calls.SENSORS.register_handler(context.transport, self._answer_sensors)
+        calls.NODE.register_handler(context.transport, self._answer_node)
 
     async def _answer_extents(self, request: SurveyRequest) -> dict[str, dict[int, Range]]:
         configuration, extents = self._context.configuration, {}
