@@ -5,7 +5,8 @@ from collections.abc import Collection, Iterable, Mapping
 from itertools import count
 from operator import attrgetter
 
-from rokstad.alarms.model import Alarm, AlarmEvent, EventType, Sample
+from rokstad.alarms.model import ActionEvent, Alarm, AlarmEvent, EventType, LogEntry, Sample
+from rokstad.cluster.actions import OperatorAction
 
 PAGE_EVENT_COUNT = 64
 RETAINED_PAGE_COUNT = 32
@@ -21,8 +22,8 @@ class EventLog:
 
     def __init__(
         self,
-        pages: Mapping[int, list[AlarmEvent]],
-        tail: Iterable[AlarmEvent],
+        pages: Mapping[int, list[LogEntry]],
+        tail: Iterable[LogEntry],
         cursors: Mapping[str, int],
     ) -> None:
         events = {event.sequence: event for page in (*pages.values(), tail) for event in page}
@@ -44,11 +45,19 @@ class EventLog:
         """Add an uncommitted event at wall-clock time `now`."""
         self._events.append(AlarmEvent(self.next_sequence, event_type, now, alarm, sample))
 
+    def append_action(self, action: OperatorAction) -> None:
+        """Add an uncommitted entry for `action`."""
+        self._events.append(ActionEvent(self.next_sequence, action))
+
     def get_committed_events(self, start: int = 0) -> list[AlarmEvent]:
-        """Return the retained events from sequence number `start` that a majority has stored."""
+        """Return the alarm events among `get_committed_entries(start)`."""
+        return [each for each in self.get_committed_entries(start) if isinstance(each, AlarmEvent)]
+
+    def get_committed_entries(self, start: int = 0) -> list[LogEntry]:
+        """Return the retained entries from sequence number `start` that a majority has stored."""
         return self._events[self._find_index(start) : self._find_index(self.committed_sequence)]
 
-    def get_tail(self) -> list[AlarmEvent]:
+    def get_tail(self) -> list[LogEntry]:
         """Return the events that are in no page."""
         return self._events[self._find_index(self._get_paged_sequence()) :]
 
@@ -61,7 +70,7 @@ class EventLog:
         if name in self.cursors:
             self.cursors[name] = max(self.cursors[name], sequence)
 
-    def get_next_page(self) -> tuple[int, list[AlarmEvent]] | None:
+    def get_next_page(self) -> tuple[int, list[LogEntry]] | None:
         """Return a slot and a full page of committed events to store in it, if there is one."""
         events = self.get_committed_events(self._get_paged_sequence())[:PAGE_EVENT_COUNT]
         if len(events) < PAGE_EVENT_COUNT:
@@ -74,7 +83,7 @@ class EventLog:
         used_slots = {slot for _, slot in self._pages}
         return next(slot for slot in count() if slot not in used_slots), events
 
-    def confirm_page(self, slot: int, events: list[AlarmEvent]) -> None:
+    def confirm_page(self, slot: int, events: list[LogEntry]) -> None:
         """Record that the result of `get_next_page` is stored, and drop what it overwrote."""
         if self._pages and self._pages[0][1] == slot:
             page_end, _ = self._pages.pop(0)

@@ -3,15 +3,28 @@
 import hashlib
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
 
 from rokstad.alarms.rules import Severity
+from rokstad.cluster.actions import OperatorAction
 from rokstad.protocol.inventory import SensorInfo
 
 Condition = Literal[
-    "low_low", "low", "high", "high_high", "rate_of_change", "no_data", "drift", "dead_link"
+    "low_low",
+    "low",
+    "high",
+    "high_high",
+    "rate_of_change",
+    "no_data",
+    "drift",
+    "dead_link",
+    "link_change",
+    "clock_disagreement",
+    "duplicate_device",
+    "backlog_wait",
 ]
 EventType = Literal["raised", "cleared", "cancelled", "acknowledged"]
 # (condition, limit, window_seconds)
@@ -88,6 +101,8 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_cancelled: bool = False
     # The latest acknowledgement that backfill has withdrawn only because of a new peak.
     withdrawn_acknowledgement: Acknowledgement | None = None
+    # The text of a finding. Other alarms derive theirs from the trigger and the peak.
+    message: str = ""
 
     @property
     def is_active(self) -> bool:
@@ -123,6 +138,17 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """The key for deduplication. After a rollback, another event can have the same sequence."""
         second = self.sample.second if self.sample else int(self.wall_time)
         return f"{self.alarm.id}-{self.sequence}-{self.type}-{second}"
+
+
+@dataclass(frozen=True, slots=True)
+class ActionEvent:
+    """An entry of a link's log. It is encoded as a map, which tells it from an `AlarmEvent`."""
+
+    sequence: int
+    action: OperatorAction
+
+
+LogEntry = AlarmEvent | ActionEvent
 
 
 def get_id_prefix(link: str) -> str:

@@ -7,7 +7,9 @@ from operator import attrgetter
 
 import numpy as np
 
+from rokstad.alarms.findings import Finding, FindingEvaluator
 from rokstad.alarms.health import HealthEvaluator
+from rokstad.alarms.model import Condition
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.values import BlockHistory, ValueEvaluator
@@ -59,8 +61,11 @@ class LinkMonitor:
         """
         self._values = ValueEvaluator(sensors, rules, self._state, series_starts)
         self._health.set_rules(sensors, rules)
+        self._findings = FindingEvaluator(sensors, rules, self._state)
         for alarm in self._table.get_alarms():
             key = alarm.address, alarm.trigger.condition
+            if self._findings.find_trigger(*key):
+                continue
             has_rule = self._values.has_limit(
                 alarm.address, alarm.trigger
             ) or self._health.has_rule(*key)
@@ -130,6 +135,12 @@ class LinkMonitor:
             if applied is None or revision > applied:
                 self._progress.drift_revisions[report.address] = revision
                 self._health.observe_drift(report, is_inherited=revision[0] < epoch_number, now=now)
+
+    def apply_findings(
+        self, condition: Condition, findings: Iterable[Finding], *, now: float
+    ) -> None:
+        """Make the alarms of `condition` equal to `findings`, which are all that the link has."""
+        self._findings.apply_findings(condition, findings, now=now)
 
     def check_timeouts(self, second: int, *, now: float, is_link_time: bool = True) -> None:
         """Raise and clear the dead-link and no-data alarms.

@@ -1,7 +1,7 @@
 """Alarm rules, and the choice of the rule that applies to each sensor."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import pairwise
 from typing import Annotated, Generic, Literal, TypeVar
 
@@ -171,14 +171,19 @@ def put_rules(rules: Sequence[Rule], added: Sequence[Rule]) -> tuple[Rule, ...]:
 
 def validate_selectors(rules: Sequence[Rule], sensors: Sequence[SensorInfo]) -> None:
     """Refuse a rule that covers no sensor, since a mistyped selector would never raise."""
-    masks = {_get_mask(rule.scope) for rule in rules}
-    scopes = {_get_scope(sensor, mask) for mask in masks for sensor in sensors}
+    scopes = find_matched_scopes([rule.scope for rule in rules], sensors)
     for rule in rules:
         if rule.scope not in scopes:
             raise InvalidInputError(
                 f"no sensor matches rule {rule.name!r}: sensor={rule.sensor!r}, "
                 f"kind={rule.kind!r}, link={rule.link!r}, dam={rule.dam!r}"
             )
+
+
+def find_matched_scopes(scopes: Collection[Scope], sensors: Iterable[SensorInfo]) -> set[Scope]:
+    """Return those of `scopes` that cover any of `sensors`."""
+    masks = set(map(_get_mask, scopes))
+    return {_get_scope(sensor, mask) for sensor in sensors for mask in masks}.intersection(scopes)
 
 
 def _get_mask(scope: Scope) -> tuple[bool, ...]:

@@ -11,7 +11,7 @@ import msgspec
 
 from rokstad.alarms.boundaries import RangeBoundaries
 from rokstad.alarms.event_log import EventLog
-from rokstad.alarms.model import Alarm, AlarmEvent, Condition, Threshold
+from rokstad.alarms.model import Alarm, Condition, LogEntry, Threshold
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Revision
@@ -42,6 +42,10 @@ class Progress(msgspec.Struct, array_like=True):
     resumed_at: int = 0
     # The addresses for which each threshold is in force, so that a new owner detects a change.
     threshold_addresses: dict[Threshold, list[int]] = {}
+    # The start of the newest finding that was applied, by condition and address.
+    finding_starts: dict[Condition, dict[int, int]] = {}
+    # The id of the last action that was taken from the configuration's queue.
+    action_id: str = ""
 
     def get_ranges(self, address: int, condition: Condition) -> list[Range]:
         """Return the evaluated ranges of a limit or rate-of-change `condition` that is in force."""
@@ -51,16 +55,17 @@ class Progress(msgspec.Struct, array_like=True):
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
-    version: Literal[1] = 1
+    # Version 1 lacks only trailing fields, which have defaults.
+    version: Literal[1, 2] = 2
     progress: Progress = msgspec.field(default_factory=Progress)
     alarms: list[Alarm] = []
-    tail: list[AlarmEvent] = []
+    tail: list[LogEntry] = []
     cursors: dict[str, int] = {}
 
 
 class _Page(msgspec.Struct, array_like=True):
-    version: Literal[1]
-    events: list[AlarmEvent]
+    version: Literal[1, 2]
+    events: list[LogEntry]
 
 
 class LinkAlarmState:
@@ -83,7 +88,7 @@ class LinkAlarmState:
         """Return the value of `CHECKPOINT_KEY`."""
         self.table.remove_closed_alarms(self._can_late_block_extend)
         alarms = self.table.get_alarms()
-        checkpoint = _Checkpoint(1, self.progress, alarms, self.log.get_tail(), self.log.cursors)
+        checkpoint = _Checkpoint(2, self.progress, alarms, self.log.get_tail(), self.log.cursors)
         return msgspec.msgpack.encode(checkpoint)
 
     def _can_late_block_extend(self, alarm: Alarm) -> bool:
@@ -98,6 +103,6 @@ class LinkAlarmState:
         )
 
 
-def encode_page(slot: int, events: list[AlarmEvent]) -> tuple[str, bytes]:
+def encode_page(slot: int, events: list[LogEntry]) -> tuple[str, bytes]:
     """Return the key and value of the state record of a log page."""
-    return f"{_PAGE_KEY_PREFIX}{slot}", msgspec.msgpack.encode(_Page(1, events))
+    return f"{_PAGE_KEY_PREFIX}{slot}", msgspec.msgpack.encode(_Page(2, events))

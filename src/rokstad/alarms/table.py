@@ -43,10 +43,15 @@ class AlarmTable:
         """Return whether `condition` holds at the newest reading of `address`."""
         return condition in self.active_conditions.get(address, ())
 
-    def raise_alarm(self, address: int, trigger: Trigger, second: int, *, now: float) -> None:
-        """Activate a condition that has no value, unless it is active."""
-        if not self.is_active(address, trigger.condition):
-            self._activate_alarm(address, trigger, [Excursion(Sample(second), Sample(second))], now)
+    def raise_alarm(
+        self, address: int, trigger: Trigger, second: int, *, now: float, message: str = ""
+    ) -> None:
+        """Activate a condition that has no value. If it is active, only update its `message`."""
+        if self.is_active(address, trigger.condition):
+            self._put_alarm(replace(self._alarms[address, trigger.condition], message=message))
+        else:
+            excursion = Excursion(Sample(second), Sample(second))
+            self._activate_alarm(address, trigger, [excursion], now, message)
 
     def clear_alarm(
         self,
@@ -57,9 +62,10 @@ class AlarmTable:
         now: float,
         is_cancelled: bool = False,
     ) -> None:
-        """Deactivate a condition, if it is active."""
+        """Deactivate a condition, if it is active, at `second` but not before it was raised."""
         if self.is_active(address, condition):
             alarm = self._alarms[address, condition]
+            second = max(second, alarm.last_raise.second)
             alarm = replace(alarm, cleared_at=second, is_cancelled=is_cancelled)
             self._record_event(
                 "cancelled" if is_cancelled else "cleared", alarm, Sample(second), now
@@ -138,9 +144,15 @@ class AlarmTable:
         }
 
     def _activate_alarm(
-        self, address: int, trigger: Trigger, excursions: Sequence[Excursion], now: float
+        self,
+        address: int,
+        trigger: Trigger,
+        excursions: Sequence[Excursion],
+        now: float,
+        message: str = "",
     ) -> None:
-        alarm = replace(self._create_alarm(address, trigger, excursions), cleared_at=None)
+        alarm = self._create_alarm(address, trigger, excursions)
+        alarm = replace(alarm, cleared_at=None, message=message)
         previous = self._alarms.get((address, trigger.condition))
         if previous is not None and previous.is_open:
             alarm = replace(_merge_occurrences(alarm, previous), id=previous.id)

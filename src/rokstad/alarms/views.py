@@ -140,6 +140,8 @@ def _convert_time(seconds: float) -> datetime:
 def _format_message(alarm: Alarm, unit: str) -> str:
     condition, limit, peak = alarm.trigger.condition, alarm.trigger.limit, alarm.peak.value
     suffix = f" {unit}" if unit else ""
+    if alarm.message:
+        return alarm.message
     if condition == "drift":
         return "Deviates from the prediction by its neighbours"
     if condition == "dead_link":

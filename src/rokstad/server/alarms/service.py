@@ -6,9 +6,11 @@ from collections.abc import Iterable
 import msgspec
 
 from rokstad.alarms.listing import list_alarms, list_events
-from rokstad.alarms.model import Acknowledgement
+from rokstad.alarms.model import Acknowledgement, Condition
 from rokstad.alarms.views import create_alarm_view
+from rokstad.cluster.actions import OperatorAction
 from rokstad.cluster.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
+from rokstad.errors import UnavailableError
 from rokstad.server.alarms.directory import (
     CHANNEL,
     AcknowledgeAlarms,
@@ -20,7 +22,7 @@ from rokstad.server.alarms.directory import (
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.alarms.worker import LinkWorker
+from rokstad.server.alarms.worker import ConditionSource, LinkWorker
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
@@ -40,6 +42,7 @@ class AlarmService:
         self.sender = NotificationSender()
         self._mailer = Mailer(context.transport, self.sender, lambda: context.live_nodes)
         self.workers: dict[str, LinkWorker] = {}
+        self._sources: dict[Condition, ConditionSource] = {}
         self._context, self._collection, self._delivery = context, collection, delivery
         self._tasks = LinkTasks(collection, self._run_worker)
         collection.add_listener(self._handle_event)
@@ -49,9 +52,22 @@ class AlarmService:
         """Run the workers until cancelled."""
         await self._tasks.run()
 
+    def add_condition_source(self, condition: Condition, get_findings: ConditionSource) -> None:
+        """Poll `get_findings`, the only source of `condition`, for each owned link."""
+        if self._sources.setdefault(condition, get_findings) is not get_findings:
+            raise ValueError(f"condition {condition!r} already has a source")
+
+    async def record_action(self, link: str, action: OperatorAction) -> None:
+        """Log `action` on a majority of the replicas of `link`, which this node must own."""
+        if link not in (workers := self._find_current_workers([link])):
+            raise UnavailableError(f"{self._context.name} does not serve the alarms of {link!r}")
+        await workers[link].record_action(action)
+
     def _handle_event(self, event: LinkEvent) -> None:
         if isinstance(event, OwnershipStarted):
-            self.workers[event.link] = LinkWorker(self._context, self._collection, event.owned)
+            self.workers[event.link] = LinkWorker(
+                self._context, self._collection, event.owned, self._sources
+            )
         elif isinstance(event, OwnershipEnded):
             self.workers.pop(event.link, None)
         elif worker := self.workers.get(event.link):

@@ -2,16 +2,19 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 
 import structlog
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
-from rokstad.alarms.model import Acknowledgement, Alarm, AlarmEvent
+from rokstad.alarms.findings import Finding
+from rokstad.alarms.model import Acknowledgement, Alarm, AlarmEvent, Condition
 from rokstad.alarms.monitor import LinkMonitor, SensorRange
+from rokstad.alarms.rules import find_matched_scopes
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState, encode_page
 from rokstad.alarms.views import create_event_view
+from rokstad.cluster.actions import OperatorAction, get_queued_actions, list_later_actions
 from rokstad.cluster.events import LinkEvent, OwnedLink, RecordsCommitted
 from rokstad.errors import UnavailableError
 from rokstad.processes import wait_for_event
@@ -36,6 +39,9 @@ _VOUCH_TIMEOUT_SECONDS = 3.0
 _MAX_CATCH_UP_READINGS = 200_000
 _MAX_QUEUED_RECORDS = 2000
 
+# Returns all current findings of a condition on a link, or None while they are unknown.
+ConditionSource = Callable[[OwnedLink], Iterable[Finding] | None]
+
 _logger = structlog.get_logger()
 
 
@@ -47,8 +53,13 @@ class LinkWorker:
     """
 
     def __init__(
-        self, context: NodeContext, collection: CollectionService, owned: OwnedLink
+        self,
+        context: NodeContext,
+        collection: CollectionService,
+        owned: OwnedLink,
+        sources: Mapping[Condition, ConditionSource],
     ) -> None:
+        self._sources = sources
         self.state: LinkAlarmState | None = None
         self.open_alarms: list[Alarm] = []
         self._context, self._collection = context, collection
@@ -111,6 +122,8 @@ class LinkWorker:
                     if await self._evaluate_queue(monitor):
                         has_time = self._owned.second is not None
                         monitor.check_timeouts(get_second(), now=time.time(), is_link_time=has_time)
+                    self._apply_findings(monitor)
+                    self._copy_actions(state)
                     self._acknowledgements.restore_acknowledgements(state)
                     if self._is_commit_due(state):
                         await self._commit_state(state)
@@ -130,6 +143,27 @@ class LinkWorker:
         logged = [event.alarm for event in self.state.log.get_committed_events()]
         known = {alarm.id: alarm for alarm in logged + self.open_alarms if alarm.id in alarm_ids}
         return list(known.values())
+
+    async def record_action(self, action: OperatorAction) -> None:
+        """Log `action` on a majority."""
+        assert self.state is not None
+        self.state.log.append_action(action)
+        await self._commit_state(self.state)
+
+    def _apply_findings(self, monitor: LinkMonitor) -> None:
+        for condition, get_findings in self._sources.items():
+            if (findings := get_findings(self._owned)) is not None:
+                monitor.apply_findings(condition, findings, now=time.time())
+
+    def _copy_actions(self, state: LinkAlarmState) -> None:
+        """Log the new actions of the configuration's queue that concern this link."""
+        queue = get_queued_actions(self._context.configuration)
+        if actions := list_later_actions(queue, state.progress.action_id):
+            scopes = find_matched_scopes([each.scope for each in actions], self._get_sensors())
+            for action in actions:
+                if action.scope in scopes:
+                    state.log.append_action(action)
+            state.progress.action_id = actions[-1].id
 
     async def _load_state(self) -> LinkAlarmState:
         while not self._context.is_configuration_current:

@@ -1,0 +1,40 @@
+"""Conditions that other parts of a node report."""
+
+from rokstad.alarms.findings import Finding
+from rokstad.alarms.model import LINK_ADDRESS
+from rokstad.alarms.rules import DEFAULT_RULES, DriftRule
+from rokstad.alarms.views import create_alarm_view
+from tests.support.alarms import NOW, MonitorHarness
+
+
+def test_finding_raises_once_across_failover_and_clears_when_it_is_no_longer_listed():
+    harness = MonitorHarness([])
+    for message in ("30 s behind", "31 s behind"):
+        findings = [Finding(LINK_ADDRESS, 100, message)]
+        harness.monitor.apply_findings("clock_disagreement", findings, now=NOW)
+        assert harness.get_events() == [("raised", "clock_disagreement")]
+        harness.fail_over()
+    harness.add_values(200, [0])
+    harness.monitor.apply_findings("clock_disagreement", [], now=NOW)
+    (alarm,) = harness.get_open_alarms()
+    assert (alarm.started_at, alarm.cleared_at, alarm.is_cancelled) == (100, 201, False)
+    assert create_alarm_view(alarm, harness.sensors).message == "31 s behind"
+
+
+def test_findings_that_ended_between_polls_are_raised_once():
+    harness = MonitorHarness(DEFAULT_RULES)
+    findings = [Finding(0, 300, "c"), Finding(0, 100, "a", end=110), Finding(0, 200, "b", end=210)]
+    for _ in range(2):
+        harness.monitor.apply_findings("drift", findings, now=NOW)
+        assert [name for name, _ in harness.get_events()] == ["raised", "cleared"] * 2 + ["raised"]
+        harness.fail_over()
+
+
+def test_drift_rules_govern_link_change():
+    harness = MonitorHarness([DriftRule(name="drift", severity="warning")])
+    findings = [Finding(LINK_ADDRESS, 100, "moved")]
+    harness.monitor.apply_findings("link_change", findings, now=NOW)
+    assert [alarm.trigger.severity for alarm in harness.get_open_alarms()] == ["warning"]
+    harness.set_rules([])
+    harness.monitor.apply_findings("link_change", findings, now=NOW)
+    assert harness.get_events() == [("raised", "link_change"), ("cancelled", "link_change")]
