@@ -5,7 +5,6 @@ from itertools import product
 
 import pytest
 
-from rokstad.sensor.flash import SPARE_CELLS
 from rokstad.simulation.scenario import RadioOutage
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon
 from tests.support.simulated_cluster.cluster import (
@@ -130,9 +129,7 @@ def test_former_member_deletes_one_link_at_a_time():
 
 def test_loss_needs_an_answer_from_every_replica():
     outage = RadioOutage(LINK, start=30, duration=100)
-    with run_cluster(
-        sample_count=160, radio_events=[outage], flash_cell_count=SPARE_CELLS + 60
-    ) as cluster:
+    with run_cluster(sample_count=160, radio_events=[outage], flash_capacity=60) as cluster:
         cluster.kill_nodes("E")
         cluster.run_for(200)
         assert cluster.get_owned_link().summary.lost == {}

@@ -38,14 +38,14 @@ def propose_rate(run, address, coding, slot_offset):
 def test_stale_version_is_refused_and_counted(run, monkeypatch, slot_shift):
     monkeypatch.setattr(run.collector.state.controller, "review_rate", lambda *_, **__: None)
     address = get_stable_address(run)
-    flash = run.field.devices[address].flash
-    old_rate = flash.settings.rate
+    sensor = run.field.devices[address].sensor
+    old_rate = sensor.settings.rate
     new_rate = propose_rate(run, address, old_rate.coding, old_rate.slot_offset + slot_shift)
     assert run.run_until(530).summary.rates[address].active == new_rate
-    flash.settings = replace(flash.settings, rate=old_rate)
+    sensor.settings = replace(sensor.settings, rate=old_rate)
     assert run.run_until(588).counters["stale_version_packets"] == 1
     assert run.run_to_completion().ages[:, address].max() <= 70
-    assert run.summary.rates[address].active == flash.settings.rate
+    assert run.summary.rates[address].active == sensor.settings.rate
 
 
 def test_stale_table_with_a_matching_version_bit_is_corrected(run):

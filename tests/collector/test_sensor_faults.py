@@ -7,7 +7,6 @@ import pytest
 
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.rates import Epoch
-from rokstad.sensor.flash import SPARE_CELLS
 from rokstad.simulation.scenario import RadioOutage, RadioSettings, SensorReboot
 from tests.support.link import LINK, LinkRun, create_values
 
@@ -118,7 +117,7 @@ def test_flash_overflow_is_reported_as_lost(outage_start, bytes_per_second):
     run = LinkRun(
         create_values(4, 1200), radio=RadioSettings(bytes_per_second),
         events=[RadioOutage(LINK, outage_start, 900 - outage_start)],
-        flash_cell_count=400 + SPARE_CELLS,
+        flash_capacity=400,
     ).run_to_completion()  # fmt: skip
     assert sorted(run.summary.lost) == [0, 1, 2, 3]
     assert (run.ages[outage_start:500] < 0).all()

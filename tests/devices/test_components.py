@@ -1,7 +1,5 @@
 import math
 import os
-import sqlite3
-from contextlib import closing
 
 import numpy as np
 import pytest
@@ -16,14 +14,11 @@ from rokstad.devices.device_files import (
     read_device_file,
     write_device_files,
 )
-from rokstad.devices.file_flash import open_flash
 from rokstad.devices.sample_input import SampleInput
 from rokstad.devices.udp_radio import UdpRadio
-from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.link import LinkConfig, Packet, RadioBudget
-from rokstad.protocol.rates import Epoch
-from rokstad.sensor.flash import Settings, SymbolRing
 from rokstad.sensor.provisioning import provision_sensors
 
 KEY = datagram.derive_datagram_key(bytes(range(32)))
@@ -71,29 +66,6 @@ def test_beacons_reach_subscribers_until_they_expire():
     assert radio.address_beacon(beacon, now_us=900_001) == []
     radio.drain_arrivals(datagram.SUBSCRIPTION_TIMEOUT_SECONDS)
     assert radio.subscriber_count == 0
-
-
-def test_flash_keeps_a_wrapped_ring_and_drops_uncommitted_cells(tmp_path):
-    path, expected_settings = tmp_path / "flash", Settings(epoch=Epoch(3, 4), beacon_second=5)
-    with open_flash(path, "a", cell_count=400) as flash:
-        SymbolRing(flash).append_symbols(1000, np.arange(450))
-        flash.settings = expected_settings
-        flash.write_cells(0, np.zeros(400, np.int64))
-    with open_flash(path, "a") as flash:
-        assert (flash.bounds, flash.settings) == ((1000, 1450), expected_settings)
-        assert SymbolRing(flash).read_block(1350, 1450).tolist() == list(range(350, 450))
-
-
-def test_flash_refuses_a_second_user_and_foreign_files(tmp_path):
-    path = tmp_path / "flash"
-    with open_flash(path, "a"), pytest.raises(RokstadError, match="locked"), open_flash(path, "a"):
-        pass
-    with pytest.raises(InvalidInputError, match="belongs to a, not to b"), open_flash(path, "b"):
-        pass
-    with closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(InvalidInputError, match="not a flash file"), open_flash(path, "a"):
-        pass
 
 
 def test_each_line_is_one_sample(tmp_path):

@@ -11,7 +11,7 @@ from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.udp_radio import UdpRadio
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
-from rokstad.sensor.flash import MemoryFlash
+from rokstad.sensor.flash import create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from rokstad.simulation.runner import create_local_links
 
@@ -24,7 +24,8 @@ VALUES = np.random.default_rng(1).normal(size=120).cumsum()
 class VirtualLink:
     def __init__(self):
         self.link_us, self.monotonic_us = START * MICROSECONDS, 777
-        self.flash, self.inputs, self.rng = MemoryFlash(), deque(VALUES), random.Random(1)
+        self.inputs, self.rng = deque(VALUES), random.Random(1)
+        self.flash = create_memory_flash(self.rng)
         self.radio = UdpRadio(CONFIG.budget, KEY, now_us=self.link_us)
         self.collector = create_local_links({"l": CONFIG}, START, has_side_information=False)["l"]
         self.reboot_sensor()

@@ -13,7 +13,7 @@ import numpy as np
 from rokstad.gateway.host import GatewayHost
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.schedule import BlockGrid
-from rokstad.sensor.flash import SPARE_CELLS
+from rokstad.sensor.flash import create_memory_flash
 from rokstad.simulation.field import LinkField
 
 COMMANDS_FILE = "commands.ndjson"
@@ -38,7 +38,9 @@ class FaultyField:
 
     def shrink_ring(self, address: int, ring_seconds: int) -> None:
         """Set the capacity of a flash ring that is still empty."""
-        self._field.devices[address].flash.cell_count = ring_seconds + SPARE_CELLS
+        device = self._field.devices[address]
+        device.flash = create_memory_flash(self._rng, ring_seconds)
+        device.reboot(self._field.second)
 
     def silence_sensor(self, address: int, seconds: int) -> None:
         self._field.devices[address].reboot(self._field.second + seconds)

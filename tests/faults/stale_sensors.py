@@ -44,7 +44,7 @@ class StaleSender:
     report: tuple[Epoch, int] | None = None
 
     def create_stale_packet(self, sensor: Sensor, second: int) -> Packet | None:
-        settings = sensor._flash.settings
+        settings = sensor.settings
         if settings.rate != self.rate:
             self.stale_rate, self.rate, self.report = self.rate, settings.rate, None
             self.remaining_count = _PACKETS_PER_CHANGE if self.stale_rate else 0
@@ -68,7 +68,7 @@ class StaleSender:
 
     def _encode_packet(self, sensor: Sensor, second: int) -> Packet | None:
         rate, start = self.stale_rate, second + 1 - sensor._provisioning.block_length
-        symbols = sensor._ring.read_block(start, second + 1).copy()
+        symbols = sensor._flash.read_block(start, second + 1).copy()
         if abs(int(symbols[-1])) > _MAX_ORDINARY_SYMBOL:
             return None
         symbols[-1] += 2

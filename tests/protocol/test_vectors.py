@@ -1,5 +1,6 @@
 """docs/protocol.md, the product and the reference encoder agree on every byte."""
 
+import random
 import re
 
 import numpy as np
@@ -17,8 +18,8 @@ from rokstad.protocol.beacon import (
 from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, RadioBudget
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
-from rokstad.sensor.device import Sensor
-from rokstad.sensor.flash import MemoryFlash, Settings, SymbolRing
+from rokstad.sensor.device import Sensor, Settings
+from rokstad.sensor.flash import create_memory_flash
 from rokstad.sensor.provisioning import Provisioning
 from tests.support import reference_encoder as reference
 from tests.support.reference_vectors import (
@@ -42,11 +43,11 @@ DOCUMENTED = {
 
 
 def create_sensor(symbols, coding):
-    flash, length = MemoryFlash(), len(symbols)
-    flash.settings = Settings(replace(RATE, coding=coding))
-    SymbolRing(flash).append_symbols(START, np.array(symbols))
+    flash, length = create_memory_flash(random.Random(1)), len(symbols)
+    flash.append_symbols(START, np.array(symbols))
     keys = SENSOR_KEY, BEACON_KEY
     sensor = Sensor(Provisioning(0, START % length, 0, length, RadioBudget(), *keys), flash)
+    sensor.settings = Settings(replace(RATE, coding=coding))
     for second in (START - 1, START):
         payload = encode_beacon(Beacon(second, EPOCH, is_sync=True), BEACON_KEY)
         sensor.receive_beacon(payload, local_us=second * MICROSECONDS)

@@ -5,6 +5,7 @@ DIRECTORY gets the node's settings and data without keys or etcd's files, a sens
 """
 
 import json
+import random
 import shutil
 import sys
 import tempfile
@@ -19,7 +20,7 @@ from rokstad.devices.file_flash import open_flash
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.protocol.records import LostRange, RateRecord, SeriesStart, StateRecord
-from rokstad.sensor.flash import Bounds, Settings
+from rokstad.sensor.flash import Bounds
 from rokstad.server.admin.administrator import Administrator
 from rokstad.simulation.scenario import ScenarioSettings, write_scenario
 from rokstad.storage.store import Store
@@ -47,7 +48,6 @@ RATE = RateRecord(
     pending=Rate(RateVersion(EPOCH, 2), Coding(Mode.SYNDROME, 24, 40, 1, 7, 9), 11),
 )
 FLASH_SYMBOLS, FLASH_BOUNDS = [7, -3, 1 << 30], Bounds(START, START + 3)
-FLASH_SETTINGS = Settings(rate=RATE.active, acknowledged_until=START + 1)
 
 
 def create_series() -> np.ndarray:
@@ -103,9 +103,8 @@ def write_fixture(output_directory: Path) -> None:
         horizon = StateRecord(HORIZON_KEY, (3, 1), encode_horizon(START - 20))
         records = [SeriesStart(0, START - 10), LostRange(0, START - 10, START), RATE, horizon]
         store.write({RECORD_LINK: records}, {RECORD_LINK: EPOCH})
-    with open_flash(output_directory / "sensor.flash", "sensor") as flash:
-        flash.write_cells(0, np.array(FLASH_SYMBOLS))
-        flash.bounds, flash.settings = FLASH_BOUNDS, FLASH_SETTINGS
+    with open_flash(output_directory / "sensor.flash", "sensor", random.Random(1)) as flash:
+        flash.append_symbols(START, np.array(FLASH_SYMBOLS))
 
 
 if __name__ == "__main__":

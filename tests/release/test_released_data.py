@@ -1,6 +1,7 @@
 """What a node of release 0.1.0 stored must remain readable. Never regenerate its fixture."""
 
 import json
+import random
 import shutil
 from contextlib import closing
 from operator import itemgetter
@@ -151,7 +152,11 @@ def test_mqtt_settings_and_position(configuration, store):
     assert decode_cursor(position.cursor).selection.origin_link == LINK
 
 
-def test_flash_of_a_sensor(directory):
-    with open_flash(directory / "sensor.flash", "sensor") as flash:
-        assert flash.read_cells(0, 3).tolist() == written.FLASH_SYMBOLS
-        assert (flash.bounds, flash.settings) == (written.FLASH_BOUNDS, written.FLASH_SETTINGS)
+def test_flash_of_a_sensor_is_migrated_once(directory):
+    series_ids = set()
+    for seed in range(2):
+        with open_flash(directory / "sensor.flash", "sensor", random.Random(seed)) as flash:
+            assert flash.read_block(*flash.bounds).tolist() == written.FLASH_SYMBOLS
+            assert (flash.bounds, flash.settings) == (written.FLASH_BOUNDS, b"")
+            series_ids.add(flash.series_id)
+    assert len(series_ids) == 1

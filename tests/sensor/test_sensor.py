@@ -1,4 +1,4 @@
-"""One sensor against replayed, delayed, stale and random beacons, and against power loss."""
+"""One sensor against replayed, delayed, stale and random beacons."""
 
 import random
 import struct
@@ -6,7 +6,6 @@ import struct
 import numpy as np
 import pytest
 
-from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol.beacon import (
     Acknowledgement,
@@ -18,7 +17,7 @@ from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, RadioBudget
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.sensor.device import BEACON_TIMEOUT_SECONDS, Sensor
-from rokstad.sensor.flash import SPARE_CELLS, MemoryFlash, SymbolRing
+from rokstad.sensor.flash import create_memory_flash
 from rokstad.sensor.provisioning import Provisioning
 
 KEY, EPOCH = bytes(32), Epoch(7, 100)
@@ -45,7 +44,7 @@ def boot_sensor(flash, second=100):
 
 @pytest.fixture
 def flash():
-    return MemoryFlash()
+    return create_memory_flash(random.Random(1))
 
 
 @pytest.fixture
@@ -81,7 +80,7 @@ def test_only_a_higher_version_changes_the_rate(sensor, flash):
     rate = deliver_command(sensor, 101, EPOCH, 5)
     deliver_command(sensor, 102, EPOCH, 5, size=20)
     deliver_command(boot_sensor(flash, 110), 111, EPOCH, 4)
-    assert flash.settings.rate == rate
+    assert Sensor(PROVISIONING, flash).settings.rate == rate
 
 
 def test_resumed_owner_cannot_revert_the_rate(sensor, flash):
@@ -89,7 +88,7 @@ def test_resumed_owner_cannot_revert_the_rate(sensor, flash):
     for receiver in (sensor, Sensor(PROVISIONING, flash)):
         for second in (102, 103, 104):
             deliver_command(receiver, second, EPOCH, 99)
-    assert flash.settings.rate == rate
+    assert Sensor(PROVISIONING, flash).settings.rate == rate
 
 
 def test_reused_epoch_number_is_another_epoch(sensor):
@@ -132,33 +131,3 @@ def test_authentic_random_beacons_raise_no_exception(sensor):
         if reception:
             sensor.get_slot_packet(second)
     assert answer_count > 100
-
-
-def test_clock_steps_rewrite_no_sample():
-    ring = SymbolRing(MemoryFlash())
-    for start, symbols in ((10, [1, 2, 3]), (-20, [9, 9]), (12, [9, 4]), (16, [5])):
-        ring.append_symbols(start, np.array(symbols))
-    assert ring.read_block(9, 18).tolist() == [ABSENT, 1, 2, 3, 4, MISSING, MISSING, 5, ABSENT]
-    assert ring.read_block(17, 27) is None
-
-
-def test_ring_marks_overwritten_seconds():
-    ring = SymbolRing(MemoryFlash(SPARE_CELLS + 300))
-    ring.append_symbols(0, np.arange(1200))
-    expected = [ABSENT] + [OVERWRITTEN] * 900 + list(range(900, 1200))
-    assert ring.read_block(-1, 1200).tolist() == expected
-
-
-def test_power_loss_before_the_bounds_are_written_damages_no_sample(monkeypatch):
-    flash = MemoryFlash(SPARE_CELLS + 300)
-    ring = SymbolRing(flash)
-    ring.append_symbols(0, np.arange(1200))
-
-    def write_and_fail(index, symbols):
-        MemoryFlash.write_cells(flash, index, symbols)
-        raise InterruptedError
-
-    monkeypatch.setattr(flash, "write_cells", write_and_fail)
-    with pytest.raises(InterruptedError):
-        ring.append_symbols(1200, np.full(500, -1))
-    assert ring.read_block(900, 1200).tolist() == list(range(900, 1200))

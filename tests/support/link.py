@@ -15,7 +15,6 @@ from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary
-from rokstad.sensor.flash import SPARE_CELLS
 from rokstad.simulation.field import LinkField
 from rokstad.simulation.scenario import RadioSettings
 from rokstad.storage.summary import merge_records
@@ -113,10 +112,10 @@ class LinkRun:
         return 8 * byte_count / self.values[start:end].size
 
     def get_sensor_rates(self):
-        return [device.flash.settings.rate for device in self.field.devices]
+        return [device.sensor.settings.rate for device in self.field.devices]
 
     def _get_ring_seconds(self):
-        return self.field.devices[0].flash.cell_count - SPARE_CELLS - 1
+        return self.field.devices[0].flash.capacity - 1
 
     def _run_second(self):
         arrivals = self.transform_arrivals(self.field.run_second())

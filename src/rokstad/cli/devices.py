@@ -1,5 +1,6 @@
 """The provision, gateway and sensor commands."""
 
+import random
 import sys
 from contextlib import aclosing, suppress
 from pathlib import Path
@@ -90,7 +91,8 @@ def start_sensor(
     installation = (
         f"{settings.sensor_id} ({settings.link}, address {settings.provisioning.address})"
     )
-    with open_flash(flash or file.with_suffix(".flash"), installation) as opened_flash:
+    flash_path = flash or file.with_suffix(".flash")
+    with open_flash(flash_path, installation, random.SystemRandom()) as opened_flash:
         drive_sensor(settings.provisioning, opened_flash, samples, address)
 
 

@@ -1,108 +1,112 @@
-"""A sensor's flash in an SQLite file."""
+"""A sensor's flash as a file: the image of a NOR chip, with a label in sector 0."""
 
-import sqlite3
+import fcntl
+import hashlib
+import os
+import random
+import struct
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import BinaryIO
 
-import msgspec
-import numpy as np
-
-from rokstad.arrays import IntArray
+from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
 from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.sensor.flash import DEFAULT_CELL_COUNT, Bounds, Settings
+from rokstad.sensor.flash import Flash, UnformattedFlashError, count_sectors, create_memory_flash
+from rokstad.sensor.journal import Journal
+from rokstad.sensor.nor import ERASED_BYTE, ERASED_SECTOR, SECTOR_BYTES, NorDevice, clear_bits
+from rokstad.server.private_files import write_private_file
+from rokstad.storage.files import sync_descriptor
 
-FORMAT_VERSION = 1
+# The version of the label and of the layout in `sensor.flash`.
+FORMAT_VERSION = 2
 
-_APPLICATION_ID = int.from_bytes(b"RKfl")
-_SCHEMA = (
-    f"PRAGMA application_id = {_APPLICATION_ID}",
-    f"PRAGMA user_version = {FORMAT_VERSION}",
-    "CREATE TABLE cells (cell_index INTEGER PRIMARY KEY, symbol INTEGER NOT NULL)",
-    "CREATE TABLE state (json BLOB NOT NULL)",
-)
-
-
-class _State(msgspec.Struct, frozen=True):
-    installation: str
-    cell_count: int
-    bounds: Bounds | None = None
-    settings: Settings = Settings()
+# Identifies a flash file.
+_MAGIC = b"RKfl"
+# The magic, the version, the installation's SHA-256, and a prefix of its text for error messages.
+_LABEL_RECORD = struct.Struct("<4sB32s256p")
 
 
-class FileFlash:
-    """Implements `sensor.flash.Flash`. Cells are committed together with the next bounds."""
+class FileDevice:
+    """Implements `NorDevice`. Each change is synced before the call returns."""
 
-    def __init__(self, connection: sqlite3.Connection, state: _State) -> None:
-        self.cell_count = state.cell_count
-        self._connection = connection
-        self._state = state
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
 
-    @property
-    def bounds(self) -> Bounds | None:
-        """The seconds that the series covers."""
-        return self._state.bounds
+    def read_bytes(self, sector: int, offset: int, size: int) -> bytes:
+        """Return `size` bytes from `offset`. Those that a truncated file lacks read as erased."""
+        data = os.pread(self._file.fileno(), size, sector * SECTOR_BYTES + offset)
+        return data.ljust(size, ERASED_BYTE)
 
-    @bounds.setter
-    def bounds(self, bounds: Bounds | None) -> None:
-        self._commit_state(msgspec.structs.replace(self._state, bounds=bounds))
+    def program_bytes(self, sector: int, offset: int, data: bytes) -> None:
+        """Clear the bits from `offset` that are zero in `data`."""
+        stored = self.read_bytes(sector, offset, len(data))
+        self._write_bytes(sector, offset, clear_bits(stored, data))
 
-    @property
-    def settings(self) -> Settings:
-        """The rate, epoch and acknowledgement."""
-        return self._state.settings
+    def erase_sector(self, sector: int) -> None:
+        """Set every bit of `sector`."""
+        self._write_bytes(sector, 0, ERASED_SECTOR)
 
-    @settings.setter
-    def settings(self, settings: Settings) -> None:
-        self._commit_state(msgspec.structs.replace(self._state, settings=settings))
+    def discard_sector(self, sector: int) -> None:
+        """Keep the content of `sector`, as a chip does."""
 
-    def read_cells(self, index: int, count: int) -> IntArray:
-        """Return `count` cells from `index`."""
-        rows = self._connection.execute(
-            "SELECT symbol FROM cells WHERE cell_index BETWEEN ? AND ? ORDER BY cell_index",
-            (index, index + count - 1),
-        )
-        return np.fromiter((symbol for (symbol,) in rows), np.int64, count)
-
-    def write_cells(self, index: int, symbols: IntArray) -> None:
-        """Write cells from `index`."""
-        rows = enumerate(symbols.tolist(), index)
-        self._connection.executemany("INSERT OR REPLACE INTO cells VALUES (?, ?)", rows)
-
-    def _commit_state(self, state: _State) -> None:
-        with self._connection:
-            self._connection.execute("UPDATE state SET json = ?", (msgspec.json.encode(state),))
-        self._state = state
+    def _write_bytes(self, sector: int, offset: int, data: bytes) -> None:
+        self._file.seek(sector * SECTOR_BYTES + offset)
+        self._file.write(data)
+        self._file.flush()
+        sync_descriptor(self._file.fileno())
 
 
 @contextmanager
-def open_flash(
-    path: Path, installation: str, cell_count: int = DEFAULT_CELL_COUNT
-) -> Iterator[FileFlash]:
-    """Create or open the flash of `installation`, and lock it against other processes."""
+def open_flash(path: Path, installation: str, rng: random.Random) -> Iterator[Flash]:
+    """Create, migrate or open the flash of `installation`, and lock it against other processes."""
     try:
-        with closing(sqlite3.connect(path.absolute(), timeout=0)) as connection:
-            connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-            connection.execute("PRAGMA synchronous = EXTRA")
-            with connection:
-                connection.execute("BEGIN EXCLUSIVE")
-                state = _load_state(connection, path, _State(installation, cell_count))
-            if state.installation != installation:
-                raise InvalidInputError(
-                    f"{path}: the flash belongs to {state.installation}, not to {installation}"
-                )
-            yield FileFlash(connection, state)
-    except (sqlite3.Error, msgspec.DecodeError) as error:
+        with ExitStack() as stack:
+            device = FileDevice(stack.enter_context(_lock_file(path)))
+            is_version_1 = device.read_bytes(0, 0, len(SQLITE_MAGIC)) == SQLITE_MAGIC
+            if is_version_1 or path.stat().st_size == 0:
+                flash = create_memory_flash(rng)
+                if is_version_1:
+                    copy_version_1_samples(path, installation, flash)
+                write_private_file(path.resolve(), _build_image(flash, installation))
+                device = FileDevice(stack.enter_context(_lock_file(path)))
+            _validate_label(path, device, installation)
+            yield Flash(device)
+    except BlockingIOError as error:
+        raise RokstadError(f"{path}: the flash file is locked by another process") from error
+    except (OSError, UnformattedFlashError) as error:
         raise RokstadError(f"{path}: cannot use the flash file: {error}") from error
 
 
-def _load_state(connection: sqlite3.Connection, path: Path, initial_state: _State) -> _State:
-    if connection.execute("SELECT 1 FROM sqlite_master").fetchone() is None:
-        for statement in _SCHEMA:
-            connection.execute(statement)
-        connection.execute("INSERT INTO state VALUES (?)", (msgspec.json.encode(initial_state),))
-    signature = connection.execute("SELECT * FROM pragma_application_id, pragma_user_version")
-    if signature.fetchone() != (_APPLICATION_ID, FORMAT_VERSION):
-        raise InvalidInputError(f"{path}: not a flash file of version {FORMAT_VERSION}")
-    (encoded_state,) = connection.execute("SELECT json FROM state").fetchone()
-    return msgspec.json.decode(encoded_state, type=_State)
+@contextmanager
+def _lock_file(path: Path) -> Iterator[BinaryIO]:
+    """Open or create `path`. Raise `BlockingIOError` if another process has it or replaced it."""
+    with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if not os.path.samestat(os.fstat(file.fileno()), path.stat()):
+            raise BlockingIOError
+        if not path.is_file():
+            raise InvalidInputError(f"{path}: the flash must be a regular file")
+        yield file
+
+
+def _open_label(device: NorDevice) -> Journal:
+    return Journal(device, range(1), _LABEL_RECORD.size)
+
+
+def _build_image(flash: Flash, installation: str) -> bytes:
+    text = installation.encode()
+    label = _LABEL_RECORD.pack(_MAGIC, FORMAT_VERSION, hashlib.sha256(text).digest(), text)
+    _open_label(flash.device).append_record(label)
+    sectors = range(count_sectors(flash.capacity))
+    return b"".join(flash.device.read_bytes(sector, 0, SECTOR_BYTES) for sector in sectors)
+
+
+def _validate_label(path: Path, device: NorDevice, installation: str) -> None:
+    record = _open_label(device).recover_record() or bytes(_LABEL_RECORD.size)
+    magic, version, digest, text = _LABEL_RECORD.unpack(record)
+    if (magic, version) != (_MAGIC, FORMAT_VERSION):
+        raise InvalidInputError(f"{path}: not a flash file of version 1 or {FORMAT_VERSION}")
+    if digest != hashlib.sha256(installation.encode()).digest():
+        owner = text.decode(errors="replace")
+        raise InvalidInputError(f"{path}: the flash belongs to {owner}, not to {installation}")

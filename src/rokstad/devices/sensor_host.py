@@ -79,7 +79,7 @@ class SensorHost:
     @property
     def is_finished(self) -> bool:
         """Whether the input has ended and every sample is acknowledged."""
-        bounds, until = self._flash.bounds, self._flash.settings.acknowledged_until
+        bounds, until = self._flash.bounds, self._sensor.settings.acknowledged_until
         is_acknowledged = bounds is None or until == bounds.next_second
         return is_acknowledged and not self._has_input and not self._unstamped
 

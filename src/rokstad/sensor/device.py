@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+import msgspec
+
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.hash_tree import Layout, encode_lane
 from rokstad.codec.quantizer import quantize_values
@@ -11,14 +13,23 @@ from rokstad.protocol.beacon import Beacon, decode_beacon
 from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import Coding, Mode, RateVersion
+from rokstad.protocol.rates import INITIAL_RATE, Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.protocol.schedule import Airtime
 from rokstad.sensor.clock import LinkClock
-from rokstad.sensor.flash import Flash, Settings, SymbolRing
+from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
 from rokstad.sensor.provisioning import Provisioning
 
 # Without beacons the clock is no longer exact enough for a slot, and probably nobody listens.
 BEACON_TIMEOUT_SECONDS = 150
+
+
+class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The rate with its version, and the last beacon that changed the sensor's state."""
+
+    rate: Rate = INITIAL_RATE
+    epoch: Epoch = INITIAL_RATE.version.epoch
+    beacon_second: int | None = None
+    acknowledged_until: int | None = None
 
 
 class Reception(NamedTuple):
@@ -39,17 +50,19 @@ class Sensor:
         self._provisioning = provisioning
         self._airtime = Airtime(provisioning.budget)
         self._flash = flash
-        self._ring = SymbolRing(flash)
-        self._beacon_second = flash.settings.beacon_second
+        self.settings = (
+            msgspec.msgpack.decode(flash.settings, type=Settings) if flash.settings else Settings()
+        )
+        self._beacon_second = self.settings.beacon_second
         self._is_paused = False
 
-    def record_samples(self, start: int, values: FloatArray) -> None:
-        """Store one sample per second of link time from `start`. NaN means no sample."""
-        self._ring.append_symbols(start, quantize_values(values))
+    def record_samples(self, start: int, values: FloatArray, clock_id: int = LINK_CLOCK_ID) -> None:
+        """Store one sample per second of the clock `clock_id` from `start`. NaN means no sample."""
+        self._flash.append_symbols(start, quantize_values(values), clock_id)
 
     def get_slot_packet(self, second: int) -> Packet | None:
         """Return the periodic packet of link time `second`, after that second's sample."""
-        rate, length = self._flash.settings.rate, self._provisioning.block_length
+        rate, length = self.settings.rate, self._provisioning.block_length
         if (
             (second + 1) % length != self._provisioning.phase
             or rate.coding is None
@@ -60,7 +73,7 @@ class Sensor:
         ):
             return None
         start = second + 1 - length
-        symbols = self._ring.read_block(start, second + 1)
+        symbols = self._flash.read_block(start, second + 1)
         if symbols is None:
             return None
         payload = self._encode_block(start, symbols, rate.version, rate.coding)
@@ -68,7 +81,7 @@ class Sensor:
 
     def receive_beacon(self, payload: bytes, *, local_us: int) -> Reception | None:
         """Handle a downlink packet that ended at `local_us`. Return None if it is refused."""
-        epoch = self._flash.settings.epoch
+        epoch = self.settings.epoch
         second = (self.clock.to_link_time(local_us) + MICROSECONDS // 2) // MICROSECONDS
         beacon = decode_beacon(payload, self._provisioning.beacon_key, second, epoch)
         if (
@@ -108,7 +121,7 @@ class Sensor:
         return (
             self._beacon_second is None
             or beacon.second > self._beacon_second
-            or beacon.epoch > self._flash.settings.epoch
+            or beacon.epoch > self.settings.epoch
         )
 
     def _is_addressed(self, end: int, rank: int) -> bool:
@@ -117,7 +130,7 @@ class Sensor:
 
     def _update_settings(self, beacon: Beacon) -> Range | None:
         """Store the beacon's epoch, rate and acknowledgement in one write."""
-        old = self._flash.settings
+        old = self.settings
         rate = old.rate
         for command in beacon.commands:
             if (
@@ -128,7 +141,8 @@ class Sensor:
         acknowledged = self._get_acknowledged_range(beacon)
         if acknowledged or rate is not old.rate or beacon.epoch != old.epoch:
             until = acknowledged[1] if acknowledged else old.acknowledged_until
-            self._flash.settings = Settings(rate, beacon.epoch, beacon.second, until)
+            self.settings = Settings(rate, beacon.epoch, beacon.second, until)
+            self._flash.write_settings(msgspec.msgpack.encode(self.settings))
         return acknowledged
 
     def _get_acknowledged_range(self, beacon: Beacon) -> Range | None:
@@ -139,15 +153,15 @@ class Sensor:
             low <= self._provisioning.address < high for low, high in acknowledgement.ranges
         ):
             return None
-        start = self._ring.get_oldest_second(bounds)
-        if (previous_end := self._flash.settings.acknowledged_until) is not None:
+        start = self._flash.get_oldest_second()
+        if (previous_end := self.settings.acknowledged_until) is not None:
             start = max(start, previous_end)
         end = min(acknowledgement.until, bounds.next_second)
         return (start, end) if start < end else None
 
     def _answer_block(self, grant: Grant) -> bytes | None:
         start = grant.end - grant.span * self._provisioning.block_length
-        symbols = self._ring.read_block(start, grant.end)
+        symbols = self._flash.read_block(start, grant.end)
         if symbols is None:
             return uplink.NOT_SAMPLED if grant.kind.has_tag else None
         if grant.kind == GrantKind.FRAGMENT:
@@ -162,8 +176,8 @@ class Sensor:
         bounds = self._flash.bounds
         if bounds is None:
             return None
-        oldest_second = self._ring.get_oldest_second(bounds)
-        status = uplink.Status(bounds.first_second, oldest_second, self._flash.settings.rate)
+        oldest_second = self._flash.get_oldest_second()
+        status = uplink.Status(bounds.first_second, oldest_second, self.settings.rate)
         body = uplink.encode_status(status)
         if grant.kind == GrantKind.FRAGMENT:
             return uplink.encode_fragment(body, grant)

@@ -10,7 +10,7 @@ from typing import Literal
 from rokstad.arrays import FloatArray
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
 from rokstad.protocol.schedule import BlockGrid
-from rokstad.sensor.flash import DEFAULT_CELL_COUNT
+from rokstad.sensor.flash import DEFAULT_CAPACITY, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from rokstad.simulation.hardware import Device, Probes
 from rokstad.simulation.radio import Radio
@@ -45,7 +45,7 @@ class LinkField:
         seed: int,
         start: int,
         chunks: Iterator[FloatArray],
-        flash_cell_count: int = DEFAULT_CELL_COUNT,
+        flash_capacity: int = DEFAULT_CAPACITY,
     ) -> None:
         self.config, self.second = config, start
         self._start, self._grid = start, BlockGrid.from_config(config)
@@ -59,7 +59,11 @@ class LinkField:
         reboots = (event for event in events if isinstance(event, SensorReboot))
         self._reboots = sorted(reboots, key=lambda event: -event.start)
         self._probes = Probes(chunks, start, len(config.sensors))
-        self.devices = [Device(item, flash_cell_count, start) for item in provision_sensors(config)]
+        flash_rng = random.Random(f"{seed}/{config.link}/flash")
+        self.devices = [
+            Device(item, create_memory_flash(flash_rng, flash_capacity), start)
+            for item in provision_sensors(config)
+        ]
         self._scheduled: list[tuple[Packet, Direction]] = []
         self._on_air: list[tuple[Packet, Direction]] = []
         self._in_flight: list[tuple[int, int, int, bytes]] = []
@@ -119,7 +123,7 @@ class LinkField:
         end = end if sensor.valid_until is None else min(end, sensor.valid_until)
         if end <= self._start or (sensor.valid_from is not None and end <= sensor.valid_from):
             return True
-        acknowledged_until = self.devices[address].flash.settings.acknowledged_until
+        acknowledged_until = self.devices[address].sensor.settings.acknowledged_until
         return acknowledged_until is not None and acknowledged_until >= end
 
     def _transmit_uplink(self, device: Device, packet: Packet) -> None:

@@ -7,7 +7,7 @@ import numpy as np
 from rokstad.arrays import FloatArray
 from rokstad.sensor.clock import BILLION
 from rokstad.sensor.device import Sensor
-from rokstad.sensor.flash import MemoryFlash
+from rokstad.sensor.flash import Flash
 from rokstad.sensor.provisioning import Provisioning
 
 
@@ -39,15 +39,16 @@ class Probes:
 class Device:
     """One sensor with its own flash and clock. Local time is true time, drifted and offset."""
 
-    def __init__(self, provisioning: Provisioning, flash_cell_count: int, start: int) -> None:
+    def __init__(self, provisioning: Provisioning, flash: Flash, start: int) -> None:
         self._provisioning, self.address = provisioning, provisioning.address
-        self.flash = MemoryFlash(flash_cell_count)
+        self.flash = flash
         self.sensor = Sensor(provisioning, self.flash)
         self.on_air_from = self._sampled_until = start
         self.drift_ppb = self.offset_us = 0
 
     def reboot(self, on_air_from: int) -> None:
         """Lose RAM, and stay off the air until the second `on_air_from`."""
+        self.flash = Flash(self.flash.device)
         self.sensor = Sensor(self._provisioning, self.flash)
         self.on_air_from = max(self.on_air_from, on_air_from)
 

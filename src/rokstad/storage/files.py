@@ -17,15 +17,20 @@ QUARANTINE_DIRECTORY = "quarantine"
 STAGING_DIRECTORY = "staging"
 
 
+def sync_descriptor(descriptor: int) -> None:
+    """Flush the content of the open file `descriptor` to the disk."""
+    os.fsync(descriptor)
+    if sys.platform == "darwin":
+        # On macOS, fsync does not flush the drive's cache. Some file systems lack F_FULLFSYNC.
+        with suppress(OSError):
+            fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+
+
 def sync_path(path: Path) -> None:
     """Flush a file's content, or a directory's entries, to the disk."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
-        if sys.platform == "darwin":
-            # On macOS, fsync does not flush the drive's cache. Some file systems lack F_FULLFSYNC.
-            with suppress(OSError):
-                fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+        sync_descriptor(descriptor)
     finally:
         os.close(descriptor)
 

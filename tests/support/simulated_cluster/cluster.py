@@ -10,7 +10,7 @@ from rokstad.cluster.configuration import Configuration, NodeInfo
 from rokstad.cluster.events import OwnedLink
 from rokstad.cluster.replica_set import ReplicaSet, get_majority_size
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.sensor.flash import DEFAULT_CELL_COUNT
+from rokstad.sensor.flash import DEFAULT_CAPACITY
 from rokstad.simulation.scenario import RadioOutage, RadioSettings, SensorReboot
 from tests.support.simulated_cluster.clients import Clients
 from tests.support.simulated_cluster.coordinator import Coordinator
@@ -48,7 +48,7 @@ class ClusterOptions:
     max_age: int = 10
     radio: RadioSettings = field(default_factory=lambda: RadioSettings(loss=0.0))
     radio_events: Sequence[RadioOutage | SensorReboot] = ()
-    flash_cell_count: int = DEFAULT_CELL_COUNT
+    flash_capacity: int = DEFAULT_CAPACITY
 
 
 class SimulatedCluster:
@@ -76,7 +76,7 @@ class SimulatedCluster:
             configuration,
             radio=options.radio,
             events=options.radio_events,
-            flash_cell_count=options.flash_cell_count,
+            flash_capacity=options.flash_capacity,
             first_row=options.archived_count,
         )
         self.coordinator = Coordinator(scheduler, self.nodes, configuration)

@@ -30,7 +30,7 @@ class Site(Process):
         *,
         radio: RadioSettings,
         events: Sequence[RadioOutage | SensorReboot],
-        flash_cell_count: int,
+        flash_capacity: int,
         first_row: int,
     ) -> None:
         super().__init__(GATEWAY_NAME, scheduler)
@@ -52,7 +52,7 @@ class Site(Process):
                 seed=scheduler.rng.getrandbits(32),
                 start=history.start + first_row,
                 chunks=iter([history.samples[link][first_row:]]),
-                flash_cell_count=flash_cell_count,
+                flash_capacity=flash_capacity,
             )
             for link, config in self._configs.items()
         }
