@@ -94,8 +94,18 @@ def test_node_starts_from_the_administrators_copy_if_its_own_is_older(tmp_path):
     create_cluster(tmp_path, BASE.links["link-0"], base_port=10_000, node_count=3)
     store = NodeConfigurationStore(load_settings(tmp_path / "node-00"))
     initial = store.load_configuration()
-    ClusterDirectory(tmp_path).write_configurations(replace(initial, generation=3))
+    ClusterDirectory(tmp_path).write_configurations(
+        replace(initial, generation=3), codec.encode_compressed(initial.links)
+    )
     for stored_generation, expected in (2, (3, True)), (4, (4, False)):
         store.save_configuration(replace(initial, generation=stored_generation))
         copy = NodeConfigurationStore(load_settings(tmp_path / "node-00")).load_copy()
         assert (copy.configuration.generation, copy.is_provisioned) == expected
+
+
+def test_link_that_was_stored_without_a_replica_set_gets_one(tmp_path):
+    store = ConfigurationStore(tmp_path)
+    digest = store.save_inventory(codec.encode_compressed(BASE.links))
+    placements = {link: BASE.placements[link] for link in ("link-0", "link-1")}
+    store.save_configuration(replace(BASE, inventory_digest=digest, placements=placements))
+    assert store.load_configuration().placements == BASE.placements

@@ -2,24 +2,26 @@
 
 import asyncio
 import random
+import zlib
 from unittest.mock import AsyncMock, MagicMock
 
 import msgspec
 
 from rokstad.alarms.channels import EmailChannel
 from rokstad.alarms.digest import Digest, Entry
+from rokstad.cluster.configuration_requests import CommandRequest
 from rokstad.cluster.events import ChangeReady
+from rokstad.cluster.node_commands import ChangeSettings
+from rokstad.cluster.sensor_commands import AddSensors
 from rokstad.delivery import messages
 from rokstad.delivery.selection import Selection
 from rokstad.server.alarms import directory, mailer
 from rokstad.server.alarms.service import AlarmService
 from rokstad.server.connection import Frame, FrameKind
-from rokstad.server.control.configuration_encoding import encode_compressed, encode_configuration
 from rokstad.server.control.configuration_store import load_node_configuration
 from rokstad.server.control.configuration_writer import (
-    PROPOSE_CHANNEL,
+    EXECUTE_COMMAND,
     ConfigurationWriter,
-    Proposal,
 )
 from rokstad.server.delivery import calls
 from rokstad.server.replica_changes import ChangeCommitter
@@ -33,7 +35,7 @@ NESTED_PAYLOAD = b"\x81\xa1x" + b"\x91" * 100_000
 
 
 def list_requests(configuration):
-    encoded = encode_configuration(configuration)
+    commands = ChangeSettings(9), AddSensors(tuple(configuration.links["l"]))
     channel = EmailChannel(name="a", host="localhost", sender="a@b.test", recipients=("c@b.test",))
     digest = Digest("identity", [Entry((True, 1), "warning", 1.0, 0, "a", "b", "c")], {"dam": 1})
     link_poll = messages.LinkPoll(b"positions", {0: 1}, {0})
@@ -48,10 +50,7 @@ def list_requests(configuration):
         ("delivery/1/gaps", messages.SurveyRequest({"link": [0]})),
         *((directory.CHANNEL, directory.Request(["link"], each)) for each in operations),
         ("alarms.email", {"channel": channel, "digest": digest, "version": 1}),
-        (
-            PROPOSE_CHANNEL,
-            Proposal(encoded, encoded, encode_compressed(configuration.links), False),
-        ),
+        *((EXECUTE_COMMAND.channel, CommandRequest(b"id", 1, each)) for each in commands),
     ]
 
 
@@ -65,7 +64,7 @@ def test_mutated_request_is_answered_or_refused(tmp_path, monkeypatch):
     configuration = load_node_configuration(load_settings(cluster_directory / "node-00"))
     monkeypatch.setattr(mailer, "WINDOW_SECONDS", 0)
     monkeypatch.setattr(mailer.NotificationSender, "send_email", AsyncMock())
-    commit_edit = AsyncMock(return_value=configuration)
+    commit_edit = AsyncMock(side_effect=lambda request: request.record_outcome(configuration))
     monkeypatch.setattr(ConfigurationWriter, "update_configuration", commit_edit)
 
     async def send_payloads(transport):
@@ -76,12 +75,14 @@ def test_mutated_request_is_answered_or_refused(tmp_path, monkeypatch):
         for call in (calls.POLL, calls.READ, calls.GAPS):
             call.register_handler(context.transport, AsyncMock(return_value=None))
         for channel, message in list_requests(configuration):
-            peer = "admin/1" if channel == PROPOSE_CHANNEL else "node-01"
+            peer, payloads = "node-01", generate_payloads(message)
+            if channel == EXECUTE_COMMAND.channel:
+                peer, payloads = "admin/1", [b"\x02" + zlib.compress(each) for each in payloads]
             responses = [
                 await transport._execute_request(
                     peer, Frame(FrameKind.REQUEST, channel, 1, payload)
                 )
-                for payload in generate_payloads(message)
+                for payload in payloads
             ]
             assert responses[0].kind is FrameKind.RESPONSE, channel
             assert responses[1].kind is not FrameKind.RESPONSE, channel

@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import shutil
-from functools import partial
 from pathlib import Path
-from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -19,13 +17,8 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.directory import ClusterDirectory, RotationStep
 from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.admin.session import ClusterSession
 from rokstad.server.connection import Connection, Frame, FrameKind
-from rokstad.server.control.configuration_encoding import encode_compressed, encode_configuration
-from rokstad.server.control.configuration_replica import GET_CHANNEL, GET_INVENTORY_CHANNEL
-from rokstad.server.control.configuration_store import load_node_configuration
-from rokstad.server.control.configuration_writer import PROPOSE_CHANNEL
-from rokstad.server.settings import Credentials, load_settings, read_addresses
+from rokstad.server.settings import Credentials, read_addresses
 from rokstad.server.transport import PeerKind, Transport
 
 
@@ -73,53 +66,6 @@ def send_request(server_directory, client_directory, name, channel="echo", paylo
 @pytest.fixture
 def directory(tmp_path) -> Path:
     return create_directory(tmp_path / "cluster")
-
-
-@pytest.mark.parametrize("is_idempotent", [False, True])
-def test_proposal_that_one_node_cannot_commit_goes_to_another(directory, is_idempotent):
-    configuration = load_node_configuration(load_settings(directory / "node-00"))
-    encoded, recipients = encode_configuration(configuration), []
-    responses = {
-        GET_CHANNEL: encoded,
-        GET_INVENTORY_CHANNEL: encode_compressed(configuration.links),
-    }
-
-    async def answer_request(name, channel, _peer, _payload):
-        if channel != PROPOSE_CHANNEL:
-            return responses[channel]
-        recipients.append(name)
-        if name == recipients[0]:
-            raise UnavailableError("etcd is unavailable")
-        return encoded
-
-    async def send_proposal():
-        with contextlib.ExitStack() as stack:
-            for name, node in configuration.nodes.items():
-                server = stack.enter_context(create_transport(directory, name))
-                for channel in (*responses, PROPOSE_CHANNEL):
-                    handler = partial(answer_request, name, channel)
-                    server.register_request_handler(channel, handler, senders=(PeerKind.ADMIN,))
-                await server.listen("127.0.0.1", node.transport_port)
-            async with contextlib.aclosing(ClusterSession(directory, PeerKind.ADMIN)) as session:
-                await session.update_configuration(lambda base: base, is_idempotent=is_idempotent)
-
-    uvloop.run(send_proposal())
-    assert sorted(recipients) == ["node-00", "node-01"]
-
-
-def test_conflicts_do_not_count_toward_the_timeout_of_an_edit(directory):
-    configuration = load_node_configuration(load_settings(directory / "node-00"))
-    responses, timeout_seconds = [b"", b"", encode_configuration(configuration)], 0.01
-
-    async def answer_proposal(*_arguments, **_options):
-        await asyncio.sleep(2 * timeout_seconds)
-        return responses.pop(0)
-
-    session = ClusterSession(directory, PeerKind.ADMIN, timeout_seconds=timeout_seconds)
-    session.fetch_configuration = session._add_inventory = AsyncMock(return_value=configuration)
-    session.transport.send_request = answer_proposal
-    assert uvloop.run(session.update_configuration(lambda base: base)) is configuration
-    assert not responses
 
 
 def test_handler_gets_the_certified_name_and_a_large_payload(directory):

@@ -2,13 +2,14 @@
 
 import shutil
 import signal
-from functools import partial
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
-from rokstad.cluster.sensor_changes import add_sensors
+from rokstad.cluster.configuration import Role, Token
+from rokstad.cluster.node_commands import ChangeSettings
+from rokstad.cluster.sensor_commands import AddSensors
+from rokstad.cluster.token_commands import CreateToken, RevokeToken
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator
@@ -17,14 +18,13 @@ from rokstad.server.control.etcd_keys import VERSION_KEY
 from tests.support.cluster import ProcessCluster, start_cluster
 
 A, B, C = NODES = ("node-00", "node-01", "node-02")
+TOKEN = Token("successor", Role.ADMIN)
 SENSORS = [SensorInfo("sensor", "dam", "link", "strain")]
 
 
-def change_configuration(cluster: ProcessCluster, timeout_seconds=60, is_forced=False, **fields):
+def change_configuration(cluster: ProcessCluster, command, timeout_seconds=60, is_forced=False):
     with Administrator(cluster.directory, timeout_seconds=timeout_seconds) as administrator:
-        return administrator.update_configuration(
-            lambda base: replace(base, **fields), is_forced=is_forced
-        )
+        return administrator.execute_command(command, is_forced=is_forced)
 
 
 def get_etcd_generation(cluster: ProcessCluster) -> int:
@@ -42,7 +42,8 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
 
         # A revocation is confirmed on A and C. C is rolled back, and elects a leader with B.
         cluster.kill_nodes(B)
-        confirmed = change_configuration(cluster, tokens={})
+        change_configuration(cluster, CreateToken("hash", TOKEN))
+        confirmed = change_configuration(cluster, RevokeToken("admin"))
         cluster.kill_nodes(A, C)
         cluster.delete_disks(C)
         shutil.move(tmp_path / "old", cluster.get_data_directory(C))
@@ -50,7 +51,7 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
         cluster.wait_for_control_plane()
         assert get_etcd_generation(cluster) < confirmed.generation
         with pytest.raises(UnavailableError, match="may hold a newer configuration"):
-            change_configuration(cluster, timeout_seconds=2, retention_days=1)
+            change_configuration(cluster, ChangeSettings(retention_days=1), timeout_seconds=2)
 
         cluster.start_nodes(A)
         cluster.wait_until(lambda: get_etcd_generation(cluster) == confirmed.generation)
@@ -62,9 +63,8 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
             client.get_links()
 
         # Damaged files are repaired at start-up, without a change of the configuration.
-        edit = partial(add_sensors, sensors=[SensorInfo("added", "dam", "link", "strain")])
-        with Administrator(cluster.directory, timeout_seconds=60) as administrator:
-            confirmed = administrator.update_configuration(edit)
+        added = SensorInfo("added", "dam", "link", "strain")
+        confirmed = change_configuration(cluster, AddSensors((added,)))
         cluster.wait_until(lambda: cluster.read_configuration(C) == confirmed)
         cluster.kill_nodes(C)
         for path in cluster.get_data_directory(C).glob("configuration/*.bin"):
@@ -83,6 +83,6 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
         cluster.wait_for_control_plane()
         assert cluster.read_configuration(C) == confirmed
         with pytest.raises(UnavailableError, match="may hold a newer configuration"):
-            change_configuration(cluster, timeout_seconds=2, retention_days=1)
-        forced = change_configuration(cluster, is_forced=True, retention_days=1)
-        assert (forced.generation, forced.tokens) == (confirmed.generation + 1, {})
+            change_configuration(cluster, ChangeSettings(retention_days=1), timeout_seconds=2)
+        forced = change_configuration(cluster, ChangeSettings(retention_days=1), is_forced=True)
+        assert (forced.generation, forced.tokens) == (confirmed.generation + 1, {"hash": TOKEN})

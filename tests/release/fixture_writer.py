@@ -13,9 +13,9 @@ from contextlib import closing
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from rokstad.cluster.configuration import Role, Token, hash_token
+from rokstad.cluster.token_commands import CreateToken
 from rokstad.devices.file_flash import open_flash
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
@@ -79,9 +79,8 @@ def run_node(directory: Path) -> dict:
         addresses = {"sender": "a@example.org", "recipients": ["b@example.org"]}
         call_api("POST", "alarms/channels", type="email", name="mail", **server, **addresses)
         call_api("PUT", "mqtt", host=HOST, port=broker_port, tls=False)
-        tokens = {hash_token(TOKEN_SECRET): TOKEN}
         with Administrator(cluster.directory) as administrator:
-            administrator.update_configuration(lambda old: replace(old, tokens=old.tokens | tokens))
+            administrator.execute_command(CreateToken(hash_token(TOKEN_SECRET), TOKEN))
         assert cluster.start_field(scenario_path, directory / "run", "--speed=200").wait() == 0
         cluster.wait_until(lambda: any(directory.rglob("archive/*/manifest")))
         alarm_ids = [alarm["id"] for alarm in call_api("GET", "alarms")["alarms"]]

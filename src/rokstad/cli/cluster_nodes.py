@@ -55,12 +55,12 @@ def drain_node(
     force: ForceOption = False,
 ) -> None:
     """Move a node's replicas and etcd member to other nodes, and wait until they have moved."""
-    from rokstad.cluster.node_changes import cancel_drain
+    from rokstad.cluster.node_commands import CancelDrain
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         if cancel:
-            administrator.update_configuration(lambda base: cancel_drain(base, name))
+            administrator.execute_command(CancelDrain(name))
             typer.echo(f"{name} is active.")
         else:
             _print_drain_progress(name, administrator.drain_node(name, is_forced=force))
@@ -95,10 +95,11 @@ def replace_node(
 ) -> None:
     """Add a node in the same zone, wait until it runs, and remove the old one."""
     from rokstad.cluster.node_changes import get_node
+    from rokstad.cluster.node_commands import ChangeSettings
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        old = get_node(administrator.update_configuration(lambda base: base, is_forced=force), name)
+        old = get_node(administrator.execute_command(ChangeSettings(), is_forced=force), name)
         (added,) = administrator.add_nodes(
             None if host else 1, [host] if host else [], split_list(old.zone), base_port, name
         )

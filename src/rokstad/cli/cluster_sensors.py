@@ -1,16 +1,17 @@
 """The commands that add, replace, move and retire sensors."""
 
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from rokstad.cli.cluster_options import DirectoryArgument
-from rokstad.cluster.configuration import Configuration
 from rokstad.delivery.times import parse_time
 from rokstad.protocol.inventory import SensorInfo
+
+if TYPE_CHECKING:
+    from rokstad.cluster.configuration_requests import AnyCommand
 
 SensorsArgument = Annotated[list[str], typer.Argument(metavar="SENSOR_ID...")]
 TimeOption = Annotated[
@@ -18,11 +19,11 @@ TimeOption = Annotated[
 ]
 
 
-def commit_edit(directory: Path, edit: Callable[[Configuration], Configuration]) -> None:
+def commit_command(directory: Path, command: "AnyCommand") -> None:
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        generation = administrator.update_configuration(edit).generation
+        generation = administrator.execute_command(command).generation
     typer.echo(f"Configuration {generation} is on a majority of the nodes.")
 
 
@@ -41,20 +42,20 @@ def add_sensors(
     sensors: Annotated[Path, typer.Option(metavar="CSV", help="The new sensors, as sensors.csv.")],
 ) -> None:
     """Add sensors, on existing or new links."""
-    from rokstad.cluster import sensor_changes
+    from rokstad.cluster.sensor_commands import AddSensors
 
     added = read_checked_inventory(sensors)
-    commit_edit(directory, lambda base: sensor_changes.add_sensors(base, added))
+    commit_command(directory, AddSensors(tuple(added)))
 
 
 def replace_sensors(
     directory: DirectoryArgument, sensor_ids: SensorsArgument, at: TimeOption = None
 ) -> None:
     """Continue the sensors' series with new devices, which get new addresses and keys."""
-    from rokstad.cluster.sensor_changes import reinstall_sensors
+    from rokstad.cluster.sensor_commands import ReinstallSensors
 
     second = _parse_second(at)
-    commit_edit(directory, lambda base: reinstall_sensors(base, sensor_ids, second))
+    commit_command(directory, ReinstallSensors(tuple(sensor_ids), second))
 
 
 def move_sensors(
@@ -64,20 +65,20 @@ def move_sensors(
     at: TimeOption = None,
 ) -> None:
     """Continue the sensors' series on another link."""
-    from rokstad.cluster.sensor_changes import reinstall_sensors
+    from rokstad.cluster.sensor_commands import ReinstallSensors
 
     second = _parse_second(at)
-    commit_edit(directory, lambda base: reinstall_sensors(base, sensor_ids, second, link))
+    commit_command(directory, ReinstallSensors(tuple(sensor_ids), second, link))
 
 
 def retire_sensors(
     directory: DirectoryArgument, sensor_ids: SensorsArgument, at: TimeOption = None
 ) -> None:
     """End the sensors' series. Their readings stay."""
-    from rokstad.cluster import sensor_changes
+    from rokstad.cluster.sensor_commands import RetireSensors
 
     second = _parse_second(at)
-    commit_edit(directory, lambda base: sensor_changes.retire_sensors(base, sensor_ids, second))
+    commit_command(directory, RetireSensors(tuple(sensor_ids), second))
 
 
 def _parse_second(text: str | None) -> int:

@@ -4,12 +4,12 @@ from collections import Counter
 from typing import Annotated
 
 import typer
-from msgspec.structs import asdict, replace
+from msgspec import UNSET
+from msgspec.structs import asdict
 
 from rokstad.cli.cluster_options import DirectoryArgument
-from rokstad.cli.cluster_sensors import commit_edit
+from rokstad.cli.cluster_sensors import commit_command
 from rokstad.cli.output import print_json
-from rokstad.cluster.configuration import Configuration
 from rokstad.errors import InvalidInputError
 
 
@@ -45,18 +45,15 @@ def change_settings(
     replicas: Annotated[int | None, typer.Option(help="Copies of each link.")] = None,
 ) -> None:
     """Change the settings of a running cluster."""
-    from rokstad.cluster.node_changes import set_replica_count
+    from rokstad.cluster.node_commands import ChangeSettings
 
     if no_retention and retention_days is not None:
         raise InvalidInputError("--no-retention excludes --retention-days")
     if not no_retention and (retention_days, rebuild_after, replicas) == (None, None, None):
         raise InvalidInputError("no setting was given; see `rokstad cluster set --help`")
-
-    def apply_settings(configuration: Configuration) -> Configuration:
-        if no_retention or retention_days is not None:
-            configuration = replace(configuration, retention_days=retention_days)
-        if rebuild_after is not None:
-            configuration = replace(configuration, rebuild_after_seconds=rebuild_after)
-        return configuration if replicas is None else set_replica_count(configuration, replicas)
-
-    commit_edit(directory, apply_settings)
+    command = ChangeSettings(
+        retention_days=None if no_retention else retention_days or UNSET,
+        rebuild_after_seconds=rebuild_after or UNSET,
+        replica_count=UNSET if replicas is None else replicas,
+    )
+    commit_command(directory, command)

@@ -89,6 +89,14 @@ class Token(msgspec.Struct, frozen=True):
     created_at: int = 0
 
 
+class RequestOutcome(msgspec.Struct, frozen=True, array_like=True):
+    """The generation that decided a command. `refusal` is None if the command was applied."""
+
+    request_id: bytes
+    generation: int
+    refusal: str | None
+
+
 class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     """One generation of the settings that all nodes share."""
 
@@ -122,6 +130,8 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     rebuild_after_seconds: int = 600
     # Settings of higher layers, such as alarm rules, each encoded by the layer that owns it.
     documents: dict[str, bytes] = {}
+    # The latest commands of administrators, oldest first.
+    request_outcomes: tuple[RequestOutcome, ...] = ()
 
     def __repr__(self) -> str:
         """Omit `documents`, which can hold passwords, and the inventory."""
@@ -140,6 +150,10 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     def voters(self) -> frozenset[str]:
         """The nodes of which a majority must store a configuration to confirm it."""
         return frozenset(name for name, node in self.nodes.items() if node.state != "joining")
+
+    @property
+    def removed_nodes(self) -> frozenset[str]:
+        return frozenset(map(format_node_name, range(self.next_node_index))).difference(self.nodes)
 
     def is_majority(self, nodes: Iterable[str]) -> bool:
         return len(self.voters.intersection(nodes)) >= get_majority_size(len(self.voters))
@@ -217,6 +231,10 @@ def generate_token_secret() -> str:
 def hash_token(secret: str) -> str:
     """Return the key of a token. Secrets are random, so the hash needs no salt or stretching."""
     return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
+
+
+def format_node_name(index: int) -> str:
+    return f"node-{index:02d}"
 
 
 def format_url(host: str, port: int) -> str:

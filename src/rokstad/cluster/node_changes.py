@@ -4,7 +4,13 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import PORTS_PER_NODE, Configuration, NodeInfo, NodeState
+from rokstad.cluster.configuration import (
+    PORTS_PER_NODE,
+    Configuration,
+    NodeInfo,
+    NodeState,
+    format_node_name,
+)
 from rokstad.cluster.placement import (
     LinkGroup,
     choose_etcd_nodes,
@@ -28,7 +34,11 @@ def add_nodes(configuration: Configuration, added: Sequence[NodeInfo]) -> Config
         raise InvalidInputError(
             f"a cluster has at most {MAX_NODES} nodes, got {len(nodes) + len(added)}"
         )
-    for node in added:
+    for index, node in enumerate(added, configuration.next_node_index):
+        if node.name != format_node_name(index):
+            raise InvalidInputError(
+                f"the next node must be named {format_node_name(index)}, got {node.name!r}"
+            )
         if not 1 <= node.api_port <= 65536 - PORTS_PER_NODE:
             raise InvalidInputError(
                 f"the first port of {node.name} must be in [1, {65536 - PORTS_PER_NODE}], "

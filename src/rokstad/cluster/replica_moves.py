@@ -63,37 +63,6 @@ def complete_changes(changes: set[ChangeReady], configuration: Configuration) ->
     return replace(configuration, placements=configuration.placements | completed)
 
 
-def rebase_edit(
-    original: Configuration, edited: Configuration, current: Configuration
-) -> Configuration | None:
-    """Apply the edit of `original` to `current`, if only replica moves have progressed since.
-
-    Moves commit several generations per second, which would starve every other change. The result
-    has the inventory of `current`. None denotes a conflict.
-    """
-
-    def adopt_progress(configuration: Configuration) -> Configuration:
-        return replace(
-            configuration,
-            generation=current.generation,
-            updated_at_ns=current.updated_at_ns,
-            links=current.links,
-            placements=configuration.placements | current.placements,
-            placement_targets=current.placement_targets,
-        )
-
-    if original.version == current.version:
-        return replace(edited, links=current.links)
-    is_independent = (
-        edited.replica_count == original.replica_count
-        and edited.placement_targets == original.placement_targets
-        and edited.placements.items() >= original.placements.items()
-    )
-    return (
-        adopt_progress(edited) if is_independent and adopt_progress(original) == current else None
-    )
-
-
 def _can_complete_change(replicas: ReplicaSet, live_nodes: frozenset[str]) -> bool:
     is_newcomer_dead = replicas.joining is not None and replicas.joining not in live_nodes
     return replicas.is_quorum(live_nodes) and not is_newcomer_dead

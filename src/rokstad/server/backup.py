@@ -4,12 +4,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from rokstad.cluster.configuration import Configuration
 from rokstad.errors import InvalidInputError
-from rokstad.server.control.configuration_encoding import encode_compressed
-from rokstad.server.control.configuration_store import ConfigurationStore, load_node_configuration
+from rokstad.server.control.configuration_store import (
+    ConfigurationStore,
+    NodeConfigurationStore,
+    load_node_configuration,
+)
 from rokstad.server.settings import CONFIGURATION_DIRECTORY, load_settings
 from rokstad.storage.backup import MergeReport, merge_store
 from rokstad.storage.database import DATABASE_NAME
@@ -34,7 +35,9 @@ def create_backup(
     previous = _load_backup_configuration(backup_directory, configuration.cluster_id)
     backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     if previous is None or configuration.version > previous.version:
-        _save_configuration(configuration, backup_directory)
+        _open_configuration_store(backup_directory).copy_configuration(
+            configuration, NodeConfigurationStore(settings)
+        )
     return merge_store(
         source,
         backup_directory / STORE_DIRECTORY,
@@ -63,7 +66,9 @@ def restore_backup(
         report_progress=report_progress,
     )
     if configuration.version > current.version:
-        _save_configuration(configuration, settings.data_directory)
+        NodeConfigurationStore(settings).copy_configuration(
+            configuration, _open_configuration_store(backup_directory)
+        )
     return report
 
 
@@ -76,7 +81,7 @@ def _require_store(directory: Path) -> Path:
 
 def _load_backup_configuration(directory: Path, cluster_id: str) -> Configuration | None:
     try:
-        configuration = ConfigurationStore(directory / CONFIGURATION_DIRECTORY).load_configuration()
+        configuration = _open_configuration_store(directory).load_configuration()
     except FileNotFoundError:
         return None
     # Records are keyed by link and address, which denote other sensors in another cluster.
@@ -87,7 +92,5 @@ def _load_backup_configuration(directory: Path, cluster_id: str) -> Configuratio
     return configuration
 
 
-def _save_configuration(configuration: Configuration, directory: Path) -> None:
-    store = ConfigurationStore(directory / CONFIGURATION_DIRECTORY)
-    digest = store.save_inventory(encode_compressed(configuration.links))
-    store.save_configuration(replace(configuration, inventory_digest=digest))
+def _open_configuration_store(directory: Path) -> ConfigurationStore:
+    return ConfigurationStore(directory / CONFIGURATION_DIRECTORY)

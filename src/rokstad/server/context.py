@@ -33,8 +33,8 @@ class NodeContext:
     transport: Transport
     store: "Store"
     configuration: Configuration
-    # Applies a pure edit, possibly several times, and returns the result once a majority of
-    # nodes has it on disk. Raises the edit's `InvalidInputError`, or `UnavailableError`.
+    # Applies a pure edit to the newest configuration, and returns once a majority of nodes has the
+    # result on disk. Raises `InvalidInputError`, or `UnavailableError` if the outcome is unknown.
     update_configuration: Callable[[ConfigurationEdit], Awaitable[Configuration]]
     # Whether this node's lease is certainly valid, so that `owners` is not stale. An owner that
     # was fenced by a higher epoch must not pick another epoch unless this returns True.

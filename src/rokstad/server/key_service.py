@@ -9,10 +9,10 @@ import msgspec
 import structlog
 
 from rokstad.server.admin.certificates import get_expiry_time
+from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.transport import PeerKind
 
-KEY_STATUS_CHANNEL = "keys.status"
 _CHECK_SECONDS = 2.0
 _EXPIRY_WARNING = timedelta(days=90)
 _WARNING_INTERVAL_SECONDS = 3600.0
@@ -27,6 +27,9 @@ class KeyStatus(msgspec.Struct, frozen=True):
     radio_key_digest: bytes
 
 
+KEY_STATUS = Call("keys.status", type(None), KeyStatus, senders=(PeerKind.ADMIN,))
+
+
 class KeyService:
     """New connections use new TLS files by themselves. This service handles the open ones."""
 
@@ -36,9 +39,7 @@ class KeyService:
         self._loaded_digest = self._checked_digest = self._credentials.compute_digest()
         self._authorities = self._credentials.read_authorities()
         self.expiry_time = get_expiry_time(self._credentials.identity_file.read_bytes())
-        context.transport.register_request_handler(
-            KEY_STATUS_CHANNEL, self._answer_status, senders=(PeerKind.ADMIN,)
-        )
+        KEY_STATUS.register_handler(context.transport, self._answer_status)
 
     async def run(self) -> None:
         """Check the files until cancelled."""
@@ -66,5 +67,5 @@ class KeyService:
         self._authorities, self._loaded_digest = authorities, self._checked_digest
         _logger.info("certificates_loaded", expires_at=self.expiry_time.isoformat())
 
-    async def _answer_status(self, _peer: str, _payload: bytes) -> bytes:
-        return msgspec.msgpack.encode(KeyStatus(self._loaded_digest, self._radio_key_digest))
+    async def _answer_status(self, _request: None) -> KeyStatus:
+        return KeyStatus(self._loaded_digest, self._radio_key_digest)

@@ -7,18 +7,19 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
-import msgspec
 from msgspec.structs import replace
 
-from rokstad.cluster import node_changes, sensor_changes
+from rokstad.cluster import node_changes
 from rokstad.cluster.configuration import Configuration, NodeInfo
-from rokstad.errors import UnavailableError
+from rokstad.cluster.configuration_requests import AnyCommand
+from rokstad.cluster.node_commands import AddNodes, DrainNode, RemoveNode
+from rokstad.cluster.sensor_commands import RotateLinkKey
+from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server.admin.creation import list_hosts
 from rokstad.server.admin.directory import ClusterDirectory, plan_nodes
 from rokstad.server.admin.session import ClusterSession
-from rokstad.server.context import ConfigurationEdit
-from rokstad.server.key_service import KEY_STATUS_CHANNEL, KeyStatus
+from rokstad.server.key_service import KEY_STATUS, KeyStatus
 from rokstad.server.settings import SENSOR_DIRECTORY, Credentials, read_radio_key
 from rokstad.server.transport import PeerKind
 
@@ -44,14 +45,8 @@ class Administrator:
     def fetch_configuration(self) -> Configuration:
         return self._runner.run(self._session.fetch_configuration())
 
-    def update_configuration(
-        self, edit: ConfigurationEdit, *, is_forced: bool = False, is_idempotent: bool = False
-    ) -> Configuration:
-        return self._runner.run(
-            self._session.update_configuration(
-                edit, is_forced=is_forced, is_idempotent=is_idempotent
-            )
-        )
+    def execute_command(self, command: AnyCommand, *, is_forced: bool = False) -> Configuration:
+        return self._runner.run(self._session.execute_command(command, is_forced=is_forced))
 
     def add_nodes(
         self,
@@ -63,18 +58,24 @@ class Administrator:
     ) -> list[NodeInfo]:
         """Register nodes and write their directories. They get replicas once they run."""
         all_hosts = list_hosts(node_count, hosts)
-
-        def add_planned_nodes(configuration: Configuration) -> Configuration:
-            first_port = min(node.api_port for node in configuration.nodes.values())
-            port = first_port if base_port is None else base_port
-            nodes = plan_nodes(configuration, all_hosts, zones, port)
-            return node_changes.add_nodes(
-                configuration,
-                [replace(node, state="joining", predecessor=predecessor) for node in nodes],
+        while True:
+            base = self.fetch_configuration()
+            first_port = min(node.api_port for node in base.nodes.values())
+            nodes = tuple(
+                replace(node, state="joining", predecessor=predecessor)
+                for node in plan_nodes(
+                    base, all_hosts, zones, first_port if base_port is None else base_port
+                )
             )
-
-        configuration = self.update_configuration(add_planned_nodes)
-        names = list(configuration.nodes)[-len(all_hosts) :]
+            try:
+                configuration = self.execute_command(AddNodes(nodes))
+                break
+            except InvalidInputError:
+                # Plan again only if a concurrent command has taken the names.
+                if self.fetch_configuration().next_node_index == base.next_node_index:
+                    raise
+        names = [node.name for node in nodes]
+        self._write_configurations(configuration)
         self._directory.write_nodes(configuration, names, is_local=not hosts)
         self._directory.write_addresses(configuration)
         return [configuration.nodes[name] for name in names]
@@ -83,11 +84,7 @@ class Administrator:
         self, name: str, *, is_removal: bool = False, is_forced: bool = False
     ) -> Iterator[int]:
         """Begin a drain, and yield the number of assignments left until it is zero."""
-        configuration = self.update_configuration(
-            lambda base: node_changes.drain_node(base, name, is_removal=is_removal),
-            is_forced=is_forced,
-            is_idempotent=True,
-        )
+        configuration = self.execute_command(DrainNode(name, is_removal), is_forced=is_forced)
         while remaining_count := node_changes.count_assignments(configuration, name):
             yield remaining_count
             time.sleep(_POLL_SECONDS)
@@ -95,12 +92,9 @@ class Administrator:
 
     def remove_node(self, name: str) -> None:
         """Remove a drained node. If it runs, it exits."""
-        configuration = self.update_configuration(
-            lambda base: node_changes.remove_node(base, name) if name in base.nodes else base,
-            is_idempotent=True,
-        )
+        configuration = self.execute_command(RemoveNode(name))
         self._directory.write_addresses(configuration)
-        self._directory.write_configurations(configuration)
+        self._write_configurations(configuration)
         self._directory.retire_node(name)
 
     def confirm_certificates(self) -> None:
@@ -120,17 +114,18 @@ class Administrator:
                 lambda _, status: status.radio_key_digest == digest,
                 "the current radio.key; copy it there and restart the node",
             )
-        return self.update_configuration(
-            lambda base: sensor_changes.rotate_link_key(base, link, index)
-        )
+        return self.execute_command(RotateLinkKey(link, index))
+
+    def _write_configurations(self, configuration: Configuration) -> None:
+        self._directory.write_configurations(configuration, self._session.inventory_data)
 
     def _confirm_keys(self, is_current: Callable[[str, KeyStatus], bool], description: str) -> None:
         pending = set(self.fetch_configuration().nodes)
         deadline = time.monotonic() + self._timeout_seconds
         while True:
-            request = self._session.transport.gather_responses(pending, KEY_STATUS_CHANNEL, b"")
-            for name, response in self._runner.run(request).items():
-                if is_current(name, msgspec.msgpack.decode(response, type=KeyStatus)):
+            request = KEY_STATUS.gather_replies(self._session.transport, pending, None)
+            for name, status in self._runner.run(request).items():
+                if is_current(name, status):
                     pending.remove(name)
             if not pending:
                 return

@@ -18,6 +18,7 @@ from rokstad.cluster.configuration import (
     NodeInfo,
     Role,
     Token,
+    format_node_name,
     generate_token_secret,
     hash_token,
 )
@@ -58,7 +59,7 @@ def plan_nodes(
         used_ports = [node.api_port for node in nodes if _identify_machine(node.host) == machine]
         while any(abs(port - used_port) < PORTS_PER_NODE for used_port in used_ports):
             port += PORTS_PER_NODE
-        name = f"node-{configuration.next_node_index + index:02d}"
+        name = format_node_name(configuration.next_node_index + index)
         nodes.append(NodeInfo(name, host, port, zones[index]))
     return nodes[len(configuration.nodes) :]
 
@@ -93,6 +94,7 @@ class ClusterDirectory:
         for purpose in (_NODE_AUTHORITY, _CLIENT_AUTHORITY):
             write_private_file(self._get_authority_path(purpose), create_authority(purpose))
         self.renew_certificates([])
+        self.write_configurations(configuration, encode_compressed(configuration.links))
         self.write_nodes(configuration, list(configuration.nodes), is_local=is_local)
         self.write_addresses(configuration, secret)
 
@@ -100,7 +102,6 @@ class ClusterDirectory:
         self, configuration: Configuration, names: Sequence[str], *, is_local: bool
     ) -> None:
         """Write the directories of nodes. Local ones listen on the loopback interface only."""
-        self.write_configurations(configuration)
         for name in names:
             node, directory = configuration.nodes[name], self.path / name
             listen_host = node.host if is_local else "::" if ":" in node.host else "0.0.0.0"
@@ -112,9 +113,8 @@ class ClusterDirectory:
             self._issue_node_identity(node)
         self._write_trust([configuration.nodes[name] for name in names])
 
-    def write_configurations(self, configuration: Configuration) -> None:
+    def write_configurations(self, configuration: Configuration, inventory_data: bytes) -> None:
         """Write the copies from which nodes start if their data directories are empty or older."""
-        inventory_data = encode_compressed(configuration.links)
         for name in configuration.nodes:
             store = ConfigurationStore(self.path / name / settings.CONFIGURATION_DIRECTORY)
             digest = store.save_inventory(inventory_data)

@@ -1,32 +1,30 @@
 """A gateway's or an administrator's access to the configuration of a running cluster."""
 
 import asyncio
+import secrets
 import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from rokstad.cluster.configuration import Configuration, Inventory
 from rokstad.cluster.configuration_protocol import TRANSFER_TIMEOUT_SECONDS
+from rokstad.cluster.configuration_requests import AnyCommand, CommandRequest
 from rokstad.errors import UnavailableError
-from rokstad.server.context import ConfigurationEdit
 from rokstad.server.control.configuration_encoding import (
-    decode_compressed,
     decode_inventory,
-    encode_compressed,
-    encode_configuration,
 )
-from rokstad.server.control.configuration_replica import GET_CHANNEL, GET_INVENTORY_CHANNEL
-from rokstad.server.control.configuration_writer import PROPOSE_CHANNEL, Proposal
+from rokstad.server.control.configuration_replica import (
+    GET_CONFIGURATION,
+    GET_INVENTORY,
+)
+from rokstad.server.control.configuration_writer import EXECUTE_COMMAND
 from rokstad.server.settings import Credentials, read_addresses
 from rokstad.server.transport import PeerKind, Transport
 
 _RETRY_SECONDS = 0.25
-# An edit of the placement conflicts with each step of the replica moves that are in progress.
-_CONFLICT_TIMEOUT_SECONDS = 600.0
 
 
 class ClusterSession:
@@ -35,6 +33,8 @@ class ClusterSession:
     def __init__(self, directory: Path, kind: PeerKind, *, timeout_seconds: float = 30.0) -> None:
         self.nodes = read_addresses(directory / kind)
         self.transport = Transport(kind, Credentials(directory / kind), self.nodes)
+        # The encoded inventory of the latest configuration that was returned with one.
+        self.inventory_data = b""
         self._timeout_seconds = timeout_seconds
         self._version = (0, 0)
         self._source = ""
@@ -56,74 +56,40 @@ class ClusterSession:
                     raise
                 await asyncio.sleep(_RETRY_SECONDS)
 
-    async def update_configuration(
-        self, edit: ConfigurationEdit, *, is_forced: bool = False, is_idempotent: bool = False
+    async def execute_command(
+        self, command: AnyCommand, *, is_forced: bool = False
     ) -> Configuration:
-        """Apply `edit`, again after each conflict, and return the confirmed configuration.
+        """Apply `command` once, through any node, and return a configuration that includes it.
 
-        With `is_idempotent`, it is also applied again, through any node, if its outcome is unknown.
+        After `InvalidInputError` it never takes effect. After `UnavailableError` it still may.
         """
+        generation = (await self.fetch_configuration(has_inventory=False)).generation
+        request = CommandRequest(secrets.token_bytes(16), generation, command, is_forced)
         deadline = time.monotonic() + self._timeout_seconds
-        conflict_deadline = deadline + _CONFLICT_TIMEOUT_SECONDS
-        while time.monotonic() < conflict_deadline:
-            base = await self.fetch_configuration()
-            edited = edit(base)
-            inventory_data = None if edited.links is base.links else encode_compressed(edited.links)
-            proposal = Proposal(
-                encode_configuration(base), encode_configuration(edited), inventory_data, is_forced
-            )
-            try:
-                response = await self._send_proposal(
-                    msgspec.msgpack.encode(proposal), 0.0 if is_idempotent else deadline
-                )
-            except UnavailableError:
-                await asyncio.sleep(_RETRY_SECONDS)
-                if not is_idempotent or time.monotonic() >= deadline:
-                    raise
-                continue
-            if response:
-                return await self._add_inventory(decode_compressed(response, Configuration))
-            # A conflict shows that the cluster is available, so its timeout begins again.
-            deadline = time.monotonic() + self._timeout_seconds
-        raise UnavailableError("the configuration is changing too quickly; try again")
-
-    async def _send_proposal(self, proposal: bytes, deadline: float) -> bytes:
-        """A committed proposal conflicts with itself, so repeating it cannot apply it twice."""
-        failure: UnavailableError | None = None
         while True:
             try:
-                response = await self.transport.send_request(
-                    self._source,
-                    PROPOSE_CHANNEL,
-                    proposal,
-                    timeout_seconds=TRANSFER_TIMEOUT_SECONDS,
+                committed = await EXECUTE_COMMAND.send_request(
+                    self.transport, self._source, request, TRANSFER_TIMEOUT_SECONDS
                 )
-            except UnavailableError as error:
+                return await self._add_inventory(committed)
+            except UnavailableError:
                 self._failure_counts[self._source] += 1
                 if time.monotonic() > deadline:
                     raise
-                failure = error
-                await asyncio.sleep(_RETRY_SECONDS)
-                with suppress(UnavailableError):
-                    await self._fetch_newest()
-                continue
-            if failure and not response:
-                raise UnavailableError(
-                    f"{failure}; the configuration has changed since, possibly by this command: "
-                    "check with `rokstad cluster show`"
-                )
-            return response
+            request = replace(request, is_retry=True)
+            await asyncio.sleep(_RETRY_SECONDS)
+            with suppress(UnavailableError):
+                await self._fetch_newest()
 
     async def _fetch_newest(self) -> Configuration:
-        responses = await self.transport.gather_responses(
+        copies = await GET_CONFIGURATION.gather_replies(
+            self.transport,
             self.nodes,
-            GET_CHANNEL,
-            b"",
+            None,
             timeout_seconds=5,
-            is_sufficient=lambda responses: 2 * len(responses) > len(self.nodes),
+            is_sufficient=lambda copies: 2 * len(copies) > len(self.nodes),
         )
-        copies = {name: decode_compressed(data, Configuration) for name, data in responses.items()}
-        # An isolated node also answers, but its proposals fail.
+        # An isolated node also answers, but it cannot commit a command.
         source = max(
             copies,
             key=lambda name: (copies[name].version, -self._failure_counts[name]),
@@ -141,11 +107,8 @@ class ClusterSession:
     async def _add_inventory(self, configuration: Configuration) -> Configuration:
         digest = configuration.inventory_digest
         if digest != self._inventory[0]:
-            data = await self.transport.send_request(
-                self._source,
-                GET_INVENTORY_CHANNEL,
-                digest.encode(),
-                timeout_seconds=TRANSFER_TIMEOUT_SECONDS,
+            self.inventory_data = await GET_INVENTORY.send_request(
+                self.transport, self._source, digest, TRANSFER_TIMEOUT_SECONDS
             )
-            self._inventory = digest, decode_inventory(data, self._inventory[1])
+            self._inventory = digest, decode_inventory(self.inventory_data, self._inventory[1])
         return replace(configuration, links=self._inventory[1])

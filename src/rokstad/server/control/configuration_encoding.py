@@ -16,10 +16,15 @@ from rokstad.cluster.configuration_copy import CopyUpdate
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.sensor_columns import SensorColumns
+from rokstad.server.calls import Call
 
+_Request = TypeVar("_Request")
+_Reply = TypeVar("_Reply")
 _Value = TypeVar("_Value")
 
-_FORMAT_VERSION = b"\x01"
+_FORMAT_VERSION = b"\x02"
+# Version 2 adds fields with defaults. A reader of version 1 would drop them, so it must refuse.
+_READABLE_VERSIONS = (b"\x01", _FORMAT_VERSION)
 _MAX_DECOMPRESSED_BYTES = 1 << 30
 # About 70,000 sensors. A larger inventory is kept in columns, which are slower to access.
 _MAX_EXPANDED_INVENTORY_BYTES = 10 << 20
@@ -35,8 +40,10 @@ def encode_compressed(value: object) -> bytes:
 
 def decode_compressed(data: bytes, value_type: type[_Value]) -> _Value:
     """Raises `InvalidInputError` if `data` is damaged or has another format version."""
-    if data[:1] != _FORMAT_VERSION:
-        raise InvalidInputError(f"expected format version {_FORMAT_VERSION!r}, got {data[:1]!r}")
+    if data[:1] not in _READABLE_VERSIONS:
+        raise InvalidInputError(
+            f"expected a format version in {_READABLE_VERSIONS}, got {data[:1]!r}"
+        )
     try:
         decompressor = zlib.decompressobj()
         content = decompressor.decompress(data[1:], _MAX_DECOMPRESSED_BYTES)
@@ -45,6 +52,16 @@ def decode_compressed(data: bytes, value_type: type[_Value]) -> _Value:
         return msgspec.msgpack.decode(content, type=value_type)
     except (zlib.error, *DECODE_ERRORS) as error:
         raise InvalidInputError(f"damaged configuration data: {error}") from error
+
+
+class CompressedCall(Call[_Request, _Reply]):
+    """A call whose messages have the encoding of the configuration."""
+
+    def encode_message(self, value: object) -> bytes:
+        return encode_compressed(value)
+
+    def decode_message(self, data: bytes, value_type: type[_Value]) -> _Value:
+        return decode_compressed(data, value_type)
 
 
 def encode_configuration(configuration: Configuration) -> bytes:

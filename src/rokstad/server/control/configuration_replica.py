@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import TypeVar, cast
 
 import structlog
@@ -12,21 +12,23 @@ from rokstad.cluster.configuration import Configuration, Freshness
 from rokstad.cluster.configuration_copy import ConfigurationCopy, CopyReport, CopyUpdate
 from rokstad.cluster.configuration_protocol import Operation, Reports, Round, synchronize_copy
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
+from rokstad.server.calls import Call
 from rokstad.server.control.configuration_encoding import (
-    decode_compressed,
+    CompressedCall,
     decode_inventory,
-    encode_compressed,
-    encode_configuration,
     remove_inventories,
 )
 from rokstad.server.control.configuration_store import NodeConfigurationStore
 from rokstad.server.transport import PeerKind, Transport, get_peer_kind
 
-GET_CHANNEL = "configuration.get"
-GET_INVENTORY_CHANNEL = "inventory.get"
-PUT_INVENTORY_CHANNEL = "inventory.put"
-_FORCE_CHANNEL = "configuration.force"
-_UPDATE_CHANNEL = "configuration.update"
+GET_CONFIGURATION = CompressedCall(
+    "configuration.get", type(None), Configuration, senders=(PeerKind.GATEWAY, PeerKind.ADMIN)
+)
+# From the digest of an inventory to its encoding.
+GET_INVENTORY = Call("inventory.get", str, bytes, senders=tuple(PeerKind))
+PUT_INVENTORY = Call("inventory.put", bytes, type(None))
+_FORCE_RECOVERY = Call("configuration.force", type(None), type(None))
+_UPDATE_COPY = CompressedCall("configuration.update", CopyUpdate, CopyReport)
 
 _Result = TypeVar("_Result")
 
@@ -51,12 +53,11 @@ class ConfigurationReplica:
         self._synced = CopyUpdate()
         self._sync_error = ""
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
-        register = transport.register_request_handler
-        register(_UPDATE_CHANNEL, self._answer_update)
-        register(_FORCE_CHANNEL, self._answer_force)
-        register(GET_CHANNEL, self._answer_get, senders=(PeerKind.GATEWAY, PeerKind.ADMIN))
-        register(GET_INVENTORY_CHANNEL, self._answer_get_inventory, senders=tuple(PeerKind))
-        register(PUT_INVENTORY_CHANNEL, self._answer_put_inventory)
+        _UPDATE_COPY.register_peer_handler(transport, self._answer_update)
+        _FORCE_RECOVERY.register_handler(transport, self._answer_force)
+        GET_CONFIGURATION.register_peer_handler(transport, self._answer_get)
+        GET_INVENTORY.register_handler(transport, self._answer_get_inventory)
+        PUT_INVENTORY.register_handler(transport, self._save_inventory)
 
     @property
     def is_recovered(self) -> bool:
@@ -81,8 +82,8 @@ class ConfigurationReplica:
 
     async def force_recovery(self) -> None:
         """Declare the reachable copies complete, giving up whatever only the others hold."""
-        await self._transport.gather_responses(
-            self.copy.configuration.nodes, _FORCE_CHANNEL, b"", timeout_seconds=10
+        await _FORCE_RECOVERY.gather_replies(
+            self._transport, self.copy.configuration.nodes, None, timeout_seconds=10
         )
 
     async def apply_update(self, update: CopyUpdate, source: str) -> None:
@@ -109,21 +110,13 @@ class ConfigurationReplica:
                 self._sync_error = str(error)
 
     async def _perform_round(self, next_round: Round) -> Reports:
-        reports: dict[str, CopyReport] = {}
-
-        def decode_reports(responses: Mapping[str, bytes]) -> Reports:
-            for name in responses.keys() - reports.keys():
-                reports[name] = decode_compressed(responses[name], CopyReport)
-            return reports
-
-        responses = await self._transport.gather_responses(
+        return await _UPDATE_COPY.gather_replies(
+            self._transport,
             next_round.nodes,
-            _UPDATE_CHANNEL,
-            encode_compressed(remove_inventories(next_round.update)),
-            timeout_seconds=next_round.timeout_seconds,
-            is_sufficient=lambda responses: next_round.is_sufficient(decode_reports(responses)),
+            remove_inventories(next_round.update),
+            next_round.timeout_seconds,
+            next_round.is_sufficient,
         )
-        return decode_reports(responses)
 
     async def _attach_inventory(self, offered: Configuration, source: str) -> Configuration:
         current = self.copy.configuration
@@ -160,13 +153,12 @@ class ConfigurationReplica:
         digest = configuration.inventory_digest
         for node in dict.fromkeys([self.copy.name, source, *configuration.nodes]):
             with contextlib.suppress(RokstadError):
-                return await self._transport.send_request(
-                    node, GET_INVENTORY_CHANNEL, digest.encode(), timeout_seconds=10
+                return await GET_INVENTORY.send_request(
+                    self._transport, node, digest, timeout_seconds=10
                 )
         raise UnavailableError(f"no reachable node has the inventory {digest}")
 
-    async def _answer_update(self, peer: str, payload: bytes) -> bytes:
-        update = decode_compressed(payload, CopyUpdate)
+    async def _answer_update(self, peer: str, update: CopyUpdate) -> CopyReport:
         if update.acceptor or update.configuration:
             # A cancellation would release the lock while a thread still writes.
             await asyncio.shield(self.apply_update(update, peer))
@@ -174,32 +166,26 @@ class ConfigurationReplica:
         report = self.copy.create_report(update, is_synced=is_synced)
         if report.content:
             report = replace(report, content=remove_inventories(report.content))
-        return encode_compressed(report)
+        return report
 
-    async def _answer_force(self, _peer: str, _payload: bytes) -> bytes:
+    async def _answer_force(self, _request: None) -> None:
         if not await self.synchronize_copy() and self.copy.freshness is Freshness.CURRENT:
             _logger.warning("configuration_recovery_forced")
             self.copy.freshness = Freshness.RECOVERED
             self._on_change()
-        return b""
 
-    async def _answer_get(self, peer: str, _payload: bytes) -> bytes:
-        kind, configuration = get_peer_kind(peer), self.copy.configuration
+    async def _answer_get(self, peer: str, _request: None) -> Configuration:
+        configuration = replace(self.copy.configuration, links={})
         if self.copy.freshness is Freshness.UNCHECKED:
             raise UnavailableError("it has not yet reached a majority of the nodes")
-        if kind is PeerKind.GATEWAY:
-            return encode_configuration(replace(configuration, tokens={}, documents={}))
-        return encode_configuration(configuration)
+        if get_peer_kind(peer) is PeerKind.GATEWAY:
+            return replace(configuration, tokens={}, documents={}, request_outcomes=())
+        return configuration
 
-    async def _answer_get_inventory(self, _peer: str, payload: bytes) -> bytes:
-        digest = payload.decode(errors="replace")
+    async def _answer_get_inventory(self, digest: str) -> bytes:
         try:
             return await asyncio.to_thread(self._store.read_inventory, digest)
         except (OSError, InvalidInputError):
             if digest == self.copy.configuration.inventory_digest:
                 self._synced = replace(self._synced, configuration=None)
             raise
-
-    async def _answer_put_inventory(self, _peer: str, payload: bytes) -> bytes:
-        await self._save_inventory(payload)
-        return b""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from rokstad.cluster.configuration import Configuration
 from rokstad.cluster.configuration_copy import AcceptorState, ConfigurationCopy
+from rokstad.cluster.placement import place_new_links
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.server.control.configuration_encoding import (
     compute_digest,
@@ -55,6 +56,13 @@ class ConfigurationStore:
             if path.stat().st_mtime < time.time() - _UNUSED_INVENTORY_SECONDS:
                 path.unlink()
 
+    def copy_configuration(
+        self, configuration: Configuration, source: "ConfigurationStore"
+    ) -> None:
+        """Sync a configuration of `source`. A new encoding could change the inventory digest."""
+        self.save_inventory(source.read_inventory(configuration.inventory_digest))
+        self.save_configuration(configuration)
+
     def has_inventory(self, digest: str) -> bool:
         """Return whether the inventory is intact in this directory."""
         try:
@@ -76,7 +84,10 @@ class ConfigurationStore:
 
     def _attach_inventory(self, configuration: Configuration) -> Configuration:
         inventory_data = self.read_inventory(configuration.inventory_digest)
-        return replace(configuration, links=decode_inventory(inventory_data, {}))
+        configuration = replace(configuration, links=decode_inventory(inventory_data, {}))
+        # Release 0.1.0 could commit a link without a replica set. Every node chooses the same one.
+        is_placed = configuration.links.keys() <= configuration.placements.keys()
+        return configuration if is_placed else place_new_links(configuration)
 
     def _get_inventory_path(self, digest: str) -> Path:
         if not digest.isalnum():

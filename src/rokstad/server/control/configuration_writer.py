@@ -1,10 +1,10 @@
-"""Commits the edits of this node and of administrators."""
+"""Commits the edits of this node and the commands of administrators."""
 
 import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Collection
 
 import msgspec
 from msgspec.structs import replace
@@ -16,48 +16,37 @@ from rokstad.cluster.configuration_protocol import (
     commit_change,
     prepare_change,
 )
-from rokstad.cluster.replica_moves import rebase_edit
+from rokstad.cluster.configuration_requests import CommandRequest
+from rokstad.cluster.configuration_validation import validate_successor
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
 from rokstad.server.context import ConfigurationEdit
 from rokstad.server.control.configuration_encoding import (
+    CompressedCall,
     compute_digest,
-    decode_compressed,
-    decode_inventory,
     encode_compressed,
     encode_configuration,
 )
-from rokstad.server.control.configuration_replica import PUT_INVENTORY_CHANNEL, ConfigurationReplica
+from rokstad.server.control.configuration_replica import (
+    PUT_INVENTORY,
+    ConfigurationReplica,
+)
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_keys import LOCK_KEY, VERSION_KEY
 from rokstad.server.control.etcd_lock import hold_lock
 from rokstad.server.transport import PeerKind, Transport
 
-PROPOSE_CHANNEL = "configuration.propose"
+EXECUTE_COMMAND = CompressedCall(
+    "configuration.execute", CommandRequest, Configuration, senders=(PeerKind.ADMIN,)
+)
 # Every change sends the whole configuration to every node.
 MAX_CONFIGURATION_BYTES = 1 << 20
 
-_PendingEdit = tuple[ConfigurationEdit, asyncio.Future[Configuration]]
-_EditErrors = dict[asyncio.Future[Configuration], RokstadError]
-
-
-class Proposal(msgspec.Struct):
-    """An administrator's configuration before and after an edit.
-
-    The response is the committed configuration, or empty if a concurrent change conflicts with it.
-    """
-
-    base_data: bytes
-    configuration_data: bytes
-    inventory_data: bytes | None
-    is_forced: bool
-
-
-class _VersionConflictError(RokstadError):
-    pass
+_Change = ConfigurationEdit | CommandRequest
+_PendingChange = tuple[_Change, asyncio.Future[Configuration]]
 
 
 class ConfigurationWriter:
-    """Commits concurrent edits of this node as one generation."""
+    """Applies each change to the newest configuration, and commits it as one generation."""
 
     def __init__(
         self, replica: ConfigurationReplica, transport: Transport, etcd: EtcdClient
@@ -66,21 +55,27 @@ class ConfigurationWriter:
         self._transport = transport
         self._etcd = etcd
         self._rng = random.Random()
-        self._queue: asyncio.Queue[_PendingEdit] = asyncio.Queue()
-        transport.register_request_handler(
-            PROPOSE_CHANNEL, self._answer_proposal, senders=(PeerKind.ADMIN,)
-        )
+        self._queue: asyncio.Queue[_PendingChange] = asyncio.Queue()
+        EXECUTE_COMMAND.register_handler(transport, self._answer_request)
 
-    async def update_configuration(self, edit: ConfigurationEdit) -> Configuration:
+    async def update_configuration(self, change: _Change) -> Configuration:
         result = asyncio.Future[Configuration]()
-        self._queue.put_nowait((edit, result))
+        self._queue.put_nowait((change, result))
         return await result
 
     async def run(self) -> None:
         while True:
-            edits = [await self._queue.get()]
-            edits += [self._queue.get_nowait() for _ in range(self._queue.qsize())]
-            await self._commit_edits(edits)
+            pending = [await self._queue.get()]
+            pending += [self._queue.get_nowait() for _ in range(self._queue.qsize())]
+            try:
+                async with hold_lock(self._etcd, LOCK_KEY):
+                    for change, result in pending:
+                        if not result.cancelled():
+                            await self._resolve_change(change, result)
+            except RokstadError as error:
+                for _, result in pending:
+                    if not result.done():
+                        result.set_exception(error)
 
     def encode_version(self) -> bytes:
         """Return the value that `VERSION_KEY` has if it agrees with this node."""
@@ -92,89 +87,85 @@ class ConfigurationWriter:
         if entry.value != self.encode_version():
             await self._etcd.compare_and_put(entry, self.encode_version())
 
-    async def _commit_edits(self, edits: list[_PendingEdit]) -> None:
+    async def _resolve_change(self, change: _Change, result: asyncio.Future[Configuration]) -> None:
         try:
-            async with hold_lock(self._etcd, LOCK_KEY):
-                errors = await self._commit_generation(edits)
-                with contextlib.suppress(UnavailableError):
-                    await self.publish_version()
-        except RokstadError as error:
-            errors = {result: error for _, result in edits}
-        for result in (result for _, result in edits if not result.done()):
-            if result in errors:
-                result.set_exception(errors[result])
-            else:
-                result.set_result(self._replica.copy.configuration)
+            await self._commit_generation(change)
+        except InvalidInputError as error:
+            if not result.cancelled():
+                result.set_exception(error)
+            return
+        with contextlib.suppress(UnavailableError):
+            await self.publish_version()
+        if not result.cancelled():
+            result.set_result(self._replica.copy.configuration)
 
-    async def _commit_generation(self, edits: list[_PendingEdit]) -> _EditErrors:
+    async def _commit_generation(self, change: _Change) -> None:
         replica = self._replica
         ballot, base = await replica.run_operation(prepare_change(replica.copy, self._rng))
-        edited, errors = _apply_edits(base, edits)
+        if isinstance(change, CommandRequest):
+            # A command can scan the whole inventory.
+            edited = await asyncio.to_thread(_apply_request, change, base)
+        else:
+            edited = _apply_edit(change, base)
         if edited == base:
-            return errors
-        if (size := len(encode_configuration(edited))) > MAX_CONFIGURATION_BYTES:
-            raise InvalidInputError(
-                f"the compressed configuration must be at most {MAX_CONFIGURATION_BYTES} bytes, "
-                f"got {size}"
-            )
+            return
         if edited.links is not base.links:
             edited = replace(edited, inventory_digest=await self._store_inventory(base, edited))
         edited = replace(edited, generation=base.generation + 1, updated_at_ns=time.time_ns())
         await replica.run_operation(commit_change(ballot, base, edited))
         await replica.apply_update(CopyUpdate(configuration=edited), replica.copy.name)
-        return errors
 
     async def _store_inventory(self, base: Configuration, edited: Configuration) -> str:
         """Sync the inventory of `edited` on a majority, and return its digest."""
 
-        def is_confirmed(responses: Mapping[str, bytes]) -> bool:
-            return base.is_majority(responses) and edited.is_majority(responses)
+        def is_confirmed(nodes: Collection[str]) -> bool:
+            return base.is_majority(nodes) and edited.is_majority(nodes)
 
         data = await asyncio.to_thread(encode_compressed, edited.links)
-        responses = await self._transport.gather_responses(
-            base.nodes,
-            PUT_INVENTORY_CHANNEL,
-            data,
-            timeout_seconds=TRANSFER_TIMEOUT_SECONDS,
-            is_sufficient=is_confirmed,
+        replies = await PUT_INVENTORY.gather_replies(
+            self._transport, base.nodes, data, TRANSFER_TIMEOUT_SECONDS, is_confirmed
         )
-        if not is_confirmed(responses):
+        if not is_confirmed(replies):
             raise UnavailableError(
-                f"only {len(responses)} of {len(base.voters)} nodes stored the new inventory"
+                f"only {len(replies)} of {len(base.voters)} nodes stored the new inventory"
             )
         return compute_digest(data)
 
-    async def _answer_proposal(self, _peer: str, payload: bytes) -> bytes:
-        proposal = msgspec.msgpack.decode(payload, type=Proposal)
-        original = decode_compressed(proposal.base_data, Configuration)
-        proposed = decode_compressed(proposal.configuration_data, Configuration)
-        links = None
-        if proposal.inventory_data is not None:
-            previous = self._replica.copy.configuration.links
-            links = await asyncio.to_thread(decode_inventory, proposal.inventory_data, previous)
-
-        def apply_proposal(base: Configuration) -> Configuration:
-            rebased = rebase_edit(original, proposed, base)
-            if rebased is None:
-                raise _VersionConflictError
-            return rebased if links is None else replace(rebased, links=links)
-
-        if proposal.is_forced:
+    async def _answer_request(self, request: CommandRequest) -> Configuration:
+        if request.is_forced:
             await self._replica.force_recovery()
-        try:
-            committed = await self.update_configuration(apply_proposal)
-        except _VersionConflictError:
-            return b""
-        return encode_configuration(committed)
+        committed = await self.update_configuration(request)
+        outcome = request.find_outcome(committed)
+        if outcome is None:
+            raise UnavailableError("a forced recovery discarded the change; try again")
+        if outcome.refusal is not None:
+            raise InvalidInputError(outcome.refusal)
+        return replace(committed, links={})
 
 
-def _apply_edits(
-    configuration: Configuration, edits: list[_PendingEdit]
-) -> tuple[Configuration, _EditErrors]:
-    errors = {}
-    for edit, result in edits:
-        try:
-            configuration = configuration if result.done() else edit(configuration)
-        except RokstadError as error:
-            errors[result] = error
-    return configuration, errors
+def _apply_edit(edit: ConfigurationEdit, base: Configuration) -> Configuration:
+    """Return the validated result of `edit`."""
+    edited = edit(base)
+    validate_successor(base, edited)
+    # The other fields are bounded, and a revocation or a replica move must never be refused.
+    is_extended = edited.documents != base.documents or len(edited.links) > len(base.links)
+    if is_extended and (size := len(encode_configuration(edited))) > max(
+        MAX_CONFIGURATION_BYTES, len(encode_configuration(base))
+    ):
+        raise InvalidInputError(
+            f"the compressed configuration must be at most {MAX_CONFIGURATION_BYTES} bytes, "
+            f"got {size}"
+        )
+    return edited
+
+
+def _apply_request(request: CommandRequest, base: Configuration) -> Configuration:
+    """Return a configuration that has the outcome of `request`, or refuse a first attempt."""
+    if request.find_outcome(base):
+        return base
+    try:
+        return request.record_outcome(_apply_edit(request.command.apply_to, base))
+    except InvalidInputError as error:
+        if not request.is_retry:
+            raise
+        return request.record_outcome(base, str(error))

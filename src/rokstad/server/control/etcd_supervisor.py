@@ -15,19 +15,18 @@ import contextlib
 import secrets
 import time
 from collections import Counter
-from collections.abc import Mapping
 
 import msgspec
 import structlog
 
 from rokstad.cluster.configuration import NodeInfo
 from rokstad.errors import UnavailableError
+from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_process import EtcdProcess, get_peer_url
 from rokstad.server.control.failure_detection import StallDetector
 
-_STATUS_CHANNEL = "etcd.status"
 _RETRY_SECONDS = 0.25
 _HEALTH_CHECK_SECONDS = 3.0
 # A bootstrap waits this long for the last nodes, which would otherwise join one at a time.
@@ -48,6 +47,9 @@ class _MemberStatus(msgspec.Struct):
     cluster_id: int | None
 
 
+_MEMBER_STATUS = Call("etcd.status", type(None), _MemberStatus)
+
+
 class EtcdSupervisor:
     """The service that starts, checks and restarts the local member."""
 
@@ -65,7 +67,7 @@ class EtcdSupervisor:
         self._learner_id: int | None = None
         self._failed_start_count = 0
         self._learner_first_seen: dict[int, float] = {}
-        context.transport.register_request_handler(_STATUS_CHANNEL, self._answer_status)
+        _MEMBER_STATUS.register_handler(context.transport, self._answer_status)
 
     async def run(self) -> None:
         try:
@@ -216,30 +218,18 @@ class EtcdSupervisor:
     async def _collect_statuses(
         self, *, is_quorum_sufficient: bool = False
     ) -> dict[str, _MemberStatus]:
-        names = [node.name for node in self._etcd_nodes]
-        responses = await self._context.transport.gather_responses(
-            names,
-            _STATUS_CHANNEL,
-            b"",
-            is_sufficient=lambda answers: (
-                is_quorum_sufficient and self._can_form_quorum(_decode_statuses(answers))
-            ),
+        return await _MEMBER_STATUS.gather_replies(
+            self._context.transport,
+            [node.name for node in self._etcd_nodes],
+            None,
+            is_sufficient=lambda statuses: is_quorum_sufficient and self._can_form_quorum(statuses),
         )
-        return _decode_statuses(responses)
 
-    async def _answer_status(self, _peer: str, _payload: bytes) -> bytes:
+    async def _answer_status(self, _request: None) -> _MemberStatus:
         process = self._process
-        return msgspec.msgpack.encode(
-            _MemberStatus(
-                process.has_voter_data, process.is_running, self._bootstrap_token, self._cluster_id
-            )
+        return _MemberStatus(
+            process.has_voter_data, process.is_running, self._bootstrap_token, self._cluster_id
         )
-
-
-def _decode_statuses(responses: Mapping[str, bytes]) -> dict[str, _MemberStatus]:
-    return {
-        name: msgspec.msgpack.decode(data, type=_MemberStatus) for name, data in responses.items()
-    }
 
 
 def _get_lowest_token(statuses: dict[str, _MemberStatus]) -> str:

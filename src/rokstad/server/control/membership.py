@@ -12,6 +12,7 @@ from rokstad.cluster.election import elect_owners, rebalance_owners
 from rokstad.cluster.placement import LinkGroup, group_links
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.processes import run_concurrently, wait_for_event
+from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.control.configuration_encoding import decode_compressed, encode_compressed
 from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
@@ -20,7 +21,7 @@ from rokstad.server.control.failure_detection import LeaseTracker
 from rokstad.server.control.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lease
 
 _REFRESH_CHANNEL = "membership.refresh"
-_PING_CHANNEL = "membership.ping"
+_PING = Call("membership.ping", type(None), type(None))
 _POLL_SECONDS, _FAST_POLL_SECONDS = 1.0, 0.25
 # Polling is fast for this long after a sign of a failure, so that an expiry is seen at once.
 _FAST_POLL_DURATION_SECONDS = 2 * LEASE_TTL_SECONDS
@@ -56,7 +57,7 @@ class Membership:
         self._rebalance_deadline = 0.0
         self._resignation_count = 0
         self._refresh, self._slow_read = asyncio.Event(), asyncio.Event()
-        context.transport.register_request_handler(_PING_CHANNEL, lambda *_: asyncio.sleep(0, b""))
+        _PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
         context.transport.register_message_handler(_REFRESH_CHANNEL, lambda *_: self._refresh.set())
         context.transport.add_disconnect_listener(self._handle_disconnect)
 
@@ -125,8 +126,8 @@ class Membership:
         context = self._context
         while await self._slow_read.wait():
             sent_at, term, nodes = time.monotonic(), self._etcd.raft_term, context.live_nodes
-            responses = await context.transport.gather_responses(
-                nodes, _PING_CHANNEL, b"", timeout_seconds=_PING_TIMEOUT_SECONDS
+            responses = await _PING.gather_replies(
+                context.transport, nodes, None, _PING_TIMEOUT_SECONDS
             )
             if context.configuration.is_majority(responses):
                 self._leases.observe_silence(

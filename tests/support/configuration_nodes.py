@@ -1,0 +1,49 @@
+"""The configuration services of several nodes in one process, on real TLS sockets and files."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+from unittest.mock import AsyncMock, patch
+
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.admin.creation import create_cluster
+from rokstad.server.admin.local_cluster import find_base_port
+from rokstad.server.control import configuration_writer
+from rokstad.server.control.configuration_replica import ConfigurationReplica
+from rokstad.server.control.configuration_store import NodeConfigurationStore
+from rokstad.server.control.configuration_writer import ConfigurationWriter
+from rokstad.server.settings import load_settings
+from rokstad.server.transport import Transport
+
+
+@dataclass
+class ConfigurationNode:
+    transport: Transport
+    replica: ConfigurationReplica
+    writer: ConfigurationWriter
+
+
+@contextlib.asynccontextmanager
+async def start_configuration_nodes(directory: Path, lock):
+    """Yield three nodes. The context manager `lock` replaces the advisory lock in etcd."""
+    sensors = [SensorInfo("sensor", "dam", "link", "strain")]
+    configuration = create_cluster(
+        directory, sensors, base_port=find_base_port(3), node_count=3, replica_count=1
+    )
+    nodes = []
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(patch.object(configuration_writer, "hold_lock", lambda *_: lock))
+        for name, node in configuration.nodes.items():
+            settings = load_settings(directory / name)
+            transport = Transport(name, settings.credentials, configuration.nodes)
+            stack.callback(transport.close)
+            store = NodeConfigurationStore(settings)
+            replica = ConfigurationReplica(store.load_copy(), store, transport, lambda: None)
+            writer = ConfigurationWriter(replica, transport, AsyncMock())
+            stack.callback(asyncio.create_task(writer.run()).cancel)
+            await transport.listen(node.host, node.transport_port)
+            nodes.append(ConfigurationNode(transport, replica, writer))
+        for node in nodes:
+            assert await node.replica.synchronize_copy()
+        yield nodes
