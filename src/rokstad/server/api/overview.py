@@ -16,6 +16,7 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api.admission import Admission, Reservations
 from rokstad.server.api.parameters import GapParameters, LatestParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
+from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.service import DeliveryService
@@ -30,7 +31,7 @@ def create_overview_router(
     router = APIRouter(prefix="/api/v1", tags=["overview"])
 
     async def answer_survey(
-        call: calls.Call[SurveyRequest, dict[str, _Reply]],
+        call: Call[SurveyRequest, dict[str, _Reply]],
         request: SurveyRequest,
         sensors: Sequence[SensorInfo],
         build_body: Callable[[Sequence[SensorInfo], dict[str, _Reply]], object],
