@@ -39,7 +39,7 @@ EXECUTE_COMMAND = CompressedCall(
     "configuration.execute", CommandRequest, Configuration, senders=(PeerKind.ADMIN,)
 )
 # Every change sends the whole configuration to every node.
-MAX_CONFIGURATION_BYTES = 1 << 20
+MAX_CONFIGURATION_BYTES = 4 << 20
 
 _Change = ConfigurationEdit | CommandRequest
 _PendingChange = tuple[_Change, asyncio.Future[Configuration]]
