@@ -1,13 +1,21 @@
+import hashlib
+import itertools
 import math
 import os
+import random
+from pathlib import Path
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
 from rokstad.devices import datagram
-from rokstad.devices.datagram import Datagram, DatagramKind, decode_datagram, encode_datagram
+from rokstad.devices.datagram import (
+    Subscription,
+    TimeReply,
+    Uplink,
+    decode_datagram,
+    encode_datagram,
+)
 from rokstad.devices.device_files import (
     GatewayFile,
     SensorFile,
@@ -22,46 +30,62 @@ from rokstad.protocol.link import LinkConfig, Packet, RadioBudget
 from rokstad.sensor.provisioning import provision_sensors
 
 KEY = datagram.derive_datagram_key(bytes(range(32)))
+DOCUMENT = Path(__file__).parents[2] / "docs" / "devices.md"
 ADDRESS = ("127.0.0.1", 1)
 
 
+def send_uplink(radio, time_us, payload, now_us=10_000_000):
+    data = encode_datagram(Uplink(time_us, payload), KEY)
+    assert radio.receive_datagram(data, ADDRESS, now_us=now_us, verified_us=0) is None
+
+
 def test_the_documented_datagram_vector():
-    expected = Datagram(DatagramKind.UPLINK, 1, 1_798_761_600_001_000, b"\xab\xcd")
-    data = bytes.fromhex(
-        "524b0101 0000000000000001 000663f6d23423e8 abcd fd9d6b0b3d24088a7510329c9bb2fcf8"
-    )
+    expected = Uplink(1_798_761_600_001_000, b"\xab\xcd")
+    body = bytes.fromhex("524b0201 000663f6d23423e8 abcd")
+    data = body + hashlib.blake2s(body, digest_size=16, key=KEY).digest()
+    assert data.hex() in DOCUMENT.read_text().replace(" ", "")
     assert encode_datagram(expected, KEY) == data
     assert decode_datagram(data, KEY) == expected
     assert decode_datagram(data, bytes(32)) is None
     assert not any(decode_datagram(data[:length], KEY) for length in range(len(data)))
 
 
-@settings(derandomize=True, deadline=None)
-@given(st.integers(0, 2), st.integers(0, 4), st.binary(min_size=14, max_size=20))
-def test_authentic_datagrams_of_any_content_are_handled(version, kind, tail):
-    body = datagram.MAGIC + bytes([version, kind]) + tail
-    data = body + datagram._compute_mac(body, KEY)
-    decoded = decode_datagram(data, KEY)
-    assert decoded is None or encode_datagram(decoded, KEY) == data
-    radio = UdpRadio(RadioBudget(), KEY, now_us=0)
-    radio.receive_datagram(data, ADDRESS, now_us=0)
-    assert radio.counters.total() + radio.subscriber_count == 1
+def test_authentic_datagrams_of_any_content_are_handled():
+    rng, decoded_types = random.Random(1), set()
+    for version, kind, size in itertools.product(range(4), range(6), range(30)):
+        body = datagram.MAGIC + bytes([version, kind]) + rng.randbytes(size)
+        data = body + datagram._compute_mac(body, KEY)
+        if (decoded := decode_datagram(data, KEY)) is not None:
+            assert encode_datagram(decoded, KEY) == data
+            decoded_types.add(type(decoded))
+        radio = UdpRadio(RadioBudget(), KEY, now_us=0)
+        radio.receive_datagram(data, ADDRESS, now_us=0, verified_us=0)
+        assert radio.counters.total() + radio.subscriber_count == 1
+    assert len(decoded_types) == 4
 
 
-def test_the_radio_keeps_timely_packets_within_the_budget():
+def test_the_radio_keeps_timely_packets_once():
     radio = UdpRadio(RadioBudget(100), KEY, now_us=10_000_000)
-    for time_us in (9_999_999, 10_001_000, 10_001_000, 10_700_000, 11_000_000, 13_000_000):
-        data = encode_datagram(Datagram(DatagramKind.UPLINK, 0, time_us, bytes(60)), KEY)
-        radio.receive_datagram(data, ADDRESS, now_us=10_000_000)
+    for time_us in (9_999_999, 10_001_000, 10_001_000, 11_000_000, 100_000_000):
+        send_uplink(radio, time_us, bytes(60))
     assert radio.drain_arrivals(11) == [Packet(10_601_000, bytes(60))]
     assert radio.drain_arrivals(12) == [Packet(11_600_000, bytes(60))]
-    assert (radio.counters["mistimed_packets"], radio.counters["over_budget_packets"]) == (2, 1)
+    assert (radio.counters["mistimed_packets"], radio.counters["duplicate_packets"]) == (2, 1)
 
 
-def test_beacons_reach_subscribers_until_they_expire():
+def test_two_devices_fit_one_slot_and_a_third_exceeds_the_budget():
+    radio = UdpRadio(RadioBudget(100), KEY, now_us=10_000_000)
+    for byte in (b"a", b"b", b"c"):
+        send_uplink(radio, 10_001_000, byte * 90)
+    assert {packet.payload for packet in radio.drain_arrivals(11)} == {b"a" * 90, b"b" * 90}
+    assert radio.counters["over_budget_packets"] == 1
+
+
+def test_subscribers_get_the_time_and_beacons_until_they_expire():
     radio, beacon = UdpRadio(RadioBudget(), KEY, now_us=0), Packet(900_000, b"beacon")
-    subscription = encode_datagram(Datagram(DatagramKind.SUBSCRIBE), KEY)
-    radio.receive_datagram(subscription, ADDRESS, now_us=0)
+    subscription = encode_datagram(Subscription(77), KEY)
+    reply = radio.receive_datagram(subscription, ADDRESS, now_us=5, verified_us=3)
+    assert decode_datagram(reply, KEY) == TimeReply(77, 5, 3)
     assert [address for _, address in radio.address_beacon(beacon, now_us=0)] == [ADDRESS]
     assert radio.address_beacon(beacon, now_us=900_001) == []
     radio.drain_arrivals(datagram.SUBSCRIPTION_TIMEOUT_SECONDS)
@@ -75,13 +99,15 @@ def test_each_line_is_one_sample(tmp_path):
     np.testing.assert_array_equal(samples, [1.5, np.nan, np.nan, np.nan, -2000])
 
 
-def test_the_latest_line_is_sampled_once_and_never_for_a_past_second():
+def test_the_latest_line_is_sampled_once_and_never_after_a_stall():
     reader, writer = os.pipe()
     with os.fdopen(reader), os.fdopen(writer, "wb", buffering=0) as pipe:
         samples = SampleInput(reader, keeps_latest=True)
         pipe.write(b"1\n2\n3")
-        assert math.isnan(samples.read_sample(is_overdue=True))
         assert samples.read_sample() == 2
+        assert math.isnan(samples.read_sample())
+        pipe.write(b"\n")
+        assert math.isnan(samples.read_sample(is_overdue=True))
         assert math.isnan(samples.read_sample())
 
 

@@ -1,6 +1,5 @@
 """`rokstad provision`, `gateway` and `sensor` as real processes, against a real node."""
 
-import socket
 import subprocess
 
 import numpy as np
@@ -10,14 +9,9 @@ import pyarrow.parquet as pq
 from rokstad.cli.cluster_keys import rotate_link_key, rotate_radio_key
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from tests.support.cluster import ROKSTAD, run_command, start_cluster, wait_until
+from tests.support.devices import find_udp_address
 
 SENSORS = assign_addresses([SensorInfo(name, "dam", "7", "seepage") for name in ("007", "a/b")])
-
-
-def find_udp_address():
-    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-        udp_socket.bind(("127.0.0.1", 0))
-        return "{}:{}".format(*udp_socket.getsockname())
 
 
 def test_readings_survive_a_late_gateway_a_killed_sensor_and_a_key_rotation(tmp_path):
@@ -42,7 +36,7 @@ def test_readings_survive_a_late_gateway_a_killed_sensor_and_a_key_rotation(tmp_
         killed = start_sensor(1, expected["a/b"])
         cluster.stop_nodes("node-00")
         cluster.start_nodes("node-00")
-        wait_until(lambda: "waiting for beacons" in (tmp_path / "1.log").read_text())
+        wait_until(lambda: "waiting for link time" in (tmp_path / "1.log").read_text())
         gateway = cluster.start_command(*gateway_command)
         wait_until(lambda: "synchronized" in (tmp_path / "1.log").read_text())
         killed.kill()

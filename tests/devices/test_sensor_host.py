@@ -1,80 +1,170 @@
-"""A sensor host, a UDP radio and a collector in virtual time, with network jitter."""
+"""A sensor host, a UDP radio and a collector in virtual time. Each value is its own sample time."""
 
+import heapq
 import random
-from collections import deque
 
 import numpy as np
 import pyarrow as pa
+import pytest
 
 from rokstad.devices.datagram import derive_datagram_key
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.udp_radio import UdpRadio
+from rokstad.errors import RokstadError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
-from rokstad.sensor.flash import create_memory_flash
+from rokstad.sensor.flash import Flash, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from rokstad.simulation.runner import create_local_links
 
 START = 1_798_761_600
+DAY = 86_400
 CONFIG = LinkConfig("l", (SensorInfo("a", "d", "l", "k", address=0),), bytes(32), max_age=10)
 KEY = derive_datagram_key(CONFIG.derive_beacon_key())
-VALUES = np.random.default_rng(1).normal(size=120).cumsum()
 
 
 class VirtualLink:
-    def __init__(self):
-        self.link_us, self.monotonic_us = START * MICROSECONDS, 777
-        self.inputs, self.rng = deque(VALUES), random.Random(1)
-        self.flash = create_memory_flash(self.rng)
-        self.radio = UdpRadio(CONFIG.budget, KEY, now_us=self.link_us)
-        self.collector = create_local_links({"l": CONFIG}, START, has_side_information=False)["l"]
-        self.reboot_sensor()
+    """`true_us` counts from START. The gateway's time is right unless `gateway_error_us` is set."""
 
-    def reboot_sensor(self):
+    def __init__(self, seed=1):
+        self.rng = random.Random(seed)
+        self.true_us = self.gateway_error_us = self.verified_us = self.clock_id = 0
+        self.flash, self.samples, self.has_input = create_memory_flash(self.rng), [], True
+        self.downlink = []
+        self.radio = UdpRadio(CONFIG.budget, KEY, now_us=START * MICROSECONDS)
+        self.collector = create_local_links({"l": CONFIG}, START, has_side_information=False)["l"]
+        self.reboot_sensor(keeps_clock=False)
+
+    @property
+    def monotonic_us(self):
+        return self.true_us + self.sensor_offset_us
+
+    def reboot_sensor(self, *, keeps_clock):
+        self.run_seconds(1, is_sensor_stopped=True)
+        if not keeps_clock:
+            self.clock_id += 1
+            self.sensor_offset_us = self.rng.randrange(1 << 40)
+        self.flash = Flash(self.flash.device)
         (provisioning,) = provision_sensors(CONFIG)
-        self.host = SensorHost(provisioning, self.flash, self.read_sample, now_us=self.monotonic_us)
+        self.host = SensorHost(
+            provisioning, self.flash, self.read_sample,
+            rng=self.rng, clock_id=self.clock_id, now_us=self.monotonic_us,
+        )  # fmt: skip
 
     def read_sample(self, is_overdue):
-        return self.inputs.popleft() if self.inputs else None
+        if is_overdue or not self.has_input:
+            return np.nan if self.has_input else None
+        self.samples.append(self.true_us / MICROSECONDS)
+        return self.samples[-1]
 
-    def run_seconds(self, seconds, *, has_downlink=True):
-        end_us = self.link_us + seconds * MICROSECONDS
-        while self.link_us < end_us and not self.host.is_finished:
-            for data in self.host.advance_time(self.monotonic_us):
-                self.radio.receive_datagram(data, ("sensor",), now_us=self.link_us)
-            downlink = []
-            if (second := self.link_us // MICROSECONDS) > self.radio.second:
-                beacon = self.collector.advance(second, self.radio.drain_arrivals(second)).beacon
-                if beacon and has_downlink:
-                    downlink = self.radio.address_beacon(beacon, now_us=self.link_us)
-            delay_us = self.rng.randrange(10_000, 200_000)
-            self.link_us += delay_us
-            self.monotonic_us += delay_us
-            for data, _ in downlink:
-                self.host.receive_datagram(data, now_us=self.monotonic_us)
+    def run_seconds(self, seconds, *, downlink_delay=0.0, is_sensor_stopped=False):
+        end_us = self.true_us + seconds * MICROSECONDS
+        while self.true_us < end_us and (is_sensor_stopped or not self.host.is_finished):
+            for data in self._run_gateway([] if is_sensor_stopped else self._run_sensor()):
+                heapq.heappush(self.downlink, (self.true_us + downlink_delay * MICROSECONDS, data))
+            self.true_us += self.rng.randrange(10_000, 200_000)
 
-    def collect_readings(self):
-        """Run to the end and check the values. Return their seconds after START."""
+    def collect_states(self):
+        """Run to the end and check each timestamp. Return the state of each sample's second."""
+        self.has_input = False
         self.run_seconds(2000)
         assert self.host.is_finished
-        table = pa.Table.from_batches(self.collector.poll_readings()).drop_null()
-        np.testing.assert_allclose(table["value"], VALUES, rtol=0, atol=0.05)
-        return table["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS - START
+        table = pa.Table.from_batches(self.collector.poll_readings())
+        seconds = table["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS - START
+        values, states = table["value"].to_numpy(), np.array(table["state"].to_pylist())
+        assert (np.diff(seconds) == 1).all()
+        assert np.nanmax(np.abs(values - seconds)) < 1
+        return [
+            "ok" if (np.abs(values - sample) <= 0.05).any()
+            else "lost" if "lost" in states[np.abs(seconds - sample) < 1]
+            else "hidden"
+            for sample in self.samples
+        ]  # fmt: skip
+
+    def _run_sensor(self):
+        while self.downlink and self.downlink[0][0] <= self.true_us:
+            self.host.receive_datagram(heapq.heappop(self.downlink)[1], now_us=self.monotonic_us)
+        now_us = self.monotonic_us
+        return self.host.advance_time(now_us) + self.host.poll_subscription(now_us)
+
+    def _run_gateway(self, uplink):
+        link_us = START * MICROSECONDS + self.true_us
+        for data in uplink:
+            now_us = link_us + self.gateway_error_us
+            reply = self.radio.receive_datagram(
+                data, ("sensor",), now_us=now_us, verified_us=self.verified_us
+            )
+            if reply:
+                yield reply
+        if (second := link_us // MICROSECONDS) > self.radio.second:
+            if not self.gateway_error_us:
+                self.verified_us = link_us
+            if beacon := self.collector.advance(second, self.radio.drain_arrivals(second)).beacon:
+                yield from (data for data, _ in self.radio.address_beacon(beacon, now_us=link_us))
 
 
-def test_samples_before_the_first_beacon_and_after_a_reboot_get_their_true_times():
-    link = VirtualLink()
-    link.run_seconds(25, has_downlink=False)
+@pytest.mark.parametrize("seed", range(4))
+def test_samples_without_link_time_survive_restarts_of_the_process(seed):
+    link = VirtualLink(seed)
+    link.run_seconds(25, downlink_delay=np.inf)
+    link.reboot_sensor(keeps_clock=True)
     assert link.flash.bounds is None
-    link.run_seconds(29.6)
-    link.reboot_sensor()
-    link.run_seconds(15, has_downlink=False)
-    assert link.collect_readings().tolist() == list(range(len(VALUES)))
+    link.run_seconds(30)
+    for _ in range(2):
+        link.reboot_sensor(keeps_clock=True)
+        link.run_seconds(15, downlink_delay=np.inf)
+    assert set(link.collect_states()) == {"ok"}
 
 
-def test_a_forward_jump_of_link_time_leaves_a_gap_and_loses_no_sample():
+@pytest.mark.parametrize("healthy_seconds", [0, 20])
+@pytest.mark.parametrize("downlink_delay", [0.2, 0.9, 2, 5])
+def test_delayed_downlinks_shift_no_timestamp(healthy_seconds, downlink_delay):
     link = VirtualLink()
-    link.run_seconds(40)
-    link.link_us += 300 * MICROSECONDS
-    steps = np.diff(link.collect_readings())
-    assert sorted(steps) == [1] * (len(VALUES) - 2) + [301]
+    link.run_seconds(healthy_seconds)
+    link.run_seconds(60, downlink_delay=downlink_delay)
+    assert set(link.collect_states()) == {"ok"}
+
+
+@pytest.mark.parametrize("running_seconds", [0.01, 0.8, 1.5, 3, 20])
+def test_a_stopped_process_shifts_no_timestamp(running_seconds):
+    link = VirtualLink()
+    link.run_seconds(running_seconds)
+    link.run_seconds(25, is_sensor_stopped=True)
+    link.run_seconds(20)
+    assert set(link.collect_states()) == {"ok"}
+
+
+@pytest.mark.parametrize("healthy_seconds", [0, 20])
+@pytest.mark.parametrize("error_seconds", [-30, DAY, 4 * DAY])
+def test_a_gateway_time_that_no_node_verified_is_not_adopted(healthy_seconds, error_seconds):
+    link = VirtualLink()
+    link.run_seconds(healthy_seconds)
+    link.gateway_error_us = error_seconds * MICROSECONDS
+    link.run_seconds(25)
+    link.gateway_error_us = 0
+    link.run_seconds(20)
+    assert set(link.collect_states()) == {"ok"}
+
+
+def test_a_jump_of_the_sensor_clock_writes_no_future_timestamp():
+    link = VirtualLink()
+    link.run_seconds(20)
+    link.sensor_offset_us += DAY * MICROSECONDS
+    link.run_seconds(20)
+    # The second of the jump is sampled twice, and keeps its first sample.
+    assert link.collect_states().count("ok") == len(link.samples) - 1
+
+
+def test_a_drifting_oscillator_is_corrected_without_a_lost_sample():
+    link = VirtualLink()
+    for _ in range(150):
+        link.run_seconds(1)
+        link.sensor_offset_us += 20_000
+    assert set(link.collect_states()) == {"ok"}
+
+
+def test_a_flash_with_future_timestamps_is_reported_instead_of_discarding_samples():
+    link = VirtualLink()
+    link.flash.append_symbols(START + DAY, np.array([1]))
+    with pytest.raises(RokstadError, match=r"86,39\d s after link time"):
+        link.run_seconds(20)

@@ -174,3 +174,8 @@ def test_link_without_gateway_raises_alarm_that_commands_and_metrics_show(cluste
         if sample.labels == {"link": "link", "severity": "critical"}
     }
     assert values == {"rokstad_alarms_active": 1, "rokstad_alarms_unacknowledged": 0}
+
+
+def test_gateway_idle_time_is_exported_before_the_first_tick(cluster):
+    metrics = send_request(cluster, None, "GET", "/metrics").text
+    assert float(re.search(r'link_gateway_idle_seconds\{link="link"\} (\S+)', metrics)[1]) > 0

@@ -3,34 +3,58 @@
 import hashlib
 import hmac
 import struct
-from enum import IntEnum
-from typing import NamedTuple
 
+import msgspec
+
+# The first bytes of a datagram.
 MAGIC = b"RK"
-VERSION = 1
+# The version of the envelope.
+VERSION = 2
+# The limit of a UDP payload.
 MAX_DATAGRAM_BYTES = 65_507
+# A subscriber that knows link time renews its subscription at this interval.
 SUBSCRIBE_INTERVAL_SECONDS = 2
+# A subscription that is not renewed ends after this long.
 SUBSCRIPTION_TIMEOUT_SECONDS = 30
 
-_HEADER = struct.Struct(">2sBBqq")
+# The magic, the version and the kind.
+_HEADER = struct.Struct(">2sBB")
+# The size of the message authentication code, which ends a datagram.
 _MAC_BYTES = 16
 
 
-class DatagramKind(IntEnum):
-    """`SUBSCRIBE` has no payload. It asks for the link's downlink packets."""
+class Subscription(msgspec.Struct, frozen=True):
+    """Asks for the link's downlink packets, and for a `TimeReply` with the same `nonce`."""
 
-    SUBSCRIBE = 0
-    UPLINK = 1
-    DOWNLINK = 2
+    nonce: int
 
 
-class Datagram(NamedTuple):
-    """In link time, the packet starts on air at `time_us` and the datagram left at `sent_us`."""
+class Uplink(msgspec.Struct, frozen=True):
+    """A sensor's packet, which starts on air at the link time `time_us`."""
 
-    kind: DatagramKind
-    sent_us: int = 0
-    time_us: int = 0
-    payload: bytes = b""
+    time_us: int
+    payload: bytes
+
+
+class Downlink(msgspec.Struct, frozen=True):
+    """A beacon, which starts on air at the link time `time_us`."""
+
+    time_us: int
+    payload: bytes
+
+
+class TimeReply(msgspec.Struct, frozen=True):
+    """The current link time, and the link time at which the nodes last verified it."""
+
+    nonce: int
+    link_us: int
+    verified_us: int
+
+
+Datagram = Subscription | Uplink | Downlink | TimeReply
+
+# The type of each kind.
+_TYPES: tuple[type[Datagram], ...] = (Subscription, Uplink, Downlink, TimeReply)
 
 
 def derive_datagram_key(beacon_key: bytes) -> bytes:
@@ -40,8 +64,10 @@ def derive_datagram_key(beacon_key: bytes) -> bytes:
 
 def encode_datagram(datagram: Datagram, key: bytes) -> bytes:
     """Return the authenticated bytes of `datagram`."""
-    header = _HEADER.pack(MAGIC, VERSION, datagram.kind, datagram.sent_us, datagram.time_us)
-    body = header + datagram.payload
+    body = _HEADER.pack(MAGIC, VERSION, _TYPES.index(type(datagram))) + b"".join(
+        field if isinstance(field, bytes) else struct.pack(">q", field)
+        for field in msgspec.structs.astuple(datagram)
+    )
     return body + _compute_mac(body, key)
 
 
@@ -50,13 +76,15 @@ def decode_datagram(data: bytes, key: bytes) -> Datagram | None:
     body, mac = data[:-_MAC_BYTES], data[-_MAC_BYTES:]
     if len(body) < _HEADER.size or not hmac.compare_digest(mac, _compute_mac(body, key)):
         return None
-    magic, version, kind, sent_us, time_us = _HEADER.unpack_from(body)
-    payload = body[_HEADER.size :]
-    if (magic, version) != (MAGIC, VERSION) or kind > max(DatagramKind):
+    magic, version, kind = _HEADER.unpack_from(body)
+    if (magic, version) != (MAGIC, VERSION) or kind >= len(_TYPES):
         return None
-    if bool(payload) == (kind == DatagramKind.SUBSCRIBE):
-        return None
-    return Datagram(DatagramKind(kind), sent_us, time_us, payload)
+    datagram_type, content = _TYPES[kind], body[_HEADER.size :]
+    if datagram_type in (Uplink, Downlink):
+        layout = struct.Struct(f">q{max(1, len(content) - 8)}s")
+    else:
+        layout = struct.Struct(f">{len(datagram_type.__struct_fields__)}q")
+    return datagram_type(*layout.unpack(content)) if len(content) == layout.size else None
 
 
 def _compute_mac(body: bytes, key: bytes) -> bytes:

@@ -1,7 +1,6 @@
 """The sockets and the clock of `rokstad gateway`."""
 
 import asyncio
-import time
 from contextlib import aclosing, closing
 from pathlib import Path
 
@@ -9,26 +8,33 @@ import structlog
 
 from rokstad.devices.device_files import GatewayFile
 from rokstad.devices.udp_radio import SocketAddress, UdpRadio
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.gateway.link_time import MAX_ROUND_TRIP_US, ClockSample, LinkTime, select_voters
 from rokstad.processes import run_concurrently
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.server.admin.session import ClusterSession
+from rokstad.server.clocks import READ_CLOCKS, read_monotonic_us, read_system_us
 from rokstad.server.gateway_driver import GatewayDriver
 from rokstad.server.transport import PeerKind
 
 # A packet that ends late in a second has this long to cross the local network.
 _TICK_DELAY_US = 50_000
+# The interval between votes while link time runs.
+_VOTE_INTERVAL_SECONDS = 2.0
+# The interval between votes, and between attempts to tick, while link time awaits a vote.
+_RETRY_INTERVAL_SECONDS = 0.25
+# The interval between log entries with the counters.
 _LOG_INTERVAL_SECONDS = 60
 _logger = structlog.get_logger()
 
 
 class _UdpGateway(asyncio.DatagramProtocol):
-    """Link time starts from the system clock and then follows the monotonic one."""
+    """Neither ticks nor answers sensors while link time awaits a vote."""
 
     def __init__(self, settings: GatewayFile, session: ClusterSession) -> None:
-        self._link = settings.link
-        self._offset_ns = time.time_ns() - time.monotonic_ns()
-        self._radio = UdpRadio(settings.budget, settings.datagram_key, now_us=self._get_time())
+        self._link, self._session = settings.link, session
+        self._time = LinkTime(self._link, now_us=read_monotonic_us())
+        self._radio = UdpRadio(settings.budget, settings.datagram_key, now_us=0)
         self._driver = GatewayDriver(session, {self._link: settings.budget}, self._transmit_beacon)
 
     async def run(self, listen_address: tuple[str, int]) -> None:
@@ -37,21 +43,63 @@ class _UdpGateway(asyncio.DatagramProtocol):
         with closing(self._socket):
             host, port, *_ = self._socket.get_extra_info("sockname")
             _logger.info("listening", host=host, port=port)
-            await run_concurrently(self._driver.run(), self._submit_ticks(), self._log_status())
+            await run_concurrently(
+                self._driver.run(), self._run_votes(), self._submit_ticks(), self._log_status()
+            )
 
     def datagram_received(self, data: bytes, address: SocketAddress) -> None:
-        self._radio.receive_datagram(data, address, now_us=self._get_time())
+        if (now_us := self._read_time()) is None:
+            return
+        reply = self._radio.receive_datagram(
+            data, address, now_us=now_us, verified_us=self._time.verified_us
+        )
+        if reply:
+            self._socket.sendto(reply, address)
 
-    def _get_time(self) -> int:
-        return (time.monotonic_ns() + self._offset_ns) // 1000
+    def _read_time(self) -> int | None:
+        return self._time.read_time(read_monotonic_us())
 
     def _transmit_beacon(self, _link: str, beacon: Packet) -> None:
-        for data, address in self._radio.address_beacon(beacon, now_us=self._get_time()):
-            self._socket.sendto(data, address)
+        if (now_us := self._read_time()) is not None:
+            for data, address in self._radio.address_beacon(beacon, now_us=now_us):
+                self._socket.sendto(data, address)
+
+    async def _run_votes(self) -> None:
+        while True:
+            if replicas := self._driver.host.gateways[self._link].replicas:
+                voters = select_voters(replicas, self._session.nodes)
+                samples = await asyncio.gather(*map(self._query_clocks, voters))
+                self._count_votes(dict(zip(voters, samples, strict=True)))
+            is_running = self._read_time() is not None
+            await asyncio.sleep(_VOTE_INTERVAL_SECONDS if is_running else _RETRY_INTERVAL_SECONDS)
+
+    async def _query_clocks(self, node: str) -> ClockSample | None:
+        query, sent_us = self._time.create_query(), read_monotonic_us()
+        try:
+            report = await READ_CLOCKS.send_request(
+                self._session.transport, node, query, MAX_ROUND_TRIP_US / MICROSECONDS
+            )
+        except UnavailableError:
+            return None
+        return ClockSample(report, sent_us, read_monotonic_us())
+
+    def _count_votes(self, replies: dict[str, ClockSample | None]) -> None:
+        step_count, problem = self._time.step_count, self._time.problem
+        self._time.count_votes(replies, system_us=read_system_us(), now_us=read_monotonic_us())
+        if self._time.step_count != step_count:
+            _logger.info("link_time_set", second=self._time.verified_us // MICROSECONDS)
+            self._radio.restart_time(self._time.verified_us)
+            if step_count:
+                self._driver.host.start_session(self._link)
+        if self._time.problem and self._time.problem != problem:
+            _logger.warning("clock_disagreement", message=self._time.problem)
 
     async def _submit_ticks(self) -> None:
         while True:
-            second, elapsed_us = divmod(self._get_time() - _TICK_DELAY_US, MICROSECONDS)
+            if (now_us := self._read_time()) is None:
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+                continue
+            second, elapsed_us = divmod(now_us - _TICK_DELAY_US, MICROSECONDS)
             if second > self._radio.second:
                 self._driver.host.submit_tick(
                     self._link, second, self._radio.drain_arrivals(second)
@@ -65,6 +113,7 @@ class _UdpGateway(asyncio.DatagramProtocol):
             gateway = self._driver.host.gateways[self._link]
             _logger.info(
                 "status",
+                has_link_time=self._read_time() is not None,
                 unanswered_seconds=gateway.unanswered_count,
                 dropped_seconds=gateway.dropped_tick_count,
                 refused_replies=gateway.refused_reply_count,

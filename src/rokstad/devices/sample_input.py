@@ -27,10 +27,11 @@ class SampleInput:
 
     def read_sample(self, is_overdue: bool = False) -> float | None:
         """Return the next value, NaN if none is ready or valid, or None after the last line."""
-        if is_overdue and self._keeps_latest:
-            return math.nan
         if self._is_open and (self._keeps_latest or not self._lines):
             self._read_lines()
+        if is_overdue and self._keeps_latest and self._lines:
+            _logger.warning("input line of unknown age after a stall; recorded no reading")
+            self._lines.clear()
         if not self._lines:
             return math.nan if self._is_open else None
         text = self._lines.popleft().decode("utf-8-sig", errors="replace").strip()

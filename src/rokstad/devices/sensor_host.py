@@ -1,53 +1,45 @@
 """The sampling timer and the emulated radio around one sensor, without I/O.
 
-`now_us` is the machine's monotonic time. The sensor's local clock is the radio clock, which
-follows the gateway's timestamps, so network jitter cannot move a packet out of its slot.
+`now_us` is the machine's monotonic time. The `Sensor` sees each packet at its time on air, so
+network jitter cannot move a packet out of its slot. Only `RadioClock` determines timestamps.
 """
 
+import math
+import random
 from collections import deque
 from collections.abc import Callable
 
 import numpy as np
 
 from rokstad.devices.datagram import (
-    SUBSCRIBE_INTERVAL_SECONDS,
-    Datagram,
-    DatagramKind,
+    Downlink,
+    TimeReply,
+    Uplink,
     decode_datagram,
     derive_datagram_key,
     encode_datagram,
 )
+from rokstad.devices.radio_clock import RadioClock
+from rokstad.errors import RokstadError
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.schedule import Airtime
 from rokstad.sensor.device import Sensor
-from rokstad.sensor.flash import Flash
+from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
 from rokstad.sensor.provisioning import Provisioning
 
-_OFFSET_WINDOW = 8
-_MAX_PENDING_BEACONS = 8
-
-
-class RadioClock:
-    """The gateway's time minus monotonic time, from the least delayed of the recent datagrams."""
-
-    def __init__(self) -> None:
-        self.offset_us = 0
-        # One entry per monotonic second, so that a burst of queued datagrams counts once.
-        self._offsets: dict[int, int] = {}
-
-    def observe_time(self, sent_us: int, now_us: int) -> None:
-        """Take the time at which a datagram received at `now_us` left the gateway."""
-        second, offset_us = now_us // MICROSECONDS, sent_us - now_us
-        self._offsets[second] = max(offset_us, self._offsets.get(second, offset_us))
-        if len(self._offsets) > _OFFSET_WINDOW:
-            del self._offsets[min(self._offsets)]
-        self.offset_us = max(self._offsets.values())
+# The limit of the beacons that wait for their time on air. The oldest is dropped first.
+_MAX_PENDING_BEACONS = 64
+# With the error of the time transfer, this keeps a timestamp within 1 s of its sample.
+_MAX_SAMPLE_ERROR_US = 800_000
+# An oscillator that is 200 ppm fast gains less than this in a 72-hour outage.
+_MAX_REPEATED_SECONDS = 60
 
 
 class SensorHost:
     """Calls `read_sample` once a second, until it returns None for the end of the input.
 
-    Its argument is true if that second has already passed, because the process was stalled.
+    Its argument is true if it is too late to measure for that second, after a stall.
+    `clock_id` is nonzero, and equal for two hosts only if their `now_us` are of the same clock.
     """
 
     def __init__(
@@ -56,6 +48,8 @@ class SensorHost:
         flash: Flash,
         read_sample: Callable[[bool], float | None],
         *,
+        rng: random.Random,
+        clock_id: int,
         now_us: int,
     ) -> None:
         self._sensor = Sensor(provisioning, flash)
@@ -63,103 +57,104 @@ class SensorHost:
         self._read_sample = read_sample
         self._key = derive_datagram_key(provisioning.beacon_key)
         self._airtime = Airtime(provisioning.budget)
-        self._clock = RadioClock()
+        self._clock, self._clock_id = RadioClock(rng, now_us=now_us), clock_id
         # Each `time_us` is the end of the beacon on air.
         self._beacons: deque[Packet] = deque(maxlen=_MAX_PENDING_BEACONS)
-        self._unstamped: list[float] = []
-        self._start_us = self._subscribe_us = now_us
-        self._next_second: int | None = None
+        # Whether link time is known. Otherwise samples are stored under `clock_id`.
+        self.is_synchronized = False
+        # The next sample's second on the monotonic clock, and its link time minus that.
+        self._local_second, self._shift_seconds = now_us // MICROSECONDS + 1, 0
+        # The delay after a monotonic second that puts a sample on a whole second of link time.
+        self._phase_us = 0
         self._has_input = True
-
-    @property
-    def is_synchronized(self) -> bool:
-        """Whether beacons have supplied link time, so that samples go to flash."""
-        return self._next_second is not None
 
     @property
     def is_finished(self) -> bool:
         """Whether the input has ended and every sample is acknowledged."""
         bounds, until = self._flash.bounds, self._sensor.settings.acknowledged_until
         is_acknowledged = bounds is None or until == bounds.next_second
-        return is_acknowledged and not self._has_input and not self._unstamped
+        return is_acknowledged and not self._has_input and not self._flash.has_unstamped_samples
 
     def get_deadline(self) -> int:
-        """Return the monotonic time at which `advance_time` is due."""
-        if self._next_second is not None:
-            sample_us = self._next_second * MICROSECONDS - self._clock.offset_us
-        elif self._has_input:
-            sample_us = self._start_us + len(self._unstamped) * MICROSECONDS
-        else:
-            return self._subscribe_us
-        return min(sample_us, self._subscribe_us)
+        """Return the monotonic time at which `advance_time` or `poll_subscription` is due."""
+        return min(self._get_sample_time(), self._clock.deadline_us)
+
+    def poll_subscription(self, now_us: int) -> list[bytes]:
+        """Return the subscription datagram if it is due. Its round trip starts at `now_us`."""
+        subscription = self._clock.poll_subscription(now_us)
+        return [encode_datagram(subscription, self._key)] if subscription else []
 
     def receive_datagram(self, data: bytes, *, now_us: int) -> None:
-        """Queue a downlink packet until its time on air has passed."""
-        datagram = decode_datagram(data, self._key)
-        if datagram is not None and datagram.kind is DatagramKind.DOWNLINK:
-            previous_offset_us = self._clock.offset_us
-            self._clock.observe_time(datagram.sent_us, now_us)
-            if self._next_second is not None:
-                # Seconds that link time jumps over have no sample. Timestamps never go back.
-                jump_us = max(0, self._clock.offset_us - previous_offset_us)
-                self._next_second += round(jump_us / MICROSECONDS)
-            end_us = datagram.time_us + self._airtime.get_duration(len(datagram.payload))
-            self._beacons.append(Packet(end_us, datagram.payload))
+        """Apply a time reply, or queue a downlink packet until its time on air has passed."""
+        match decode_datagram(data, self._key):
+            case TimeReply() as reply:
+                self._clock.receive_reply(reply, now_us)
+            case Downlink(time_us, payload):
+                end_us = time_us + self._airtime.get_duration(len(payload))
+                self._beacons.append(Packet(end_us, payload))
 
     def advance_time(self, now_us: int) -> list[bytes]:
         """Take the samples and beacons that are due. Return the datagrams for the gateway."""
-        radio_us = now_us + self._clock.offset_us
+        self._follow_clock(now_us)
         packets: list[Packet] = []
-        if self._next_second is None:
-            self._sample_without_time(now_us)
-            packets += self._receive_beacons(radio_us)
-        while self._next_second is not None and self._next_second * MICROSECONDS <= radio_us:
-            packets += self._run_second(self._next_second, radio_us)
-            self._next_second += 1
-        packets += self._receive_beacons(radio_us)
-        datagrams = [
-            Datagram(DatagramKind.UPLINK, radio_us, packet.time_us, packet.payload)
-            for packet in packets
-        ]
-        if now_us >= self._subscribe_us:
-            self._subscribe_us = now_us + SUBSCRIBE_INTERVAL_SECONDS * MICROSECONDS
-            datagrams.append(Datagram(DatagramKind.SUBSCRIBE))
-        return [encode_datagram(datagram, self._key) for datagram in datagrams]
+        while (delay_us := now_us - self._get_sample_time()) >= 0:
+            # A sample that is stamped later is also rounded to a whole second.
+            rounding_us = 0 if self.is_synchronized else MICROSECONDS // 2
+            self._take_sample(is_overdue=delay_us + rounding_us > _MAX_SAMPLE_ERROR_US)
+            if self.is_synchronized and delay_us < MICROSECONDS:
+                packets += self._run_second(self._local_second + self._shift_seconds)
+            self._local_second += 1
+        if (offset_us := self._clock.read_offset(now_us)) is not None:
+            packets += self._receive_beacons(now_us + offset_us)
+        return [encode_datagram(Uplink(each.time_us, each.payload), self._key) for each in packets]
 
-    def _take_sample(self, delay_us: int) -> float | None:
-        value = self._read_sample(delay_us >= MICROSECONDS) if self._has_input else None
+    def _get_sample_time(self) -> int:
+        return self._local_second * MICROSECONDS + self._phase_us
+
+    def _follow_clock(self, now_us: int) -> None:
+        offset_us, was_synchronized = self._clock.read_offset(now_us), self.is_synchronized
+        self.is_synchronized = offset_us is not None
+        if offset_us is None:
+            return
+        link_second = round((self._get_sample_time() + offset_us) / MICROSECONDS)
+        if not was_synchronized:
+            self._validate_series_end(link_second)
+            self._flash.stamp_samples(self._clock_id, self._local_second, link_second)
+        self._shift_seconds = round(offset_us / MICROSECONDS)
+        self._local_second = link_second - self._shift_seconds
+        self._phase_us = self._shift_seconds * MICROSECONDS - offset_us
+
+    def _validate_series_end(self, link_second: int) -> None:
+        """Refuse to discard samples for as long as the flash already has their seconds."""
+        bounds = self._flash.bounds
+        if bounds and bounds.next_second - link_second > _MAX_REPEATED_SECONDS:
+            raise RokstadError(
+                f"the flash holds timestamps up to {bounds.next_second - link_second:,} s after "
+                "link time, so new samples cannot be stored; if the nodes' clocks are right, run "
+                "`rokstad cluster replace-sensors`, provision again and use a new flash file"
+            )
+
+    def _take_sample(self, *, is_overdue: bool) -> None:
+        value = self._read_sample(is_overdue) if self._has_input else None
         self._has_input = value is not None
-        return value
+        # The flash reads skipped seconds as MISSING, so a long stall costs no writes.
+        if value is None or (is_overdue and math.isnan(value)):
+            return
+        second, clock_id = self._local_second, self._clock_id
+        if self.is_synchronized:
+            second, clock_id = second + self._shift_seconds, LINK_CLOCK_ID
+        self._sensor.record_samples(second, np.array([value]), clock_id)
 
-    def _sample_without_time(self, now_us: int) -> None:
-        while (delay_us := now_us - self._start_us - len(self._unstamped) * MICROSECONDS) >= 0:
-            if (value := self._take_sample(delay_us)) is None:
-                return
-            self._unstamped.append(value)
-
-    def _receive_beacons(self, radio_us: int) -> list[Packet]:
+    def _receive_beacons(self, link_us: int) -> list[Packet]:
         packets: list[Packet] = []
-        for beacon in [beacon for beacon in self._beacons if beacon.time_us <= radio_us]:
+        for beacon in [beacon for beacon in self._beacons if beacon.time_us <= link_us]:
             self._beacons.remove(beacon)
             reception = self._sensor.receive_beacon(beacon.payload, local_us=beacon.time_us)
-            if reception is not None and self._next_second is None:
-                # Its grants stay unanswered, since this second's sample may not be taken yet.
-                self._stamp_samples()
-                break
             if reception is not None and reception.granting_beacon is not None:
                 packets += self._sensor.answer_grants(reception.granting_beacon)
         return packets
 
-    def _stamp_samples(self) -> None:
-        start = round((self._start_us + self._clock.offset_us) / MICROSECONDS)
-        if self._unstamped:
-            self._sensor.record_samples(start, np.array(self._unstamped))
-        self._next_second = start + len(self._unstamped)
-        self._unstamped = []
-
-    def _run_second(self, second: int, radio_us: int) -> list[Packet]:
-        if (value := self._take_sample(radio_us - second * MICROSECONDS)) is not None:
-            self._sensor.record_samples(second, np.array([value]))
+    def _run_second(self, second: int) -> list[Packet]:
         packets = self._receive_beacons(second * MICROSECONDS)
         if (packet := self._sensor.get_slot_packet(second)) is not None:
             packets.append(packet)

@@ -5,8 +5,10 @@ from typing import Any
 
 from rokstad.devices.datagram import (
     SUBSCRIPTION_TIMEOUT_SECONDS,
-    Datagram,
-    DatagramKind,
+    Downlink,
+    Subscription,
+    TimeReply,
+    Uplink,
     decode_datagram,
     encode_datagram,
 )
@@ -16,8 +18,12 @@ from rokstad.protocol.schedule import Airtime
 
 SocketAddress = tuple[Any, ...]
 
+# The limit of a link's subscriptions. A restarted sensor briefly has two.
 MAX_SUBSCRIBERS = 2 * MAX_LINK_ADDRESSES
+# An uplink may arrive this long before its time on air.
 _MAX_EARLY_US = 2 * MICROSECONDS
+# Two devices with one address share their slots. The collector needs both packets to detect them.
+_MAX_DEVICES_PER_SLOT = 2
 
 
 class UdpRadio:
@@ -38,17 +44,32 @@ class UdpRadio:
         """The number of addresses that get the link's beacons."""
         return len(self._expiry_seconds)
 
-    def receive_datagram(self, data: bytes, address: SocketAddress, *, now_us: int) -> None:
-        """Accept or drop one datagram, and count the outcome."""
+    def restart_time(self, now_us: int) -> None:
+        """Drop the waiting packets, because link time has stepped to `now_us`."""
+        self.second = now_us // MICROSECONDS
+        self._packets.clear()
+        self._charged_bytes.clear()
+        expiry_second = self.second + SUBSCRIPTION_TIMEOUT_SECONDS
+        self._expiry_seconds = dict.fromkeys(self._expiry_seconds, expiry_second)
+
+    def receive_datagram(
+        self, data: bytes, address: SocketAddress, *, now_us: int, verified_us: int
+    ) -> bytes | None:
+        """Accept or drop one datagram, and count the outcome. Return the reply, if it has one.
+
+        `verified_us` is when the nodes last verified link time.
+        """
         datagram = decode_datagram(data, self._key)
-        if datagram is None or datagram.kind is DatagramKind.DOWNLINK:
-            self.counters["invalid_datagrams"] += 1
-        elif datagram.kind is DatagramKind.UPLINK:
+        if isinstance(datagram, Uplink):
             self.counters[self._add_packet(Packet(datagram.time_us, datagram.payload), now_us)] += 1
+        elif not isinstance(datagram, Subscription):
+            self.counters["invalid_datagrams"] += 1
         elif address in self._expiry_seconds or self.subscriber_count < MAX_SUBSCRIBERS:
-            self._expiry_seconds[address] = self.second + SUBSCRIPTION_TIMEOUT_SECONDS
+            self._expiry_seconds[address] = now_us // MICROSECONDS + SUBSCRIPTION_TIMEOUT_SECONDS
+            return encode_datagram(TimeReply(datagram.nonce, now_us, verified_us), self._key)
         else:
             self.counters["refused_subscriptions"] += 1
+        return None
 
     def drain_arrivals(self, second: int) -> list[Packet]:
         """Return the packets that started before `second`, each with the time of its end."""
@@ -71,8 +92,7 @@ class UdpRadio:
             self.counters["late_beacons"] += 1
             return []
         self.counters["beacons"] += 1
-        datagram = Datagram(DatagramKind.DOWNLINK, now_us, beacon.time_us, beacon.payload)
-        data = encode_datagram(datagram, self._key)
+        data = encode_datagram(Downlink(beacon.time_us, beacon.payload), self._key)
         return [(data, address) for address in self._expiry_seconds]
 
     def _add_packet(self, packet: Packet, now_us: int) -> str:
@@ -83,7 +103,10 @@ class UdpRadio:
             return "mistimed_packets"
         if packet in self._packets:
             return "duplicate_packets"
-        if self._charged_bytes[second] + size > self._budget.bytes_per_second:
+        if (
+            self._charged_bytes[second] + size
+            > _MAX_DEVICES_PER_SLOT * self._budget.bytes_per_second
+        ):
             return "over_budget_packets"
         self._charged_bytes[second] += size
         self._packets.add(packet)

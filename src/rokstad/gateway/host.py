@@ -29,17 +29,21 @@ class GatewayHost:
         self._clock = Clock()
         self._outbox = Outbox()
         self.malformed_frame_count = 0
-        self.gateways = {
-            link: Gateway(
-                link,
-                budget,
-                outbox=self._outbox,
-                clock=self._clock,
-                rng=rng,
-                reports_commits=reports_commits,
-            )
-            for link, budget in budgets.items()
-        }
+        self._budgets, self._rng, self._reports_commits = budgets, rng, reports_commits
+        self.gateways: dict[str, Gateway] = {}
+        for link in budgets:
+            self.start_session(link)
+
+    def start_session(self, link: str) -> None:
+        """Drop the buffered ticks of `link`. Its next tick may have any second."""
+        self.gateways[link] = Gateway(
+            link,
+            self._budgets[link],
+            outbox=self._outbox,
+            clock=self._clock,
+            rng=self._rng,
+            reports_commits=self._reports_commits,
+        )
 
     def set_nodes(self, nodes: Sequence[str]) -> None:
         self._nodes = list(nodes)

@@ -60,6 +60,12 @@ class Gateway:
         return self._discovery.epoch
 
     @property
+    def replicas(self) -> Sequence[str]:
+        """The link's replicas, or none until a node has reported them."""
+        replica_set = self._discovery.replica_set
+        return replica_set.nodes if replica_set else ()
+
+    @property
     def is_attached(self) -> bool:
         """Whether the gateway knows an owner."""
         return self._discovery.owner is not None
@@ -154,9 +160,8 @@ class Gateway:
             self._sent_count = max(self._sent_count - 1, 0)
 
     def _send_queries(self, others: Sequence[str], *, is_stalled: bool) -> None:
-        replica_set = self._discovery.replica_set
         query = messages.OwnerQuery(self._session, self.epoch, is_stalled)
-        for node in dict.fromkeys((*(replica_set.nodes if replica_set else ()), *others)):
+        for node in dict.fromkeys((*self.replicas, *others)):
             self._outbox.add_message(node, self._link, query)
 
     def _send_ticks(self) -> None:

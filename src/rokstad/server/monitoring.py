@@ -6,6 +6,7 @@ from rokstad.server.alarms.service import AlarmService
 from rokstad.server.api.alarms import create_alarm_router, create_rule_router
 from rokstad.server.api.integrations import create_channel_router, create_mqtt_router
 from rokstad.server.api.tokens import create_token_router
+from rokstad.server.clocks import ClockVoter
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.dashboard.routes import create_lookup_router, create_page_router
@@ -20,6 +21,7 @@ def create_monitoring(
 ) -> tuple[list[Service], list[APIRouter]]:
     """Return the services for the node to run, and the routers for its API."""
     alarms = AlarmService(context, collection, delivery)
+    alarms.add_condition_source("clock_disagreement", ClockVoter(context).get_findings)
     mqtt = MqttService(context, collection, delivery)
     keys = KeyService(context)
     routers = [

@@ -156,7 +156,7 @@ class SurveyHandlers:
             epoch=owned.epoch.number,
             is_recovered=owned.is_vouched,
             status=owned.collector.get_status() if owned.collector else None,
-            gateway_idle_seconds=None if owned.second is None else served.sample_idle_seconds(),
+            gateway_idle_seconds=served.sample_idle_seconds(),
             age=max(0, served.estimate_second() - min(seconds)) if seconds else None,
             drifting_count=len(drifting.intersection(addresses)),
         )
