@@ -7,6 +7,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from rokstad.kernel_cache import KernelCache
+
 BoolArray = NDArray[np.bool_]
 ByteArray = NDArray[np.uint8]
 IntArray = NDArray[np.int64]
@@ -21,6 +23,13 @@ _OPTIONS = {
 }
 
 
+def _create_cached_kernel(function: _Function, **options: bool) -> _Function:
+    dispatcher = numba.njit(**options, **_OPTIONS)(function)
+    # `cache=True` sets this attribute to Numba's own cache, and takes no other class.
+    dispatcher._cache = KernelCache(function)
+    return cast(_Function, dispatcher)
+
+
 def kernel(function: _Function) -> _Function:
     """Compile `function` on first use, and cache the machine code on disk.
 
@@ -28,12 +37,12 @@ def kernel(function: _Function) -> _Function:
     infinity keep their IEEE 754 semantics. Returning an array costs about 2 µs, so the kernels
     that run for every block write to an argument instead.
     """
-    return cast(_Function, numba.njit(cache=True, **_OPTIONS)(function))
+    return _create_cached_kernel(function)
 
 
 def allocation_free_kernel(function: _Function) -> _Function:
     """Like `kernel`, for a `function` that allocates nothing. Its array views cost nothing."""
-    return cast(_Function, numba.njit(cache=True, _nrt=False, **_OPTIONS)(function))
+    return _create_cached_kernel(function, _nrt=False)
 
 
 def inline_kernel(function: _Function) -> _Function:
