@@ -4,17 +4,20 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import tomli_w
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.link import RadioBudget
 from rokstad.simulation import readings_file
 from rokstad.simulation.scenario import (
     RadioOutage,
     RadioSettings,
     ScenarioSettings,
     SensorReboot,
+    WeakPath,
     load_scenario,
     read_settings,
     write_scenario,
@@ -23,6 +26,7 @@ from rokstad.simulation.scenario import (
 START = 1_798_761_600
 SENSORS = [SensorInfo(name, "dam", "7", "strain") for name in ("a", "a.b", "007")]
 OUTAGE = '[[events]]\ntype = "radio_outage"\n'
+WEAK_PATH = '[[events]]\ntype = "weak_path"\nlink = 7\nstart = 0\nduration = 9\nloss = 0.5\n'
 
 
 @pytest.fixture
@@ -41,7 +45,11 @@ def test_round_trip_across_windows_and_row_groups(tmp_path, monkeypatch):
     monkeypatch.setattr(readings_file, "_BUFFERED_VALUES", 3000)
     series = np.random.default_rng(0).normal(size=(3, 15_000))
     series[0, :4] = np.nan, np.inf, -1e308, 5e-324
-    events = (RadioOutage("7", 5, 10), SensorReboot("7", 20, 0, 0.5))
+    events = (
+        RadioOutage("7", 5, 10),
+        SensorReboot("7", 20, 0, 0.5),
+        WeakPath("7", 0, 9, ("a",), 0.6),
+    )
     expected = ScenarioSettings(9, radio=RadioSettings(300, 4, loss=0.2), events=events)
     scenario = load_scenario(write_scenario(tmp_path, expected, SENSORS, START, series))
     assert (scenario.seed, scenario.radio, scenario.events) == (9, expected.radio, events)
@@ -55,6 +63,13 @@ def test_an_appended_event_may_have_an_integer_link(scenario_path):
     with scenario_path.open("a") as file:
         file.write(OUTAGE + "link = 7\nstart = 1\nduration = 2.0\n")
     assert load_scenario(scenario_path).events == (RadioOutage("7", 1, 2),)
+
+
+def test_the_budget_has_the_radio_specification_without_the_offset(scenario_path):
+    specification = {"guard_ms": 3, "sensor_delay_ms": 50, "downlink_duty_cycle": 0.1}
+    scenario_path.write_text(tomli_w.dumps({"radio": specification | {"timestamp_offset_ms": 0.6}}))
+    radio = load_scenario(scenario_path).radio
+    assert (radio.budget, radio.timestamp_offset_ms) == (RadioBudget(**specification), 0.6)
 
 
 def test_nulls_and_integers_become_floats(scenario_path):
@@ -73,6 +88,13 @@ def test_nulls_and_integers_become_floats(scenario_path):
         ("[radio]\nloss = nan", r"radio\.loss: .*got nan"),
         ("[radio]\nloss = '5%'", r"radio\.loss: .*got '5%'"),
         ("[radio]\nbytes_per_second = 10", "bytes_per_second must be at least .*got 10"),
+        ("[radio]\nreorder = 1", r"radio\.reorder: .*got 1"),
+        ("[radio]\npacket_overhead_bytes = 231", "must be at least 251, .*got 250"),
+        ("[radio]\npacket_overhead_bytes = 220\nguard_ms = 50", "at least 253, .*got 250"),
+        ("[radio]\nguard_ms = nan", r"guard_ms must be in \[0, 100\], got nan"),
+        ("[radio]\ndownlink_duty_cycle = 0", "downlink_duty_cycle must be in .*got 0"),
+        ("[radio]\nmax_packet_bytes = 4", "max_packet_bytes must be in .*got 4"),
+        (WEAK_PATH + "sensors = ['a', 7]", r"events\[0\]\.sensors: '7' is not on link '7'"),
         ("[[events]]\ntype = 'flood'", r"events\[0\]\.type: .*got 'flood'"),
         (OUTAGE + "link = 7\nstart = 1", "missing required field `duration`"),
         (OUTAGE + "link = '07'\nstart = 1\nduration = 1", r"events\[0\]\.link: '07' is not in"),

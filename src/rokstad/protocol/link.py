@@ -27,6 +27,11 @@ class RadioBudget(msgspec.Struct, frozen=True):
 
     bytes_per_second: int = 250
     packet_overhead_bytes: int = 0
+    guard_ms: float = 0.0
+    sensor_delay_ms: float = 0.0
+    timestamp_jitter_ms: float = 0.0
+    max_packet_bytes: int = 100000
+    downlink_duty_cycle: float = 1.0
 
 
 class LinkConfig(msgspec.Struct, frozen=True):

@@ -14,7 +14,8 @@ import tomli_w
 from rokstad.arrays import FloatArray
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.link import MAX_BYTES_PER_SECOND, MIN_PAYLOAD_BYTES_PER_SECOND, RadioBudget
+from rokstad.protocol.link import MAX_BYTES_PER_SECOND, RadioBudget
+from rokstad.protocol.radio_limits import validate_budget
 from rokstad.simulation.inventory_file import read_inventory, write_inventory
 from rokstad.simulation.readings_file import ReadingsFile, write_readings
 
@@ -22,7 +23,7 @@ MAX_SCENARIO_BYTES = 4 << 20
 MAX_EVENT_SECONDS = 366 * 86_400
 
 _Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
-# At 1, no packet would arrive intact and a run would never end.
+# At 1, no packet would arrive intact in its slot, and a run would never end.
 _FailureProbability = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 _Seconds = Annotated[int, msgspec.Meta(ge=0, le=MAX_EVENT_SECONDS)]
 _FileName = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+$")]
@@ -31,26 +32,27 @@ _FileName = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+$")]
 class RadioSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The `[radio]` table. Each link has its own budget and its own losses."""
 
-    bytes_per_second: Annotated[int, msgspec.Meta(le=MAX_BYTES_PER_SECOND)] = 250
-    packet_overhead_bytes: Annotated[int, msgspec.Meta(ge=0)] = 0
+    bytes_per_second: int = 250
+    packet_overhead_bytes: int = 0
     loss: _FailureProbability = 0.05
     burst_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_EVENT_SECONDS)] = 0.0
     duplicate: _Probability = 0.0
     corrupt: _FailureProbability = 0.0
-    reorder: _Probability = 0.0
+    reorder: _FailureProbability = 0.0
+    guard_ms: float = 0.0
+    sensor_delay_ms: float = 0.0
+    timestamp_jitter_ms: float = 0.0
+    timestamp_offset_ms: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
+    max_packet_bytes: int = MAX_BYTES_PER_SECOND
+    downlink_duty_cycle: float = 1.0
 
     def __post_init__(self) -> None:
-        if self.bytes_per_second - self.packet_overhead_bytes < MIN_PAYLOAD_BYTES_PER_SECOND:
-            raise InvalidInputError(
-                f"bytes_per_second must be at least {MIN_PAYLOAD_BYTES_PER_SECOND} plus "
-                f"packet_overhead_bytes ({self.packet_overhead_bytes}), "
-                f"got {self.bytes_per_second}"
-            )
+        validate_budget(self.budget)
 
     @property
     def budget(self) -> RadioBudget:
         """The settings that the collector knows."""
-        return RadioBudget(self.bytes_per_second, self.packet_overhead_bytes)
+        return RadioBudget(*(getattr(self, name) for name in RadioBudget.__struct_fields__))
 
 
 class _Event(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -71,6 +73,17 @@ class SensorReboot(_Event, frozen=True, tag="sensor_reboot"):
     fraction: _Probability = 1.0
 
 
+class WeakPath(_Event, frozen=True, tag="weak_path"):
+    """The sensors with these ids have their own independent `loss`, in each direction."""
+
+    duration: _Seconds
+    sensors: tuple[str, ...]
+    loss: _Probability
+
+
+ScenarioEvent = RadioOutage | SensorReboot | WeakPath
+
+
 class ScenarioSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The content of `scenario.toml`. Paths are relative to that file."""
 
@@ -78,7 +91,7 @@ class ScenarioSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sensors: _FileName = "sensors.csv"
     readings: _FileName = "readings.parquet"
     radio: RadioSettings = RadioSettings()
-    events: tuple[RadioOutage | SensorReboot, ...] = ()
+    events: tuple[ScenarioEvent, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -89,7 +102,7 @@ class Scenario:
     seed: int
     sensors: list[SensorInfo] = field(repr=False)
     radio: RadioSettings
-    events: tuple[RadioOutage | SensorReboot, ...]
+    events: tuple[ScenarioEvent, ...]
     start: int
     row_count: int
     readings: ReadingsFile = field(repr=False)
@@ -105,12 +118,7 @@ def load_scenario(path: Path) -> Scenario:
         path /= "scenario.toml"
     settings = read_settings(path)
     sensors = read_inventory(path.parent / settings.sensors)
-    links = {sensor.link for sensor in sensors}
-    for index, event in enumerate(settings.events):
-        if event.link not in links:
-            raise InvalidInputError(
-                f"{path}: events[{index}].link: {event.link!r} is not in {settings.sensors}"
-            )
+    _validate_events(path, settings, sensors)
     sensor_ids = [sensor.sensor_id for sensor in sensors]
     readings = ReadingsFile(path.parent / settings.readings, sensor_ids)
     return Scenario(
@@ -123,6 +131,22 @@ def load_scenario(path: Path) -> Scenario:
         row_count=readings.row_count,
         readings=readings,
     )
+
+
+def _validate_events(path: Path, settings: ScenarioSettings, sensors: list[SensorInfo]) -> None:
+    sensor_links = {sensor.sensor_id: sensor.link for sensor in sensors}
+    links = set(sensor_links.values())
+    for index, event in enumerate(settings.events):
+        if event.link not in links:
+            raise InvalidInputError(
+                f"{path}: events[{index}].link: {event.link!r} is not in {settings.sensors}"
+            )
+        for sensor_id in event.sensors if isinstance(event, WeakPath) else ():
+            if sensor_links.get(sensor_id) != event.link:
+                raise InvalidInputError(
+                    f"{path}: events[{index}].sensors: {sensor_id!r} is not on link "
+                    f"{event.link!r} in {settings.sensors}"
+                )
 
 
 def read_settings(path: Path) -> ScenarioSettings:
@@ -139,9 +163,16 @@ def read_settings(path: Path) -> ScenarioSettings:
         raise InvalidInputError(f"{path}: not a valid scenario TOML file: {error}") from error
     events = document.get("events")
     for event in events if isinstance(events, list) else ():
-        if isinstance(event, dict) and type(event.get("link")) is int:
-            event["link"] = str(event["link"])
+        if isinstance(event, dict):
+            _convert_ids_to_text(event)
     return _parse_settings(document, str(path))
+
+
+def _convert_ids_to_text(event: dict[str, Any]) -> None:
+    if type(event.get("link")) is int:
+        event["link"] = str(event["link"])
+    if isinstance(event.get("sensors"), list):
+        event["sensors"] = [str(item) if type(item) is int else item for item in event["sensors"]]
 
 
 def parse_radio_options(**options: float) -> RadioSettings:
@@ -211,5 +242,5 @@ def _describe_error(error: msgspec.ValidationError, document: dict[str, Any]) ->
     if problem.startswith("Expected"):
         problem = f"{problem.partition(', got')[0].lower()}, got {reprlib.repr(value)}"
     elif location.endswith(".type"):
-        problem = f"expected 'radio_outage' or 'sensor_reboot', got {reprlib.repr(value)}"
+        problem = f"expected radio_outage, sensor_reboot or weak_path, got {reprlib.repr(value)}"
     return f"{location}: {problem}"

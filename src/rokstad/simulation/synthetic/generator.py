@@ -12,10 +12,9 @@ from rokstad.arrays import FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.simulation.readings_file import allocate_series
 from rokstad.simulation.scenario import (
-    RadioOutage,
     RadioSettings,
+    ScenarioEvent,
     ScenarioSettings,
-    SensorReboot,
     claim_directory,
     write_scenario,
 )
@@ -35,7 +34,7 @@ def generate_scenario(
     output_directory: Path,
     settings: FieldSettings,
     radio: RadioSettings = _DEFAULT_RADIO,
-    events: Sequence[RadioOutage | SensorReboot] = (),
+    events: Sequence[ScenarioEvent] = (),
     report_progress: Callable[[int], None] = lambda sensor_count: None,
 ) -> Path:
     """Write a scenario and its `reference.json`. Return the path of `scenario.toml`.
