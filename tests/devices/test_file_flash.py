@@ -11,11 +11,12 @@ import numpy as np
 import pytest
 
 from rokstad.codec.quantizer import OVERWRITTEN
-from rokstad.devices.file_flash import open_flash
+from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.errors import InvalidInputError, RokstadError
 
 RELEASED_FLASH = Path(__file__).parents[1] / "release" / "node-0.1.0" / "sensor.flash"
 RNG = random.Random(1)
+OWNER = Installation("a", "a")
 
 
 @pytest.fixture
@@ -25,12 +26,15 @@ def path(tmp_path):
 
 def test_a_second_process_and_another_installation_are_refused(path):
     with (
-        open_flash(path, "a", RNG),
+        open_flash(path, OWNER, RNG),
         pytest.raises(RokstadError, match="locked"),
-        open_flash(path, "a", RNG),
+        open_flash(path, OWNER, RNG),
     ):
         pass
-    with pytest.raises(InvalidInputError, match="to a, not to b"), open_flash(path, "b", RNG):
+    with (
+        pytest.raises(InvalidInputError, match="to a, not to b"),
+        open_flash(path, Installation("b", "b"), RNG, may_reassign=True),
+    ):
         pass
 
 
@@ -41,19 +45,43 @@ def test_a_second_process_and_another_installation_are_refused(path):
 )
 def test_a_foreign_file_is_refused_and_unchanged(path, content, message):
     path.write_bytes(content)
-    with pytest.raises(InvalidInputError, match=message), open_flash(path, "a", RNG):
+    with pytest.raises(InvalidInputError, match=message), open_flash(path, OWNER, RNG):
         pass
     assert path.read_bytes() == content
 
 
+def test_reassignment_needs_consent_and_keeps_only_the_samples(path):
+    with open_flash(path, OWNER, RNG) as flash:
+        flash.append_symbols(0, np.arange(5))
+        flash.write_settings(b"acknowledged")
+    readdressed = OWNER._replace(description="a at address 2")
+    with pytest.raises(InvalidInputError, match="--reassign"), open_flash(path, readdressed, RNG):
+        pass
+    for may_reassign in (True, False):
+        with open_flash(path, readdressed, RNG, may_reassign=may_reassign) as flash:
+            assert (flash.read_block(0, 5).tolist(), flash.settings) == ([0, 1, 2, 3, 4], b"")
+
+
+def test_samples_are_never_read_with_another_error_bound(path):
+    shutil.copy(RELEASED_FLASH, path)
+    for _version in (1, 2):
+        with (
+            pytest.raises(InvalidInputError, match=r"error_bound 0\.05, not 0\.1"),
+            open_flash(path, Installation("sensor", "sensor", 0.1), RNG, may_reassign=True),
+        ):
+            pass
+        with open_flash(path, Installation("sensor", "sensor"), RNG):
+            pass
+
+
 def test_a_flipped_bit_in_the_file_makes_one_group_lost(path):
-    with open_flash(path, "a", RNG) as flash:
+    with open_flash(path, OWNER, RNG) as flash:
         flash.append_symbols(0, np.arange(1000, 1040))
     content = bytearray(path.read_bytes())
     content[content.index((1020 ^ OVERWRITTEN).to_bytes(8, "little"))] ^= 1
     content[content.index(b"RKfl")] ^= 1
     path.write_bytes(content)
-    with open_flash(path, "a", RNG) as flash:
+    with open_flash(path, OWNER, RNG) as flash:
         expected = [*range(1000, 1016), *[OVERWRITTEN] * 16, *range(1032, 1040)]
         assert flash.read_block(0, 40).tolist() == expected
 
@@ -65,6 +93,6 @@ def test_a_wrapped_version_1_ring_keeps_its_backlog_and_first_second(path):
         connection.execute("UPDATE state SET json = ?", (json.dumps(state).encode(),))
         rows = [(index % 856, 5000 + index) for index in range(2000)]
         connection.executemany("INSERT OR REPLACE INTO cells VALUES (?, ?)", rows)
-    with open_flash(path, "a", RNG) as flash:
+    with open_flash(path, OWNER, RNG) as flash:
         assert (flash.bounds, flash.get_oldest_second()) == ((5000, 7000), 6400)
         assert flash.read_block(6399, 7000).tolist() == [OVERWRITTEN, *range(6400, 7000)]

@@ -16,7 +16,7 @@ import numpy as np
 
 from rokstad.cluster.configuration import Role, Token, hash_token
 from rokstad.cluster.token_commands import CreateToken
-from rokstad.devices.file_flash import open_flash
+from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.protocol.records import LostRange, RateRecord, SeriesStart, StateRecord
@@ -102,7 +102,9 @@ def write_fixture(output_directory: Path) -> None:
         horizon = StateRecord(HORIZON_KEY, (3, 1), encode_horizon(START - 20))
         records = [SeriesStart(0, START - 10), LostRange(0, START - 10, START), RATE, horizon]
         store.write({RECORD_LINK: records}, {RECORD_LINK: EPOCH})
-    with open_flash(output_directory / "sensor.flash", "sensor", random.Random(1)) as flash:
+    with open_flash(
+        output_directory / "sensor.flash", Installation("sensor", "sensor"), random.Random(1)
+    ) as flash:
         flash.append_symbols(START, np.array(FLASH_SYMBOLS))
 
 

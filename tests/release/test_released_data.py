@@ -21,7 +21,7 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, reconstruct_values
 from rokstad.collector import risk
 from rokstad.delivery.cursor import decode_cursor
-from rokstad.devices.file_flash import open_flash
+from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.protocol.rates import Mode
 from rokstad.server.alarms.settings import AlarmSettings
 from rokstad.server.control.configuration_encoding import decode_compressed
@@ -155,7 +155,9 @@ def test_mqtt_settings_and_position(configuration, store):
 def test_flash_of_a_sensor_is_migrated_once(directory):
     series_ids = set()
     for seed in range(2):
-        with open_flash(directory / "sensor.flash", "sensor", random.Random(seed)) as flash:
+        with open_flash(
+            directory / "sensor.flash", Installation("sensor", "sensor"), random.Random(seed)
+        ) as flash:
             assert flash.read_block(*flash.bounds).tolist() == written.FLASH_SYMBOLS
             assert (flash.bounds, flash.settings) == (written.FLASH_BOUNDS, b"")
             series_ids.add(flash.series_id)

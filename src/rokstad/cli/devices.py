@@ -77,10 +77,14 @@ def start_sensor(
     latest: Annotated[
         bool, typer.Option("--latest", help="Sample the newest line, and skip older ones.")
     ] = False,
+    reassign_flash: Annotated[
+        bool,
+        typer.Option("--reassign-flash", help="Keep the flash of this sensor's former address."),
+    ] = False,
 ) -> None:
     """Run one sensor, which samples one line of standard input each second."""
     from rokstad.devices.device_files import SensorFile, read_device_file
-    from rokstad.devices.file_flash import open_flash
+    from rokstad.devices.file_flash import Installation, open_flash
     from rokstad.devices.sample_input import SampleInput
     from rokstad.devices.sensor_process import drive_sensor
     from rokstad.server.logs import configure_logging
@@ -88,11 +92,12 @@ def start_sensor(
     address, settings = _parse_address("--gateway", gateway), read_device_file(file, SensorFile)
     configure_logging(sensor_id=settings.sensor_id)
     samples = SampleInput(sys.stdin.fileno(), keeps_latest=latest)
-    installation = (
-        f"{settings.sensor_id} ({settings.link}, address {settings.provisioning.address})"
-    )
+    description = f"{settings.sensor_id} ({settings.link}, address {settings.provisioning.address})"
+    installation = Installation(description, settings.sensor_id)
     flash_path = flash or file.with_suffix(".flash")
-    with open_flash(flash_path, installation, random.SystemRandom()) as opened_flash:
+    with open_flash(
+        flash_path, installation, random.SystemRandom(), may_reassign=reassign_flash
+    ) as opened_flash:
         drive_sensor(settings.provisioning, opened_flash, samples, address)
 
 

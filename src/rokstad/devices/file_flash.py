@@ -8,13 +8,21 @@ import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
+from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.sensor.flash import Flash, UnformattedFlashError, count_sectors, create_memory_flash
 from rokstad.sensor.journal import Journal
-from rokstad.sensor.nor import ERASED_BYTE, ERASED_SECTOR, SECTOR_BYTES, NorDevice, clear_bits
+from rokstad.sensor.nor import (
+    ERASED_BYTE,
+    ERASED_SECTOR,
+    SECTOR_BYTES,
+    MemoryDevice,
+    NorDevice,
+    clear_bits,
+)
 from rokstad.server.private_files import write_private_file
 from rokstad.storage.files import sync_descriptor
 
@@ -23,8 +31,17 @@ FORMAT_VERSION = 2
 
 # Identifies a flash file.
 _MAGIC = b"RKfl"
-# The magic, the version, the installation's SHA-256, and a prefix of its text for error messages.
-_LABEL_RECORD = struct.Struct("<4sB32s256p")
+# The magic, the version, the fields of `Installation` with each text as its SHA-256, and a prefix
+# of the description for error messages.
+_LABEL_RECORD = struct.Struct("<4sB32s32sd256p")
+
+
+class Installation(NamedTuple):
+    """The owner of a flash. `description` names the sensor, its link and its address."""
+
+    description: str
+    sensor_id: str
+    error_bound: float = ERROR_BOUND
 
 
 class FileDevice:
@@ -58,19 +75,19 @@ class FileDevice:
 
 
 @contextmanager
-def open_flash(path: Path, installation: str, rng: random.Random) -> Iterator[Flash]:
-    """Create, migrate or open the flash of `installation`, and lock it against other processes."""
+def open_flash(
+    path: Path, installation: Installation, rng: random.Random, *, may_reassign: bool = False
+) -> Iterator[Flash]:
+    """Create, migrate or open the flash of `installation`, and lock it against other processes.
+
+    With `may_reassign`, take over the samples of the same sensor's former address or link.
+    """
     try:
         with ExitStack() as stack:
             device = FileDevice(stack.enter_context(_lock_file(path)))
-            is_version_1 = device.read_bytes(0, 0, len(SQLITE_MAGIC)) == SQLITE_MAGIC
-            if is_version_1 or path.stat().st_size == 0:
-                flash = create_memory_flash(rng)
-                if is_version_1:
-                    copy_version_1_samples(path, installation, flash)
-                write_private_file(path.resolve(), _build_image(flash, installation))
+            if source := _prepare_replacement(path, device, installation, rng, may_reassign):
+                write_private_file(path.resolve(), _build_image(source, installation))
                 device = FileDevice(stack.enter_context(_lock_file(path)))
-            _validate_label(path, device, installation)
             yield Flash(device)
     except BlockingIOError as error:
         raise RokstadError(f"{path}: the flash file is locked by another process") from error
@@ -94,19 +111,59 @@ def _open_label(device: NorDevice) -> Journal:
     return Journal(device, range(1), _LABEL_RECORD.size)
 
 
-def _build_image(flash: Flash, installation: str) -> bytes:
-    text = installation.encode()
-    label = _LABEL_RECORD.pack(_MAGIC, FORMAT_VERSION, hashlib.sha256(text).digest(), text)
-    _open_label(flash.device).append_record(label)
-    sectors = range(count_sectors(flash.capacity))
-    return b"".join(flash.device.read_bytes(sector, 0, SECTOR_BYTES) for sector in sectors)
+def _hash_text(text: str) -> bytes:
+    return hashlib.sha256(text.encode()).digest()
 
 
-def _validate_label(path: Path, device: NorDevice, installation: str) -> None:
+def _build_image(flash: Flash, installation: Installation) -> bytes:
+    description, sensor_id, error_bound = installation
+    fields = _hash_text(description), _hash_text(sensor_id), error_bound, description.encode()
+    label = MemoryDevice()
+    _open_label(label).append_record(_LABEL_RECORD.pack(_MAGIC, FORMAT_VERSION, *fields))
+    return b"".join(
+        (flash.device if sector else label).read_bytes(sector, 0, SECTOR_BYTES)
+        for sector in range(count_sectors(flash.capacity))
+    )
+
+
+def _prepare_replacement(
+    path: Path,
+    device: NorDevice,
+    installation: Installation,
+    rng: random.Random,
+    may_reassign: bool,
+) -> Flash | None:
+    """Return the content of a new file at `path`, or None if `device` can be used as it is."""
+    if path.stat().st_size == 0:
+        return create_memory_flash(rng)
+    if device.read_bytes(0, 0, len(SQLITE_MAGIC)) == SQLITE_MAGIC:
+        _validate_error_bound(path, ERROR_BOUND, installation)
+        flash = create_memory_flash(rng)
+        copy_version_1_samples(path, installation.description, flash)
+        return flash
     record = _open_label(device).recover_record() or bytes(_LABEL_RECORD.size)
-    magic, version, digest, text = _LABEL_RECORD.unpack(record)
+    magic, version, description_hash, sensor_hash, error_bound, text = _LABEL_RECORD.unpack(record)
     if (magic, version) != (_MAGIC, FORMAT_VERSION):
         raise InvalidInputError(f"{path}: not a flash file of version 1 or {FORMAT_VERSION}")
-    if digest != hashlib.sha256(installation.encode()).digest():
-        owner = text.decode(errors="replace")
-        raise InvalidInputError(f"{path}: the flash belongs to {owner}, not to {installation}")
+    owner = text.decode(errors="replace")
+    mismatch = f"{path}: the flash belongs to {owner}, not to {installation.description}"
+    if sensor_hash != _hash_text(installation.sensor_id):
+        raise InvalidInputError(mismatch)
+    _validate_error_bound(path, error_bound, installation)
+    if description_hash == _hash_text(installation.description):
+        return None
+    if not may_reassign:
+        raise InvalidInputError(
+            f"{mismatch}; use a new file, or pass --reassign-flash if a restore changed the address"
+        )
+    flash = Flash(device)
+    flash.write_settings(b"")
+    return flash
+
+
+def _validate_error_bound(path: Path, error_bound: float, installation: Installation) -> None:
+    if error_bound != installation.error_bound:
+        raise InvalidInputError(
+            f"{path}: the flash has samples with error_bound {error_bound}, not "
+            f"{installation.error_bound}; use a new file"
+        )
