@@ -4,7 +4,11 @@ function drawChart(elementId, traces, layout) {
   Plotly.newPlot(
     elementId,
     traces,
-    { margin: { t: 10, r: 10, b: 45, l: 60 }, font: { family: "system-ui, sans-serif" }, ...layout },
+    {
+      margin: { t: 10, r: 10, b: 45, l: 60 },
+      font: { family: "system-ui, sans-serif" },
+      ...layout,
+    },
     { responsive: true, displaylogo: false },
   );
 }
@@ -37,5 +41,8 @@ drawChart(
       texttemplate: "%{x:.3f}",
     },
   ],
-  { xaxis: { title: { text: "On-air bits per reading" } }, yaxis: { automargin: true, ticksuffix: " " } },
+  {
+    xaxis: { title: { text: "On-air bits per reading" } },
+    yaxis: { automargin: true, ticksuffix: " " },
+  },
 );

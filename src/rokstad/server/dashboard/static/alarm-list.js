@@ -2,8 +2,15 @@
 
 import { getResource, isOperator, requestRefresh, sendRequest } from "./api.js";
 import {
-  createAnchor, createAnchors, createBadge, createButton, createCaption, createElement,
-  createFilter, createPanel, openDialog,
+  createAnchor,
+  createAnchors,
+  createBadge,
+  createButton,
+  createCaption,
+  createElement,
+  createFilter,
+  createPanel,
+  openDialog,
 } from "./dom.js";
 import { formatCount, formatLabel, formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -36,7 +43,7 @@ export function countAlarms(counts) {
 // `isComplete` is false if the alarms of some link could not be read.
 export function createAlarmBadges(counts = {}, isComplete = true) {
   const badges = SEVERITIES.filter((severity) => counts[severity]).map((severity) =>
-    createBadge(`${formatCount(counts[severity])} ${severity}`, severity),
+    createBadge(`${formatCount(counts[severity])} ${severity}`, severity)
   );
   if (!isComplete) badges.push(createBadge("Alarms unavailable", "warning"));
   return createElement("span.badges", {}, badges.length > 0 ? badges : "No alarms");
@@ -44,7 +51,8 @@ export function createAlarmBadges(counts = {}, isComplete = true) {
 
 function openAcknowledgement(alarms) {
   const comment = createElement("input", { maxLength: 200 });
-  const describeAlarm = ({ sensor_id: id, link, message }) => createCaption(`${id ?? link}: ${message}`);
+  const describeAlarm = ({ sensor_id: id, link, message }) =>
+    createCaption(`${id ?? link}: ${message}`);
   const content = [
     createElement("div.listing", {}, alarms.map(describeAlarm)),
     createElement("label", {}, "Comment (optional)", comment),
@@ -95,11 +103,13 @@ export function createAlarmList(pageSize) {
     list = newList;
     const { alarms, counts, unavailable_links: links } = list;
     const total = countAlarms(counts);
-    const shown = total > alarms.length ? `, the ${formatCount(alarms.length)} most urgent shown` : "";
+    const shown = total > alarms.length
+      ? `, the ${formatCount(alarms.length)} most urgent shown`
+      : "";
     caption.textContent = total > 0 ? `${formatCount(total)} open${shown}` : "";
-    const rows = alarms.filter(({ severity, dams, link, sensor_id: id, message, rule, description }) =>
-      filter.isMatch(severity, ...dams, link, id, message, rule, description),
-    );
+    const rows = alarms.filter((
+      { severity, dams, link, sensor_id: id, message, rule, description },
+    ) => filter.isMatch(severity, ...dams, link, id, message, rule, description));
     unacknowledged = rows.filter((alarm) => alarm.acknowledged_by === null);
     bulkButton.hidden = !isOperator || unacknowledged.length < 2;
     bulkButton.textContent = `Acknowledge ${formatCount(unacknowledged.length)} listed`;

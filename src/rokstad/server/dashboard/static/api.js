@@ -27,7 +27,7 @@ export async function sendRequest(method, path, body) {
 // An array in `parameters` becomes a repeated query parameter.
 export function formatUrl(name, parameters = {}) {
   const pairs = Object.entries(parameters).flatMap(([key, values]) =>
-    [values].flat().map((value) => [key, value]),
+    [values].flat().map((value) => [key, value])
   );
   return `/api/v1/${name}?${new URLSearchParams(pairs)}`;
 }

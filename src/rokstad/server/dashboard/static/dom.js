@@ -42,8 +42,14 @@ export function createSelect(ariaLabel, options, onchange) {
 
 // A search box. `isMatch` tells whether any of its arguments contains the entered text.
 export function createFilter(ariaLabel, oninput) {
-  const element = createElement("input", { type: "search", placeholder: "Filter", ariaLabel, oninput });
-  const isMatch = (...texts) => texts.join("\n").toLowerCase().includes(element.value.toLowerCase());
+  const element = createElement("input", {
+    type: "search",
+    placeholder: "Filter",
+    ariaLabel,
+    oninput,
+  });
+  const isMatch = (...texts) =>
+    texts.join("\n").toLowerCase().includes(element.value.toLowerCase());
   return { element, isMatch };
 }
 

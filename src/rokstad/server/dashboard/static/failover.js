@@ -36,7 +36,7 @@ export async function switchNodeIfUnready(isSuspected, urls) {
   // Leaving would discard what the user has typed into a dialog.
   if (url === null || failureTime === null || document.querySelector("dialog")) return;
   const fields = Object.entries({ ticket, route: location.hash.slice(1) }).map(([name, value]) =>
-    createElement("input", { type: "hidden", name, value }),
+    createElement("input", { type: "hidden", name, value })
   );
   const form = createElement("form", { method: "post", action: `${url}/sign-in` }, fields);
   document.body.append(form);

@@ -3,7 +3,12 @@
 import { createAlarmBadges, SEVERITIES } from "./alarm-list.js";
 import { createAnchor, createAnchors, createBadge, createPanel } from "./dom.js";
 import {
-  formatCount, formatDuration, formatLabel, formatPercent, formatValue, UNKNOWN,
+  formatCount,
+  formatDuration,
+  formatLabel,
+  formatPercent,
+  formatValue,
+  UNKNOWN,
 } from "./format.js";
 import { createTable } from "./table.js";
 

@@ -42,7 +42,7 @@ function showBanner(isOutdated, ...content) {
 function showFailure(error) {
   const alternatives = otherNodes.filter((node) => node.is_reachable).slice(0, 3);
   const anchors = (error instanceof ConnectionError ? alternatives : []).map(({ name, url }) =>
-    createElement("a", { href: `${url}/${location.hash}` }, `Open ${name}`),
+    createElement("a", { href: `${url}/${location.hash}` }, `Open ${name}`)
   );
   const time = formatTime(updatedAt.toISOString());
   showBanner(true, `Not updated since ${time} UTC. ${error.message}.`, ...anchors);
@@ -53,16 +53,17 @@ function showStatus({ cluster, alarms }) {
   const { counts, unavailable_links: links, failing_channels: channels } = alarms;
   const warnings = [
     links.length > 0 &&
-      `Readings and alarms are unavailable for ${formatCount(links.length, "link")}: ` +
-        `${links.slice(0, 5).join(", ")}${links.length > 5 ? ", …" : ""}`,
+    `Readings and alarms are unavailable for ${formatCount(links.length, "link")}: ` +
+      `${links.slice(0, 5).join(", ")}${links.length > 5 ? ", …" : ""}`,
     channels.length > 0 && `Notifications are failing and being retried: ${channels.join(", ")}`,
   ];
   showBanner(false, ...warnings.filter(Boolean).map((text) => createElement("div", {}, text)));
   updatedAt = new Date();
   otherNodes = cluster.nodes.filter((node) => node.name !== cluster.answered_by);
   findElement("#alarm-summary").replaceChildren(createAlarmBadges(counts, links.length === 0));
-  findElement("#updated").textContent =
-    `Updated ${formatTime(updatedAt.toISOString())} from ${cluster.answered_by}.`;
+  findElement("#updated").textContent = `Updated ${
+    formatTime(updatedAt.toISOString())
+  } from ${cluster.answered_by}.`;
   document.title = counts.unacknowledged ? `(${counts.unacknowledged}) Rokstad` : "Rokstad";
 }
 

@@ -2,7 +2,12 @@
 
 let loading;
 
-export const AXIS = { gridcolor: "#e8ecef", zeroline: false, automargin: true, ticklabelstandoff: 4 };
+export const AXIS = {
+  gridcolor: "#e8ecef",
+  zeroline: false,
+  automargin: true,
+  ticklabelstandoff: 4,
+};
 
 export function getSeverityColor(severity) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${severity}`);

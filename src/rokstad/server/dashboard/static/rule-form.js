@@ -37,10 +37,9 @@ function createChoice(name, values, value) {
 
 function createParameter(name, rule) {
   const value = rule[name] ?? "";
-  const input =
-    name === "severity"
-      ? createChoice(name, ["", ...SEVERITIES], value)
-      : createElement("input", { name, type: "number", step: "any", value });
+  const input = name === "severity"
+    ? createChoice(name, ["", ...SEVERITIES], value)
+    : createElement("input", { name, type: "number", step: "any", value });
   return createField(PARAMETER_LABELS[name], input);
 }
 
@@ -87,7 +86,9 @@ export function openRuleForm(rule) {
   ];
   openDialog(isNew ? "New rule" : `Edit ${rule.name}`, content, "Save", async (form) => {
     const edited = readRule(form);
-    if (isNew && (await getResource("alarms/rules")).rules.some(({ name }) => name === edited.name)) {
+    if (
+      isNew && (await getResource("alarms/rules")).rules.some(({ name }) => name === edited.name)
+    ) {
       throw new Error(`A rule named ${edited.name} exists already.`);
     }
     await sendRequest("POST", "/api/v1/alarms/rules", edited);

@@ -14,7 +14,7 @@ export function attachSearch(input, results) {
     const elements = await getResource("search", { text }).then(
       ({ matches }) =>
         matches.map(({ type, id, detail }) =>
-          createElement("a", { href: formatRoute(type, id) }, id, createCaption(detail)),
+          createElement("a", { href: formatRoute(type, id) }, id, createCaption(detail))
         ),
       (error) => [createCaption(error.message)],
     );

@@ -9,7 +9,11 @@ import { AXIS, drawPlot, escapeLabel, getSeverityColor } from "./plotting.js";
 const PROJECTIONS = [["02", "Elevation (x, z)"], ["01", "Plan (x, y)"], ["12", "Section (y, z)"]];
 const QUANTITIES = [["value", "Colour by value"], ["drift", "Colour by drift"]];
 const VALUE_SCALE = { colorscale: [[0, "#dcebc8"], [0.5, "#3f9fb5"], [1, "#14285e"]] };
-const DRIFT_SCALE = { colorscale: [[0, "#e3e8ec"], [0.4, "#c3c0dc"], [1, "#3b2a80"]], cmin: 0, cmax: 6 };
+const DRIFT_SCALE = {
+  colorscale: [[0, "#e3e8ec"], [0.4, "#c3c0dc"], [1, "#3b2a80"]],
+  cmin: 0,
+  cmax: 6,
+};
 
 export function createSensorMap() {
   const plot = createElement("div.plot");
@@ -54,7 +58,9 @@ export function createSensorMap() {
     const selected = sensors.filter((sensor) => isDrift || formatKind(sensor) === kindSelect.value);
     const members = selected.filter((sensor) => sensor.position !== null);
     const omittedCount = selected.length - members.length;
-    caption.textContent = omittedCount ? `${formatCount(omittedCount, "sensor")} without position` : "";
+    caption.textContent = omittedCount
+      ? `${formatCount(omittedCount, "sensor")} without position`
+      : "";
     plot.hidden = members.length === 0;
     if (plot.hidden) return;
     const current = members.filter((sensor) => sensor.problem === null);
@@ -64,7 +70,9 @@ export function createSensorMap() {
       ...(isDrift ? DRIFT_SCALE : VALUE_SCALE),
       size,
       line: { width: 0.5, color: "#8794a0" },
-      color: current.map((sensor) => (isDrift ? Math.abs(sensor.drift_score) : +sensor.latest.value)),
+      color: current.map((
+        sensor,
+      ) => (isDrift ? Math.abs(sensor.drift_score) : +sensor.latest.value)),
       colorbar: {
         title: { text: isDrift ? "σ" : escapeLabel(members[0].unit) },
         thickness: 12,

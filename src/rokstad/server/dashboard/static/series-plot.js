@@ -6,7 +6,11 @@ import { convertToSeconds, convertToTimestamp, formatDuration } from "./format.j
 import { AXIS, drawPlot, escapeLabel } from "./plotting.js";
 import { formatKind } from "./sensor-map.js";
 import {
-  createEnvelopeTrace, createLimitShapes, createLineTrace, createRangeShapes, formatAxisTime,
+  createEnvelopeTrace,
+  createLimitShapes,
+  createLineTrace,
+  createRangeShapes,
+  formatAxisTime,
 } from "./series-traces.js";
 
 const HOUR = 3600;
@@ -14,8 +18,13 @@ const DAY = 24 * HOUR;
 const MAX_POINT_COUNT = 1200;
 const STEPS = [1, 2, 5, 10, 30, 60, 300, 900, HOUR, 3 * HOUR, 12 * HOUR];
 const SPANS = [
-  ["5 min", 300], ["Hour", HOUR], ["Day", DAY], ["Week", 7 * DAY], ["Month", 31 * DAY],
-  ["Year", 366 * DAY], ["All", Infinity],
+  ["5 min", 300],
+  ["Hour", HOUR],
+  ["Day", DAY],
+  ["Week", 7 * DAY],
+  ["Month", 31 * DAY],
+  ["Year", 366 * DAY],
+  ["All", Infinity],
 ];
 // A spreadsheet holds about a million rows.
 const MAX_DOWNLOAD_ROW_COUNT = 1e6;

@@ -39,7 +39,9 @@ export function createLineTrace(name, rows, color, width) {
     name: escapeLabel(name),
     x: rows.map((row) => formatTime(row.timestamp)),
     y: values,
-    mode: values.some((value, index) => value !== null && isIsolated(index)) ? "lines+markers" : "lines",
+    mode: values.some((value, index) => value !== null && isIsolated(index))
+      ? "lines+markers"
+      : "lines",
     marker: { size: values.map((_, index) => (isIsolated(index) ? 5 : 0)), line: { width: 0 } },
     line: { color, width },
     yhoverformat: ".2f",
@@ -75,17 +77,31 @@ export function createRangeShapes(rows, step, pending) {
     ]);
     if (state === "pending" && pending) ranges.push(pending);
     return ranges.map(([start, end], index) => ({
-      type: "rect", layer: "below", yref: "paper", y0: 0, y1: 1,
-      x0: formatAxisTime(start), x1: formatAxisTime(end),
-      fillcolor: color, opacity: 0.35, line: { color, width: 1 },
-      name, legendgroup: state, showlegend: index === 0,
+      type: "rect",
+      layer: "below",
+      yref: "paper",
+      y0: 0,
+      y1: 1,
+      x0: formatAxisTime(start),
+      x1: formatAxisTime(end),
+      fillcolor: color,
+      opacity: 0.35,
+      line: { color, width: 1 },
+      name,
+      legendgroup: state,
+      showlegend: index === 0,
     }));
   });
 }
 
 export function createLimitShapes(rule) {
   return LIMITS.filter(([field]) => rule?.[field] != null).map(([field, label, severity]) => ({
-    type: "line", xref: "paper", x0: 0, x1: 1, y0: rule[field], y1: rule[field],
+    type: "line",
+    xref: "paper",
+    x0: 0,
+    x1: 1,
+    y0: rule[field],
+    y1: rule[field],
     line: { color: getSeverityColor(severity), width: 1.2, dash: "dash" },
     label: { text: `${label} ${rule[field]}`, textposition: "start", font: { size: 11 } },
   }));

@@ -34,7 +34,7 @@ export function createTable(columns, { pageSize = 25, emptyText = "None" } = {})
 
   function createRow(row) {
     const cells = columns.map(({ style = "", key, render = key }) =>
-      createElement(`td.${style}`, {}, render(row)),
+      createElement(`td.${style}`, {}, render(row))
     );
     return createElement("tr", {}, cells);
   }

@@ -20,8 +20,9 @@ export function createDamView(dam) {
         alarmList.loadAlarms({ dam }),
       ]);
       const currentCount = sensors.filter((sensor) => sensor.problem === null).length;
-      caption.textContent =
-        `${formatCount(sensors.length, "sensor")}, ${formatCount(currentCount)} with a current value`;
+      caption.textContent = `${formatCount(sensors.length, "sensor")}, ${
+        formatCount(currentCount)
+      } with a current value`;
       linkList.showLinks(fleet.cluster.links.filter((link) => link.dams.includes(dam)), fleet);
       sensorList.showSensors(sensors);
       await map.showSensors(sensors, alarms);

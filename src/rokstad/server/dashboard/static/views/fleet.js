@@ -26,8 +26,16 @@ function createTiles({ cluster: { links, nodes }, alarms: { counts } }, damCount
   const openText = `of ${formatCount(countAlarms(counts))} open`;
   return [
     createTile("Unacknowledged alarms", formatCount(counts.unacknowledged ?? 0), openText),
-    createTile("Sensors", formatCount(sumLinks("sensor_count")), `on ${formatCount(damCount, "dam")}`),
-    createTile("Drifting sensors", formatCount(sumLinks("drifting_count")), "unlike their neighbours"),
+    createTile(
+      "Sensors",
+      formatCount(sumLinks("sensor_count")),
+      `on ${formatCount(damCount, "dam")}`,
+    ),
+    createTile(
+      "Drifting sensors",
+      formatCount(sumLinks("drifting_count")),
+      "unlike their neighbours",
+    ),
     createTile("Links up", `${upCount} of ${links.length}`),
     createTile("Nodes reachable", `${reachableCount} of ${nodes.length}`),
   ];

@@ -5,7 +5,9 @@ import { createTable } from "../table.js";
 function renderState(node) {
   if (!node.is_reachable) return createBadge("Unreachable", "critical");
   const count = node.recovering_links.length;
-  return count ? createBadge(`Recovering ${formatCount(count, "link")}`, "warning") : createBadge("Up");
+  return count
+    ? createBadge(`Recovering ${formatCount(count, "link")}`, "warning")
+    : createBadge("Up");
 }
 
 const COLUMNS = [

@@ -15,7 +15,11 @@ function createTiles(sensor) {
     createTile("Age", formatDuration(latest.age)),
     createTile("Drift", renderDrift(sensor), "from the prediction by its neighbours"),
     createTile("Position", coordinates ?? UNKNOWN, "x, y, z in metres"),
-    createTile("Coding", formatLabel(sensor.mode), `rate version ${sensor.rate_version ?? UNKNOWN}`),
+    createTile(
+      "Coding",
+      formatLabel(sensor.mode),
+      `rate version ${sensor.rate_version ?? UNKNOWN}`,
+    ),
   ];
 }
 
