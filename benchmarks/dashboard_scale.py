@@ -64,7 +64,7 @@ def measure_route(page: Page, route: str) -> float:
 def measure_search(page: Page) -> float:
     start_time = time.perf_counter()
     page.get_by_label("Search").fill("s-59999")
-    page.wait_for_selector("#search-results a")
+    page.wait_for_selector(".search-results a")
     return time.perf_counter() - start_time
 
 

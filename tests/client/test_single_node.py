@@ -19,7 +19,7 @@ import pytest
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.errors import InvalidInputError
 from rokstad.server.api import limits
-from rokstad.server.api.authentication import PUBLIC_PATHS, TOKEN_COOKIE
+from rokstad.server.api.authentication import PUBLIC_PATHS
 from tests.support import preloaded
 from tests.support.cluster import ROKSTAD, run_command, wait_until
 from tests.support.delivery import list_rows, parse_document
@@ -127,7 +127,7 @@ def test_only_public_paths_answer_without_a_token(http):
         assert http.get(path).status_code == 401, path
     assert http.get("/api/v1/links", headers={"Authorization": "Bearer x"}).status_code == 401
     assert http.get("/healthz").status_code == http.get("/readyz").status_code == 200
-    http.headers["Cookie"] = f"{TOKEN_COOKIE}={secret}"
+    assert http.post("/sign-in", data={"token": secret}).status_code == 303
     assert http.get("/api/v1/links").status_code == 200
     assert http.post("/api/v1/readings", json={"sensor": ["a"]}).status_code == 401
 

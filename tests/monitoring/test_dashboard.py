@@ -1,29 +1,39 @@
 """The dashboard in Chromium, served by node processes that have collected a scenario."""
 
+import itertools
 import re
+import socket
+from unittest import mock
 from urllib.parse import quote
 
 import numpy as np
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from rokstad.client.settings import load_client_settings
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.simulation.scenario import ScenarioSettings, write_scenario
+from tests.support.browser import launch_browser, open_page, refresh_view, send_request, sign_in
 from tests.support.cluster import start_cluster
+from tests.support.preloaded import create_http_client
 from tests.support.receivers import find_program
 
 MARKUP_ID = "<img src=x>/007 #1"
 DURATION = 1300
-SENSORS = assign_addresses(
-    [
-        SensorInfo(name, "North dam", "radio/1", "seepage", (index, 0, index % 2), "l/s", "Toe")
-        for index, name in enumerate([MARKUP_ID, "weir-1", "weir-2"])
-    ]
-)
+# 2026-10-25T00:50:00Z. Summer time ends in Europe ten minutes later.
+START = 1_792_889_400
+WEIRS = [
+    SensorInfo(name, "North dam", "radio/1", "seepage", (index, 0, index % 2), "l/s", "Toe drain")
+    for index, name in enumerate([MARKUP_ID, "weir-1", "weir-2"])
+]
+LEVEL = SensorInfo("level", "North dam", "radio/1", "water level", (1, 5, 3), "m")
+THERMOMETERS = [
+    SensorInfo(f"t-{index}", "South dam", "radio/1", "temperature", None, "°C")
+    for index in range(26)
+]
+SENSORS = assign_addresses([*WEIRS, LEVEL, *THERMOMETERS])
+MARKUP_ROUTE = f"#sensor/{quote(MARKUP_ID, safe='')}"
 GET_PLOT = "document.querySelector('.plot')"
-
-expect.set_options(timeout=60_000)
 
 
 @pytest.fixture(scope="module")
@@ -32,59 +42,62 @@ def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("dashboard")
     series = np.ones((len(SENSORS), DURATION))
     series[0, 601], series[0, 300:360] = 25, np.nan
-    path = write_scenario(
-        directory / "scenario", ScenarioSettings(), SENSORS, 1_767_225_600, series
-    )
-    # The first node has a host name of its own, so the others do not receive its cookie.
-    nodes = {"node_count": 3, "hosts": ["localhost", "127.0.0.1", "127.0.0.1"]}
-    with start_cluster(directory / "cluster", SENSORS, max_age=6, **nodes) as cluster:
-        post_json(cluster, "alarms/rules", type="limit", name="flow", kind="seepage", high_high=20)
+    series[3] = np.linspace(100, 113, DURATION)
+    series[2] = (series[3] - 100) / 2
+    path = write_scenario(directory / "scenario", ScenarioSettings(), SENSORS, START, series)
+    # The first node has a host name of its own, so the others do not receive its cookies.
+    hosts = ["localhost", socket.gethostname().lower(), socket.gethostname().lower()]
+    with (
+        # The names belong to one machine, so the nodes need different ports.
+        mock.patch("rokstad.server.admin.directory._identify_machine", return_value="local"),
+        start_cluster(
+            directory / "cluster", SENSORS, max_age=6, node_count=3, hosts=hosts
+        ) as cluster,
+    ):
+        send_request(
+            cluster, "POST", "alarms/rules", type="limit", name="flow", kind="seepage", high_high=20
+        )
         assert cluster.start_field(path, directory / "output", "--speed=500").wait(240) == 0
         yield cluster
 
 
 @pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=find_program("chromium"))
+def browser(cluster, tmp_path_factory):
+    with launch_browser(cluster, tmp_path_factory.mktemp("home")) as browser:
+        yield browser
 
 
 @pytest.fixture
 def page(cluster, browser):
-    """A page on which script errors and requests to other origins fail the test."""
-    urls = tuple(load_client_settings(cluster.directory).urls)
-    problems = []
-    with browser.new_context(base_url=urls[0], ignore_https_errors=True) as context:
-        page = context.new_page()
-        page.set_default_timeout(60_000)
-        page.on("pageerror", lambda error: problems.append(error))
-        page.on(
-            "request", lambda request: request.url.startswith(urls) or problems.append(request.url)
-        )
+    with open_page(cluster, browser) as page:
         yield page
-    assert problems == []
 
 
-def post_json(cluster, path, **body):
-    with cluster.create_client("node-00") as client:
-        return client.send_request("POST", f"/api/v1/{path}", json=body).json()
+def drag_across_plot(page, start, end):
+    page.locator(".plot").first.scroll_into_view_if_needed()
+    box = page.locator(".plot").first.bounding_box()
+    page.mouse.move(box["x"] + start[0], box["y"] + start[1])
+    page.mouse.down()
+    page.mouse.move(box["x"] + end[0], box["y"] + end[1], steps=3)
+    page.mouse.up()
 
 
-def sign_in(page, cluster, name, role="viewer", route=""):
-    page.goto(f"/{route}")
-    page.get_by_label("Access token").fill(
-        post_json(cluster, "tokens", name=name, role=role)["token"]
-    )
-    page.get_by_role("button", name="Sign in").click()
-    expect(page.locator("#updated")).to_contain_text("node-00")
+def download_text(page, control):
+    with page.expect_download() as download:
+        control.click()
+    return download.value.path().read_text()
+
+
+def get_axis_ranges(page):
+    expect(page.locator(".plot .xtick").first).to_be_visible()
+    return page.evaluate(f"[...{GET_PLOT}.layout.xaxis.range, ...{GET_PLOT}.layout.yaxis.range]")
 
 
 def test_wrong_token_is_refused_and_revocation_ends_session(page, cluster):
     sign_in(page, cluster, "temporary")
     expect(page.get_by_text("HH limit 20 l/s reached")).to_be_visible()
     expect(page.get_by_role("button", name="Acknowledge")).to_have_count(0)
-    with cluster.create_client("node-00") as client:
-        client.send_request("DELETE", "/api/v1/tokens/temporary")
+    send_request(cluster, "DELETE", "tokens/temporary")
     page.evaluate("location.hash = '#nodes'")
     page.get_by_label("Access token").fill("wrong")
     page.get_by_role("button", name="Sign in").click()
@@ -93,8 +106,8 @@ def test_wrong_token_is_refused_and_revocation_ends_session(page, cluster):
 
 def test_navigation_and_search_keep_ids_as_text(page, cluster):
     sign_in(page, cluster, "navigator")
-    page.locator(".card").click()
-    expect(page.locator(".plot .scatterlayer .point")).to_have_count(len(SENSORS))
+    page.locator(".card").first.click()
+    expect(page.locator(".plot .scatterlayer .point")).to_have_count(len(WEIRS))
     page.get_by_role("region", name="Links").get_by_role("link", name="radio/1").click()
     expect(page.locator(".tiles")).to_contain_text("Time to catch up")
     page.get_by_role("link", name="Nodes").click()
@@ -107,30 +120,139 @@ def test_navigation_and_search_keep_ids_as_text(page, cluster):
 
 
 def test_plot_keeps_spike_shades_missing_range_and_zooms_to_seconds(page, cluster):
-    sign_in(page, cluster, "analyst", route=f"#sensor/{quote(MARKUP_ID, safe='')}")
+    sign_in(page, cluster, "analyst", route=MARKUP_ROUTE)
     expect(page.locator(".plot .legend")).to_contain_text("No sample")
     expect(page.get_by_text("Means over 2 s")).to_be_visible()
     assert page.evaluate(f"Math.max(...{GET_PLOT}.data[0].y)") == pytest.approx(25, abs=0.05)
     shape = page.evaluate(f"{GET_PLOT}.layout.shapes[0]")
-    assert (shape["x0"], shape["x1"]) == ("2026-01-01 00:05:00", "2026-01-01 00:06:00")
-    box = page.locator(".plot").bounding_box()
-    page.mouse.move(box["x"] + 400, box["y"] + 200)
-    page.mouse.down()
-    page.mouse.move(box["x"] + 700, box["y"] + 200, steps=3)
-    page.mouse.up()
+    assert (shape["x0"], shape["x1"]) == (START + 300, START + 360)
+    drag_across_plot(page, (400, 200), (700, 200))
     expect(page.get_by_text("Every reading")).to_be_visible()
     page.get_by_label("Compare with neighbours").check()
     expect(page.locator(".plot .legend")).to_contain_text("weir-2")
-    lines = (
-        page.request.get(page.get_by_text("Download CSV").get_attribute("href")).text().splitlines()
-    )
+    lines = download_text(page, page.get_by_text("Download CSV")).splitlines()
     assert lines[0].endswith("sensor_id,timestamp,value,state") and lines[-1].startswith("weir-2,")
+
+
+def test_search_counts_its_matches_and_takes_words_in_any_order(page, cluster):
+    sign_in(page, cluster, "searcher")
+    matches = page.locator(".search-results a")
+    page.get_by_label("Search").fill("temperature")
+    expect(page.get_by_text("20 of 26 matches")).to_be_visible()
+    page.get_by_role("button", name="Show all").click()
+    expect(matches).to_have_count(26)
+    expect(matches.first).to_be_visible()
+    page.get_by_label("Search").fill("drain  WEIR toe")
+    expect(matches).to_have_text([re.compile("weir-1"), re.compile("weir-2")])
+
+
+def test_url_restores_zoom_and_comparison_after_reload_and_back(page, cluster):
+    sign_in(page, cluster, "zoomer", route=MARKUP_ROUTE)
+    page.get_by_label("Compare with neighbours").check()
+    expect(page.locator(".plot .legend").first).to_contain_text("weir-2")
+    drag_across_plot(page, (400, 150), (700, 300))
+    expect(page.get_by_text("Every reading")).to_be_visible()
+    refresh_view(page)
+    expected = get_axis_ranges(page)
+    assert expected[1] - expected[0] < DURATION / 2 and expected[3] < 20
+    page.reload()
+    assert get_axis_ranges(page) == expected
+    page.get_by_role("link", name="Nodes").click()
+    expect(page.locator("h1")).to_have_text("Nodes")
+    page.go_back()
+    assert get_axis_ranges(page) == expected
+    expect(page.locator(".plot .legend").first).to_contain_text("weir-2")
+    page.locator(".plot").first.dblclick()
+    expect(page.get_by_text("Means over 2 s")).to_be_visible()
+    expect(page).to_have_url(f"/{MARKUP_ROUTE}?neighbours=on")
+
+
+def test_url_restores_map_filters_order_and_page(page, cluster):
+    sign_in(page, cluster, "mapper", route="#dam/North%20dam")
+    page.get_by_label("Kind", exact=True).select_option("water level (m)")
+    page.get_by_label("Projection").select_option("Plan (x, y)")
+    page.get_by_label("Filter sensors").fill("drain weir")
+    page.get_by_role("button", name="Value").click()
+    page.reload()
+    expect(page.locator(".plot .scatterlayer .point")).to_have_count(1)
+    expect(page.locator(".plot .ytitle")).to_have_text("y (m)")
+    anchors = page.get_by_role("region", name="Sensors").get_by_role("link")
+    expect(anchors).to_have_text(["weir-2", "weir-1"])
+    page.get_by_label("Colour").select_option("drift")
+    page.reload()
+    expect(page.get_by_label("Colour")).to_have_value("drift")
+    page.goto("/#dam/South%20dam")
+    page.get_by_role("button", name="Next").click()
+    page.reload()
+    expect(page.get_by_text(re.compile("26.26 of 26"))).to_be_visible()
+
+
+def test_comparison_has_an_axis_per_unit_and_plots_one_sensor_against_another(page, cluster):
+    sign_in(page, cluster, "comparer", route="#sensor/weir-2")
+    page.get_by_role("button", name="Compare with…").click()
+    for sensor_id in ("level", "weir-1"):
+        page.get_by_label("Add a sensor").fill(sensor_id)
+        page.get_by_label("Add a sensor").press("Enter")
+        expect(page.locator(".plot .legend")).to_contain_text(sensor_id)
+    traces = page.evaluate(f"{GET_PLOT}.data.filter((trace) => !trace.fill)")
+    axes = {trace["name"]: trace["yaxis"] for trace in traces}
+    assert axes == {"weir-2 (l/s)": "y", "level (m)": "y2", "weir-1 (l/s)": "y"}
+    page.get_by_role("row", name="weir-1").get_by_role("button", name="Remove").click()
+    page.get_by_label("Horizontal axis").select_option("Against level")
+    page.reload()
+    expect(page.locator(".plot .xtitle")).to_have_text("level: water level (m)")
+    (trace,) = page.evaluate(f"{GET_PLOT}.data")
+    assert len(trace["x"]) == DURATION / 2
+    assert trace["y"] == pytest.approx((np.array(trace["x"]) - 100) / 2, abs=0.075)
+
+
+def test_local_time_does_not_fold_the_plot_when_summer_time_ends(page, cluster):
+    route = "#sensor/level?start=2026-10-25T00:55:00Z&end=2026-10-25T01:05:00Z"
+    sign_in(page, cluster, "local", route=route)
+    expect(page.locator(".tiles")).to_contain_text("sampled 2026-10-25 01:11:39")
+    page.get_by_label("Time zone").select_option("Europe/Oslo")
+    page.evaluate("localStorage.clear()")
+    page.reload()
+    expect(page.locator(".tiles")).to_contain_text("sampled 2026-10-25 02:11:39 UTC+1")
+    expect(page.locator(".plot .xaxislayer-above").first).to_contain_text("02:5902:0002:01")
+    times = page.evaluate(f"{GET_PLOT}.data[0].x")
+    assert times == list(range(START + 300, START + 900))
+    page.get_by_role("button", name="Range…").first.click()
+    page.get_by_label("From (Europe/Oslo)").fill("2026-10-25T01:30")
+    page.get_by_role("button", name="Show").click()
+    expect(page).to_have_url(re.compile("start=2026-10-24T23%3A30%3A00Z&end=2026-10-25T01%3A05"))
+
+
+def test_refresh_keeps_keyboard_focus(page, cluster):
+    sign_in(page, cluster, "keyboard", "operator")
+    for control in (
+        page.locator(".card").first,
+        page.get_by_role("button", name="Severity"),
+        page.get_by_role("button", name="Acknowledge", exact=True).first,
+    ):
+        control.focus()
+        refresh_view(page)
+        expect(control).to_be_focused()
+
+
+def test_values_and_buttons_fit_a_phone(cluster, browser):
+    list_clipped = """[...document.querySelectorAll('td, button, a, select, input')]
+        .filter((element) => element.getBoundingClientRect().right > 360)
+        .map((element) => element.outerHTML)"""
+    with open_page(cluster, browser, viewport={"width": 360, "height": 740}) as page:
+        sign_in(page, cluster, "phone", "operator", "#nodes")
+        for route in ("#fleet", "#alarms", "#dam/North%20dam", MARKUP_ROUTE, "#rules"):
+            page.goto(f"/{route}")
+            refresh_view(page)
+            assert page.evaluate(list_clipped) == [], route
+        page.get_by_role("button", name="New rule").click()
+        assert page.evaluate(list_clipped) == []
 
 
 def test_operator_acknowledges_alarm_and_edits_rules(page, cluster):
     sign_in(page, cluster, "kari", "operator", "#alarms")
     row = page.get_by_role("region", name="Open alarms").get_by_role("row", name="HH limit")
-    page.get_by_label("Filter alarms").fill("south")
+    page.get_by_label("Filter alarms").fill("west")
     expect(page.get_by_text("No alarm matches the filter.")).to_be_visible()
     page.get_by_label("Filter alarms").fill("north")
     row.get_by_role("button", name="Acknowledge").click()
@@ -160,23 +282,44 @@ def test_values_become_stale_without_gateway_and_page_is_outdated_without_node(p
 
 def test_ticket_is_refused_from_another_site_and_after_revocation(page, cluster):
     sign_in(page, cluster, "visitor")
-    form = {"ticket": page.request.get("/api/v1/session").json()["ticket"]}
+    ticket = page.evaluate("fetch('/api/v1/session').then((response) => response.json())")["ticket"]
+    key = page.evaluate("document.cookie").partition("=")[2]
     node_url = load_client_settings(cluster.directory).urls[1]
 
-    def is_accepted(origin):
-        response = page.request.post("/sign-in", form=form, headers={"Origin": origin})
+    def is_accepted(origin, key=key):
+        with create_http_client(cluster) as http:
+            form = {"ticket": ticket, "key": key}
+            response = http.post("/sign-in", data=form, headers={"Origin": origin})
         return "set-cookie" in response.headers
 
     assert is_accepted(node_url) and not is_accepted("https://other.invalid")
-    with cluster.create_client("node-00") as client:
-        client.send_request("DELETE", "/api/v1/tokens/visitor")
+    assert not is_accepted(node_url, key="")
+    send_request(cluster, "DELETE", "tokens/visitor")
     assert not is_accepted(node_url)
 
 
-def test_view_and_session_move_to_another_node_when_the_node_dies(page, cluster):
-    route = f"#sensor/{quote(MARKUP_ID, safe='')}"
-    sign_in(page, cluster, "wall-display", route=route)
-    cluster.kill_nodes("node-00")
-    expect(page.locator("#updated")).to_contain_text(re.compile("node-0[12]"))
-    expect(page.locator("h1")).to_have_text(MARKUP_ID)
-    expect(page.locator("#user")).to_contain_text("wall-display")
+def test_node_failure_moves_sessions_to_another_host_unless_signed_out(page, cluster, browser):
+    urls = load_client_settings(cluster.directory).urls
+    route = f"{MARKUP_ROUTE}?span=5+min&neighbours=on"
+    with open_page(cluster, browser) as leaving_page:
+        sign_in(leaving_page, cluster, "leaving")
+        sign_in(page, cluster, "wall-display", route=route)
+        leaving_tab, moving_tab = leaving_page.context.new_page(), page.context.new_page()
+        for tab in (leaving_tab, moving_tab):
+            tab.goto("/#nodes")
+            expect(tab.locator("#updated")).to_contain_text("node-00")
+        cluster.kill_nodes("node-00")
+        leaving_page.get_by_role("button", name="Sign out").click()
+        for tab in (page, moving_tab):
+            expect(tab.locator("#updated")).to_contain_text(re.compile("node-0[12]"))
+            expect(tab.locator("#user")).to_contain_text("wall-display")
+        assert page.url in [f"{url}/{route}" for url in urls[1:]]
+        for tab in (leaving_page, leaving_tab):
+            expect(tab.locator("h1")).to_have_text("Signed out")
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.get_by_label("Access token")).to_be_visible()
+        cluster.start_nodes("node-00")
+        cluster.wait_until_healthy()
+        for tab, url in itertools.product((page, leaving_page), urls):
+            tab.goto(url)
+            expect(tab.get_by_label("Access token")).to_be_visible()

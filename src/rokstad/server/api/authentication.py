@@ -9,9 +9,9 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from rokstad.cluster.configuration import Role, Token
 from rokstad.errors import UnavailableError
+from rokstad.server.api.session_cookies import SessionCookies
 from rokstad.server.context import NodeContext
 
-TOKEN_COOKIE = "__Host-rokstad_token"
 SIGN_IN_PATH = "/sign-in"
 PUBLIC_PATHS = frozenset({"/healthz", "/readyz", SIGN_IN_PATH})
 
@@ -57,7 +57,7 @@ def _get_secret(request: Request) -> str:
     if scheme.lower() == "bearer":
         return secret.strip()
     if request.method in ("GET", "HEAD") or _CSRF_HEADER in request.headers:
-        return request.cookies.get(TOKEN_COOKIE, "")
+        return SessionCookies.read_cookies(request.cookies).decrypt_secret()
     return ""
 
 

@@ -1,6 +1,6 @@
 """Tickets with which a browser's session moves to another node.
 
-The session cookie belongs to one host, and scripts cannot read it. A ticket is the token, encrypted
+The token cookie belongs to one host, and scripts cannot read it. A ticket is that cookie, encrypted
 under a key that all nodes share.
 """
 
@@ -19,11 +19,11 @@ class SessionTickets:
         key = hashlib.blake2s(radio_key, person=b"session").digest()
         self._fernet = Fernet(base64.urlsafe_b64encode(key))
 
-    def issue_ticket(self, secret: str) -> str:
-        return self._fernet.encrypt(secret.encode()).decode()
+    def issue_ticket(self, cookie: str) -> str:
+        return self._fernet.encrypt(cookie.encode()).decode()
 
     def redeem_ticket(self, ticket: str) -> str:
-        """Return the secret of the token, or "" if `ticket` is invalid or has expired."""
+        """Return the cookie, or "" if `ticket` is invalid or has expired."""
         try:
             return self._fernet.decrypt(ticket.encode(), TICKET_LIFETIME_SECONDS).decode()
         except InvalidToken:

@@ -10,7 +10,11 @@ from typing import Literal
 from rokstad.cluster.configuration import Inventory
 from rokstad.protocol.inventory import SensorInfo
 
-MATCH_COUNT = 20
+# The number of matches that a search returns by default.
+DEFAULT_MATCH_COUNT = 20
+# The largest number of matches that a search returns.
+MAX_MATCH_COUNT = 1000
+# The number of nearest sensors that a plot is compared with.
 NEIGHBOUR_COUNT = 4
 
 
@@ -23,11 +27,26 @@ class Match:
     detail: str
 
 
-def search_inventory(inventory: Inventory, text: str) -> list[Match]:
-    """Return the entries that contain `text`, ignoring case. Exact ids come first."""
+@dataclass(slots=True)
+class SearchResult:
+    """The first `matches` of `match_count`."""
+
+    matches: list[Match]
+    match_count: int
+
+
+def search_inventory(
+    inventory: Inventory, text: str, limit: int, *, sensors_only: bool
+) -> SearchResult:
+    """Find the entries that contain every word of `text`, ignoring case. Exact ids come first."""
     text = text.casefold()
-    matches = _iterate_matches(inventory, text)
-    return heapq.nsmallest(MATCH_COUNT, matches, key=lambda match: match.id.casefold() != text)
+    matches = [
+        match
+        for match in _iterate_matches(inventory, set(text.split()))
+        if match.type == "sensor" or not sensors_only
+    ]
+    first_matches = heapq.nsmallest(limit, matches, key=lambda match: match.id.casefold() != text)
+    return SearchResult(first_matches, len(matches))
 
 
 def find_neighbours(inventory: Inventory, sensor: SensorInfo) -> list[SensorInfo]:
@@ -52,14 +71,17 @@ def find_neighbours(inventory: Inventory, sensor: SensorInfo) -> list[SensorInfo
     return heapq.nsmallest(NEIGHBOUR_COUNT, candidates, key=measure_distance)
 
 
-def _iterate_matches(inventory: Inventory, text: str) -> Iterator[Match]:
+def _iterate_matches(inventory: Inventory, words: set[str]) -> Iterator[Match]:
+    def is_match(*fields: str) -> bool:
+        return all(map("\n".join(fields).casefold().__contains__, words))
+
     dams = sorted({sensor.dam for sensor in chain.from_iterable(inventory.values())})
-    yield from (Match("dam", dam, "dam") for dam in dams if text in dam.casefold())
-    yield from (Match("link", link, "link") for link in inventory if text in link.casefold())
+    yield from (Match("dam", dam, "dam") for dam in dams if is_match(dam))
+    yield from (Match("link", link, "link") for link in inventory if is_match(link))
     sensors = {
         sensor.sensor_id: sensor
         for sensor in chain.from_iterable(inventory.values())
-        if text in f"{sensor.sensor_id}\n{sensor.kind}\n{sensor.description}".casefold()
+        if is_match(sensor.sensor_id, sensor.kind, sensor.description, sensor.dam)
     }
     for sensor_id, sensor in sensors.items():
         yield Match("sensor", sensor_id, f"{sensor.description or sensor.kind}, {sensor.dam}")

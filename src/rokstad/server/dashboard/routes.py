@@ -10,11 +10,17 @@ from fastapi import APIRouter, HTTPException, Query, Request, Response, status
 from fastapi.responses import FileResponse, HTMLResponse, RedirectResponse
 
 from rokstad.delivery.selection import Selection
-from rokstad.server.api.authentication import SIGN_IN_PATH, TOKEN_COOKIE, Viewer
+from rokstad.server.api.authentication import SIGN_IN_PATH, Viewer
 from rokstad.server.api.responses import encode_json_response
+from rokstad.server.api.session_cookies import SessionCookies
 from rokstad.server.context import NodeContext
 from rokstad.server.dashboard.handover import SessionTickets
-from rokstad.server.dashboard.lookup import find_neighbours, search_inventory
+from rokstad.server.dashboard.lookup import (
+    DEFAULT_MATCH_COUNT,
+    MAX_MATCH_COUNT,
+    find_neighbours,
+    search_inventory,
+)
 from rokstad.server.delivery.service import DeliveryService
 
 _DIRECTORY = Path(__file__).parent
@@ -50,21 +56,22 @@ def create_page_router(context: NodeContext) -> APIRouter:
     async def get_sign_in_page() -> Response:
         return render_sign_in("", status.HTTP_200_OK)
 
-    def accept_handover(origin: str | None, ticket: str, route: str) -> Response:
-        # A redirect would count as a cross-site request, and so would not carry the cookie.
-        headers = {"Refresh": f"0; url=/#{quote(route, safe='/%')}"}
+    def accept_handover(origin: str | None, form: dict[str, str]) -> Response:
+        # A redirect would count as a cross-site request, and so would not carry the cookies.
+        route = quote(form.get("route", ""), safe="/%?=&+")
+        headers = {"Refresh": f"0; url=/#{route}"}
         response = HTMLResponse("Switching to this node…", headers=_HEADERS | headers)
-        secret = tickets.redeem_ticket(ticket)
-        if origin in _list_node_urls(context) and context.configuration.find_token(secret):
-            _set_session_cookie(response, secret)
+        cookies = SessionCookies(tickets.redeem_ticket(form["ticket"]), form.get("key", ""))
+        token = context.configuration.find_token(cookies.decrypt_secret())
+        if origin in _list_node_urls(context) and token:
+            cookies.set_cookies(response)
         return response
 
     @router.post(SIGN_IN_PATH)
     async def sign_in(request: Request) -> Response:
         form = dict(parse_qsl((await request.body())[:_MAX_FORM_BYTES].decode("latin-1")))
         if "ticket" in form:
-            origin = request.headers.get("Origin")
-            return accept_handover(origin, form["ticket"], form.get("route", ""))
+            return accept_handover(request.headers.get("Origin"), form)
         # Another site could otherwise sign the user in under someone else's name.
         if request.headers.get("Sec-Fetch-Site", "none") not in ("same-origin", "none"):
             return render_sign_in("Sign in from this page.", status.HTTP_403_FORBIDDEN)
@@ -72,7 +79,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
         if context.configuration.find_token(secret) is None:
             return render_sign_in("The token is unknown or revoked.", status.HTTP_401_UNAUTHORIZED)
         response = RedirectResponse("/", status.HTTP_303_SEE_OTHER)
-        _set_session_cookie(response, secret)
+        SessionCookies.encrypt_secret(secret).set_cookies(response)
         return response
 
     @router.get("/")
@@ -97,20 +104,21 @@ def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> API
     @router.get("/session")
     async def get_session(caller: Viewer, request: Request) -> dict[str, str]:
         """The name and role of the caller's token, and a ticket that moves a browser's session."""
-        ticket = tickets.issue_ticket(request.cookies.get(TOKEN_COOKIE, ""))
+        ticket = tickets.issue_ticket(SessionCookies.read_cookies(request.cookies).encrypted_token)
         return {"name": caller.name, "role": caller.role, "ticket": ticket}
 
-    @router.delete("/session", status_code=status.HTTP_204_NO_CONTENT)
-    async def sign_out(response: Response) -> None:
-        """Delete the session cookie."""
-        response.delete_cookie(TOKEN_COOKIE, secure=True, httponly=True, samesite="strict")
-
     @router.get("/search")
-    async def search_text(text: Annotated[str, Query(min_length=1, max_length=200)]) -> Response:
-        """At most 20 dams, links and sensors whose id, kind or description contains `text`."""
+    async def search_text(
+        text: Annotated[str, Query(min_length=1, max_length=200)],
+        limit: Annotated[int, Query(ge=1, le=MAX_MATCH_COUNT)] = DEFAULT_MATCH_COUNT,
+        sensors_only: bool = False,
+    ) -> Response:
+        """The first `limit` dams, links and sensors that match every word of `text`."""
         catalog = await delivery.get_catalog()
-        matches = await delivery.query_workers.run_function(search_inventory, catalog.links, text)
-        return encode_json_response({"matches": matches})
+        result = await delivery.query_workers.run_function(
+            lambda: search_inventory(catalog.links, text, limit, sensors_only=sensors_only)
+        )
+        return encode_json_response(result)
 
     @router.get("/neighbours")
     async def get_neighbours(sensor: str) -> dict[str, list[str]]:
@@ -125,10 +133,6 @@ def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> API
 
 def _list_node_urls(context: NodeContext) -> list[str]:
     return [node.api_url for node in context.configuration.nodes.values()]
-
-
-def _set_session_cookie(response: Response, secret: str) -> None:
-    response.set_cookie(TOKEN_COOKIE, secret, secure=True, httponly=True, samesite="strict")
 
 
 def _list_static_files() -> dict[str, Path]:

@@ -1,6 +1,8 @@
 // The table of open alarms, with acknowledgement.
 
 import { getResource, isOperator, requestRefresh, sendRequest } from "./api.js";
+import { createFilter } from "./controls.js";
+import { openDialog } from "./dialog.js";
 import {
   createAnchor,
   createAnchors,
@@ -8,12 +10,11 @@ import {
   createButton,
   createCaption,
   createElement,
-  createFilter,
   createPanel,
-  openDialog,
 } from "./dom.js";
-import { formatCount, formatLabel, formatTime } from "./format.js";
+import { formatCount, formatLabel } from "./format.js";
 import { createTable } from "./table.js";
+import { formatTime } from "./time.js";
 
 export const SEVERITIES = ["critical", "warning", "advisory"];
 
@@ -92,10 +93,10 @@ export function createAlarmList(pageSize) {
     { title: "State", key: (alarm) => -alarm.is_active, render: renderState },
     { title: "Acknowledged", style: "text", render: renderAcknowledgement },
   ];
-  const table = createTable(columns, { pageSize });
+  const table = createTable("alarms", columns, (alarm) => alarm.id, { pageSize });
   const caption = createCaption();
   const bulkButton = createButton("", () => openAcknowledgement(unacknowledged), { hidden: true });
-  const filter = createFilter("Filter alarms", () => showAlarms(list));
+  const filter = createFilter("alarms-filter", "Filter alarms", () => showAlarms(list));
   let list;
   let unacknowledged = [];
 

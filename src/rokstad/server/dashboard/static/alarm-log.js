@@ -3,8 +3,9 @@
 import { ALARM_COLUMNS } from "./alarm-list.js";
 import { getResource } from "./api.js";
 import { createCaption, createPanel } from "./dom.js";
-import { formatLabel, formatTime } from "./format.js";
+import { formatLabel } from "./format.js";
 import { createTable } from "./table.js";
+import { formatTime } from "./time.js";
 
 const EVENT_COUNT = 500;
 
@@ -24,7 +25,7 @@ const COLUMNS = [
 ];
 
 export function createAlarmLog(pageSize) {
-  const table = createTable(COLUMNS, { pageSize });
+  const table = createTable("log", COLUMNS, (row) => row.id, { pageSize });
 
   async function loadEvents(selectors) {
     const parameters = { ...selectors, partial: true, limit: EVENT_COUNT };

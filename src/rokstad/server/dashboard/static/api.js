@@ -1,6 +1,9 @@
 // Requests to the node that served the page. The session cookie authenticates them.
 
+import { encodeParameters } from "./route.js";
+
 const TIMEOUT_MS = 15000;
+export const CSV_DIALECT = (0.5).toLocaleString().includes(",") ? "excel-semicolon" : "excel";
 
 export class ConnectionError extends Error {}
 
@@ -17,19 +20,16 @@ export async function sendRequest(method, path, body) {
   } catch {
     throw new ConnectionError("This node does not answer");
   }
-  if (response.status === 401) location.assign(`/sign-in${location.hash}`);
+  if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   const isJson = response.headers.get("Content-Type")?.includes("json");
   const content = isJson && text ? JSON.parse(text) : null;
-  if (!response.ok) throw new Error(content?.detail ?? `HTTP status ${response.status}`);
-  return content;
+  if (response.ok) return content;
+  const error = new Error(content?.detail ?? `HTTP status ${response.status}`);
+  throw Object.assign(error, { status: response.status, field: content?.field });
 }
 
-// An array in `parameters` becomes a repeated query parameter.
 export function formatUrl(name, parameters = {}) {
-  const pairs = Object.entries(parameters).flatMap(([key, values]) =>
-    [values].flat().map((value) => [key, value])
-  );
-  return `/api/v1/${name}?${new URLSearchParams(pairs)}`;
+  return `/api/v1/${name}${encodeParameters(parameters)}`;
 }
 
 export function getResource(name, parameters) {

@@ -1,20 +1,18 @@
 // Element constructors. Strings always become text nodes, never markup.
 
+import { formatRoute } from "./route.js";
+
 // `selector` is a tag name with optional classes, such as "span.badge.critical".
 export function createElement(selector, properties = {}, ...children) {
   const [tag, ...classes] = selector.split(".");
   const element = Object.assign(document.createElement(tag), properties);
   element.classList.add(...classes.filter(Boolean));
-  element.append(...children.flat(2).filter((child) => child != null && child !== false));
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
   return element;
 }
 
-export function formatRoute(view, id) {
-  return `#${view}/${encodeURIComponent(id)}`;
-}
-
 export function createAnchor(view, id) {
-  return createElement("a", { href: formatRoute(view, id) }, id);
+  return createElement("a", { key: id, href: formatRoute(view, id) }, id);
 }
 
 export function createAnchors(view, ids) {
@@ -31,29 +29,10 @@ export function createCaption(...content) {
 }
 
 export function createButton(text, onclick, properties = {}) {
-  return createElement("button", { type: "button", onclick, ...properties }, text);
+  return createElement("button", { key: text, type: "button", onclick, ...properties }, text);
 }
 
-// `options` is an array of [value, label] pairs.
-export function createSelect(ariaLabel, options, onchange) {
-  const elements = options.map(([value, label]) => new Option(label, value));
-  return createElement("select", { ariaLabel, onchange }, elements);
-}
-
-// A search box. `isMatch` tells whether any of its arguments contains the entered text.
-export function createFilter(ariaLabel, oninput) {
-  const element = createElement("input", {
-    type: "search",
-    placeholder: "Filter",
-    ariaLabel,
-    oninput,
-  });
-  const isMatch = (...texts) =>
-    texts.join("\n").toLowerCase().includes(element.value.toLowerCase());
-  return { element, isMatch };
-}
-
-export function createHeading(title, caption) {
+export function createHeading(title, caption = null) {
   return createElement("div", {}, createElement("h1", {}, title), caption);
 }
 
@@ -62,31 +41,11 @@ export function createPanel(title, controls, ...content) {
   return createElement("section.panel", { ariaLabel: title }, toolbar, ...content);
 }
 
-export function createTile(label, value, caption) {
+export function createTile(label, value, caption = null) {
   const figure = createElement("strong", {}, value);
   return createElement("div.tile", {}, createCaption(label), figure, createCaption(caption));
 }
 
-// Shows a modal form. It closes once `submit` resolves, and shows the error if it rejects.
-export function openDialog(title, content, submitLabel, submit) {
-  const message = createElement("p.error", { role: "alert" });
-  const submitButton = createElement("button.primary", {}, submitLabel);
-  const onsubmit = async (event) => {
-    event.preventDefault();
-    submitButton.disabled = true;
-    try {
-      await submit(event.target);
-      dialog.close();
-    } catch (error) {
-      message.textContent = error.message;
-      submitButton.disabled = false;
-    }
-  };
-  const cancelButton = createButton("Cancel", () => dialog.close());
-  const buttons = createElement("div.toolbar", {}, cancelButton, submitButton);
-  const heading = createElement("h2", {}, title);
-  const form = createElement("form", { onsubmit }, heading, content, message, buttons);
-  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, form);
-  document.body.append(dialog);
-  dialog.showModal();
+export function createErrorMessage() {
+  return createElement("p.error", { role: "alert" });
 }

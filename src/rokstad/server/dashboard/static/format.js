@@ -1,4 +1,4 @@
-// Formatting of numbers and times. An unknown quantity is a dash, never zero.
+// Formatting of numbers. An unknown quantity is a dash, never zero.
 
 export const UNKNOWN = "–";
 
@@ -25,18 +25,10 @@ export function formatDuration(seconds) {
   return `${Math.round(seconds / 86400)} days`;
 }
 
-export function formatTime(timestamp) {
-  return timestamp == null ? UNKNOWN : timestamp.slice(0, 19).replace("T", " ");
-}
-
 export function formatLabel(identifier) {
   return identifier[0].toUpperCase() + identifier.slice(1).replaceAll("_", " ");
 }
 
-export function convertToSeconds(timestamp) {
-  return Date.parse(timestamp) / 1000;
-}
-
-export function convertToTimestamp(seconds) {
-  return new Date(1000 * seconds).toISOString();
+export function formatKind({ kind, unit }) {
+  return unit ? `${kind} (${unit})` : kind;
 }

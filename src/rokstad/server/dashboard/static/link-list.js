@@ -49,7 +49,7 @@ export const LINK_STATISTICS = [
   createStatistic("Budget used", (health) => health.budget_used, formatPercent),
   createStatistic("Bits per reading", (health) => health.bits_per_reading, formatValue),
   createStatistic("Loss", (health) => health.loss, formatPercent),
-  createStatistic("Oldest age", (health, link) => link.age, formatDuration),
+  createStatistic("Oldest age", (_, link) => link.age, formatDuration),
   createStatistic("Backlog", (health) => health.backlog_readings, formatCount),
   createStatistic("Time to catch up", getCatchUpSeconds, formatDuration),
 ];
@@ -67,7 +67,7 @@ const COLUMNS = [
 ];
 
 export function createLinkList(pageSize) {
-  const table = createTable(COLUMNS, { pageSize });
+  const table = createTable("links", COLUMNS, ({ link }) => link, { pageSize });
 
   function showLinks(links, { alarms }) {
     const rows = links.map((link) => ({

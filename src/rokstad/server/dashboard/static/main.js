@@ -1,12 +1,26 @@
 // Routing and polling. A view is { elements, refresh(fleet) }, created from the URL fragment.
 
 import { createAlarmBadges } from "./alarm-list.js";
-import { ConnectionError, getResource, sendRequest, session } from "./api.js";
+import { ConnectionError, getResource, session } from "./api.js";
 import { createElement } from "./dom.js";
-import { renewTicket, switchNodeIfUnready } from "./failover.js";
-import { formatCount, formatTime } from "./format.js";
-import { attachSearch } from "./search.js";
+import { findFailoverUrl } from "./failover.js";
+import { formatCount } from "./format.js";
+import { patchChildren } from "./patch.js";
+import { purgePlots } from "./plotting.js";
+import { parseRoute } from "./route.js";
+import { createSearch } from "./search.js";
+import {
+  endSession,
+  getSessionDestination,
+  hasSession,
+  isSessionEnded,
+  moveSession,
+  renewTicket,
+} from "./session.js";
+import { formatTime, getTimeZone } from "./time.js";
+import { attachTimeZoneSelect } from "./time-zone-select.js";
 import { createAlarmsView } from "./views/alarms.js";
+import { createCompareView } from "./views/compare.js";
 import { createDamView } from "./views/dam.js";
 import { createFleetView } from "./views/fleet.js";
 import { createLinksView, createLinkView } from "./views/link.js";
@@ -16,36 +30,42 @@ import { createSensorView } from "./views/sensor.js";
 
 const POLL_INTERVAL_MS = 5000;
 const OUTDATED_AFTER_MS = 20000;
-const VIEW_CONSTRUCTORS = new Map([
-  ["fleet", createFleetView],
-  ["dam", createDamView],
-  ["link", createLinkView],
-  ["links", createLinksView],
-  ["sensor", createSensorView],
-  ["alarms", createAlarmsView],
-  ["rules", createRulesView],
-  ["nodes", createNodesView],
-]);
+const VIEW_CONSTRUCTORS = {
+  fleet: createFleetView,
+  dam: createDamView,
+  link: createLinkView,
+  links: createLinksView,
+  sensor: createSensorView,
+  compare: createCompareView,
+  alarms: createAlarmsView,
+  rules: createRulesView,
+  nodes: createNodesView,
+};
 
 const findElement = (selector) => document.querySelector(selector);
 let view, timer;
 let requestNumber = 0;
 let updatedAt = new Date();
+// True once the session has ended or moved, after which the page sends no more requests.
+let isClosed = false;
 let otherNodes = [];
 
 function showBanner(isOutdated, ...content) {
   document.body.className = isOutdated ? "outdated" : "";
-  findElement("#banner").replaceChildren(...content);
+  patchChildren(findElement("#banner"), content);
   findElement("#banner").hidden = content.length === 0;
 }
 
+function listAlternativeNodes() {
+  return otherNodes.filter((node) => node.is_reachable).slice(0, 3);
+}
+
 function showFailure(error) {
-  const alternatives = otherNodes.filter((node) => node.is_reachable).slice(0, 3);
-  const anchors = (error instanceof ConnectionError ? alternatives : []).map(({ name, url }) =>
-    createElement("a", { href: `${url}/${location.hash}` }, `Open ${name}`)
-  );
+  const anchors = (error instanceof ConnectionError ? listAlternativeNodes() : []).map((
+    { name, url },
+  ) => createElement("a", { href: `${url}/${location.hash}` }, `Open ${name}`));
   const time = formatTime(updatedAt.toISOString());
-  showBanner(true, `Not updated since ${time} UTC. ${error.message}.`, ...anchors);
+  showBanner(true, `Not updated since ${time} ${getTimeZone()}. ${error.message}.`, ...anchors);
   document.title = "Not updated · Rokstad";
 }
 
@@ -60,14 +80,14 @@ function showStatus({ cluster, alarms }) {
   showBanner(false, ...warnings.filter(Boolean).map((text) => createElement("div", {}, text)));
   updatedAt = new Date();
   otherNodes = cluster.nodes.filter((node) => node.name !== cluster.answered_by);
-  findElement("#alarm-summary").replaceChildren(createAlarmBadges(counts, links.length === 0));
-  findElement("#updated").textContent = `Updated ${
-    formatTime(updatedAt.toISOString())
-  } from ${cluster.answered_by}.`;
+  patchChildren(findElement("#alarm-summary"), createAlarmBadges(counts, links.length === 0));
+  findElement("#updated").textContent = `All times are in ${getTimeZone()}. ` +
+    `Updated ${formatTime(updatedAt.toISOString())} from ${cluster.answered_by}.`;
   document.title = counts.unacknowledged ? `(${counts.unacknowledged}) Rokstad` : "Rokstad";
 }
 
 async function refreshView() {
+  if (isClosed) return;
   clearTimeout(timer);
   const number = ++requestNumber;
   try {
@@ -84,43 +104,60 @@ async function refreshView() {
   if (number === requestNumber) timer = setTimeout(refreshView, POLL_INTERVAL_MS);
 }
 
-function parseRoute() {
-  const [name, id = ""] = location.hash.slice(1).split("/");
-  try {
-    return VIEW_CONSTRUCTORS.has(name) ? [name, decodeURIComponent(id)] : ["fleet"];
-  } catch {
-    return ["fleet"];
-  }
-}
-
 function openRoute() {
-  const [name, id] = parseRoute();
-  for (const anchor of document.querySelectorAll("nav a")) {
+  if (isClosed) return;
+  applyTimeZone();
+  const [requestedName, id] = parseRoute();
+  const name = Object.hasOwn(VIEW_CONSTRUCTORS, requestedName) ? requestedName : "fleet";
+  for (const anchor of findElement("nav").children) {
     anchor.classList.toggle("current", anchor.hash === `#${name}`);
   }
-  for (const plot of document.querySelectorAll(".plot")) window.Plotly?.purge(plot);
-  view = VIEW_CONSTRUCTORS.get(name)(id);
+  purgePlots();
+  view = VIEW_CONSTRUCTORS[name](id);
   document.body.classList.add("loading");
   findElement("main").replaceChildren(...view.elements);
   scrollTo(0, 0);
   refreshView();
 }
 
+function closePage() {
+  isClosed = true;
+  requestNumber += 1;
+  intervals.forEach(clearInterval);
+}
+
+function signOut() {
+  closePage();
+  endSession(listAlternativeNodes());
+}
+
+// Leaves a failed node, and follows another tab that has ended or moved the session.
+async function checkSession() {
+  const urls = otherNodes.map((node) => node.url);
+  const failoverUrl = await findFailoverUrl(!findElement("#banner").hidden, urls);
+  if (isClosed) return;
+  if (isSessionEnded()) return signOut();
+  const url = hasSession() ? failoverUrl : getSessionDestination();
+  // Leaving would discard what the user has typed into a dialog.
+  if (url === null || findElement("dialog")) return;
+  closePage();
+  moveSession(url);
+}
+
 // A request that hangs, or a suspended computer, must not leave old values looking current.
-setInterval(() => {
-  if (new Date() - updatedAt > OUTDATED_AFTER_MS && !document.body.matches(".outdated")) {
+function checkUpdateAge() {
+  if (Date.now() - updatedAt.getTime() > OUTDATED_AFTER_MS && !document.body.matches(".outdated")) {
     showFailure(new ConnectionError("Waiting for this node"));
   }
-}, 1000);
-setInterval(() => {
-  const isSuspected = !findElement("#banner").hidden;
-  switchNodeIfUnready(isSuspected, otherNodes.map((node) => node.url));
-}, POLL_INTERVAL_MS);
+}
 
+const intervals = [setInterval(checkUpdateAge, 1000), setInterval(checkSession, POLL_INTERVAL_MS)];
+const applyTimeZone = attachTimeZoneSelect(findElement("#time-zone"), openRoute);
 findElement("#user").textContent = `${session.name} (${session.role})`;
-findElement("#sign-out").onclick = () =>
-  sendRequest("DELETE", "/api/v1/session").then(() => location.assign("/sign-in"), showFailure);
-attachSearch(findElement("#search"), findElement("#search-results"));
+findElement("#sign-out").onclick = signOut;
+findElement("nav").after(createSearch("Search", "Search dams, links and sensors"));
+addEventListener("unauthorized", () => hasSession() && location.assign(`/sign-in${location.hash}`));
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 addEventListener("hashchange", openRoute);
 addEventListener("refresh", refreshView);
 document.addEventListener("visibilitychange", () => document.hidden || refreshView());

@@ -1,9 +1,10 @@
 // The dialog that creates or changes an alarm rule.
 
-import { getResource, requestRefresh, sendRequest } from "./api.js";
-import { createCaption, createElement, createSelect, openDialog } from "./dom.js";
-import { formatLabel } from "./format.js";
 import { SEVERITIES } from "./alarm-list.js";
+import { getResource, requestRefresh, sendRequest } from "./api.js";
+import { createField, openDialog, readNumber } from "./dialog.js";
+import { createCaption, createElement } from "./dom.js";
+import { formatLabel } from "./format.js";
 
 export const SELECTORS = ["dam", "link", "kind", "sensor"];
 export const PARAMETER_LABELS = {
@@ -26,34 +27,30 @@ const PARAMETERS = {
   drift: ["severity"],
 };
 
-function createField(label, input) {
-  return createElement("label", {}, label, input);
-}
-
 function createChoice(name, values, value) {
-  const options = values.map((option) => [option, formatLabel(option || "default")]);
-  return Object.assign(createSelect(formatLabel(name), options), { name, value });
+  const options = values.map((option) => new Option(formatLabel(option || "default"), option));
+  return Object.assign(createElement("select", { name }, options), { value });
 }
 
 function createParameter(name, rule) {
   const value = rule[name] ?? "";
   const input = name === "severity"
     ? createChoice(name, ["", ...SEVERITIES], value)
-    : createElement("input", { name, type: "number", step: "any", value });
+    : createElement("input", { name, value, isNumeric: true });
   return createField(PARAMETER_LABELS[name], input);
 }
 
 function readRule(form) {
   const inputs = [...form.querySelectorAll("[name]")].filter((input) => input.value !== "");
   const readValue = (input) =>
-    ({ number: input.valueAsNumber, checkbox: input.checked })[input.type] ?? input.value;
+    input.isNumeric ? readNumber(input) : input.type === "checkbox" ? input.checked : input.value;
   return Object.fromEntries(inputs.map((input) => [input.name, readValue(input)]));
 }
 
 // `rule` is an existing rule, or the initial selectors of a new one.
 export function openRuleForm(rule) {
   const isNew = rule.name === undefined;
-  const createTextField = (name, properties) =>
+  const createRuleField = (name, properties) =>
     createField(
       formatLabel(name),
       createElement("input", { name, value: rule[name] ?? "", ...properties }),
@@ -68,14 +65,14 @@ export function openRuleForm(rule) {
   const checked = rule.enabled ?? true;
   const content = [
     createElement("div.fields", {}, [
-      createTextField("name", {
+      createRuleField("name", {
         required: true,
         readOnly: !isNew,
         pattern: "[A-Za-z0-9][A-Za-z0-9_.@\\-]{0,63}",
         title: "Letters, digits and _ . @ -, without spaces",
       }),
       createField("Type", typeSelect),
-      SELECTORS.map((name) => createTextField(name, { placeholder: "Any" })),
+      SELECTORS.map((name) => createRuleField(name, { placeholder: "Any" })),
     ]),
     createCaption("For each sensor, only the most specific rule of a type applies."),
     parameters,

@@ -1,7 +1,8 @@
 // The table of alarm rules.
 
 import { getResource, isOperator, requestRefresh, sendRequest } from "./api.js";
-import { createBadge, createButton, createElement, createPanel, openDialog } from "./dom.js";
+import { openDialog } from "./dialog.js";
+import { createBadge, createButton, createElement, createPanel } from "./dom.js";
 import { formatLabel } from "./format.js";
 import { openRuleForm, PARAMETER_LABELS, SELECTORS } from "./rule-form.js";
 import { createTable } from "./table.js";
@@ -40,7 +41,7 @@ const COLUMNS = [
 
 // `selectors` is empty for all rules, or { sensor } for those in force for one sensor.
 export function createRuleList(title, selectors) {
-  const table = createTable(COLUMNS, { emptyText: "No rules." });
+  const table = createTable("rules", COLUMNS, (rule) => rule.name, { emptyText: "No rules." });
   const button = isOperator && createButton("New rule", openNewRule);
   let rules = [];
 

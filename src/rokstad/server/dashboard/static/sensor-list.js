@@ -1,9 +1,11 @@
 // Sensors with their newest readings.
 
 import { getResource } from "./api.js";
-import { createAnchor, createBadge, createElement, createFilter, createPanel } from "./dom.js";
-import { formatDuration, formatLabel, formatTime, formatValue, UNKNOWN } from "./format.js";
+import { createFilter } from "./controls.js";
+import { createAnchor, createBadge, createElement, createPanel } from "./dom.js";
+import { formatDuration, formatLabel, formatValue, UNKNOWN } from "./format.js";
 import { createTable } from "./table.js";
+import { formatTime } from "./time.js";
 
 // Adds `latest` and `problem`, the reason that a sensor has no current value, or null.
 export async function loadSensors(selectors, maxAge) {
@@ -41,7 +43,7 @@ export function renderDrift(sensor) {
   return sensor.is_drifting ? [createBadge("Drifting", "advisory"), ` ${text}`] : text;
 }
 
-const COLUMNS = [
+export const SENSOR_COLUMNS = [
   {
     title: "Sensor",
     key: (sensor) => sensor.sensor_id,
@@ -55,7 +57,15 @@ const COLUMNS = [
     key: ({ latest }) => (latest.value == null ? null : Number(latest.value)),
     render: renderValue,
   },
-  { title: "Sampled", key: ({ latest }) => formatTime(latest.timestamp) },
+  {
+    title: "Sampled",
+    key: ({ latest }) => latest.timestamp,
+    render: ({ latest }) => formatTime(latest.timestamp),
+  },
+];
+
+const COLUMNS = [
+  ...SENSOR_COLUMNS,
   {
     title: "Age",
     style: "number",
@@ -67,8 +77,10 @@ const COLUMNS = [
 ];
 
 export function createSensorList() {
-  const table = createTable(COLUMNS, { emptyText: "No sensor matches." });
-  const filter = createFilter("Filter sensors", () => showSensors(sensors));
+  const table = createTable("sensors", COLUMNS, (sensor) => sensor.sensor_id, {
+    emptyText: "No sensor matches.",
+  });
+  const filter = createFilter("sensors-filter", "Filter sensors", () => showSensors(sensors));
   let sensors = [];
 
   function showSensors(newSensors) {

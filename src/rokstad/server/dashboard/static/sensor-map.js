@@ -1,14 +1,25 @@
 // A dam's sensors by position, coloured by value or by drift.
 
 import { SEVERITIES } from "./alarm-list.js";
-import { createCaption, createElement, createPanel, createSelect, formatRoute } from "./dom.js";
-import { formatCount, formatLabel, formatValue } from "./format.js";
-import { AXIS, drawPlot, escapeLabel, getSeverityColor } from "./plotting.js";
+import { createSelect } from "./controls.js";
+import { createCaption, createElement, createPanel } from "./dom.js";
+import { formatCount, formatKind, formatLabel, formatValue } from "./format.js";
+import {
+  createValueAxis,
+  drawPlot,
+  escapeLabel,
+  getSeverityColor,
+  readAxisRanges,
+  saveAxisRanges,
+  VALUE_COLOR_SCALE,
+} from "./plotting.js";
+import { formatRoute, setParameters } from "./route.js";
 
 // Each key holds the indices of the horizontal and the vertical coordinate.
 const PROJECTIONS = [["02", "Elevation (x, z)"], ["01", "Plan (x, y)"], ["12", "Section (y, z)"]];
+const AXIS_NAMES = ["xaxis", "yaxis"];
 const QUANTITIES = [["value", "Colour by value"], ["drift", "Colour by drift"]];
-const VALUE_SCALE = { colorscale: [[0, "#dcebc8"], [0.5, "#3f9fb5"], [1, "#14285e"]] };
+const VALUE_SCALE = { colorscale: VALUE_COLOR_SCALE };
 const DRIFT_SCALE = {
   colorscale: [[0, "#e3e8ec"], [0.4, "#c3c0dc"], [1, "#3b2a80"]],
   cmin: 0,
@@ -18,9 +29,12 @@ const DRIFT_SCALE = {
 export function createSensorMap() {
   const plot = createElement("div.plot");
   const caption = createCaption();
-  const kindSelect = createSelect("Kind", [], drawMap);
-  const quantitySelect = createSelect("Colour", QUANTITIES, drawMap);
-  const projectionSelect = createSelect("Projection", PROJECTIONS, drawMap);
+  const kindSelect = createSelect("kind", "Kind", [], drawMap);
+  const quantitySelect = createSelect("colour", "Colour", QUANTITIES, drawMap);
+  const projectionSelect = createSelect("projection", "Projection", PROJECTIONS, () => {
+    setParameters({ xaxis: null, yaxis: null });
+    drawMap();
+  });
   let sensors = [];
   let alarms = [];
 
@@ -85,11 +99,11 @@ export function createSensorMap() {
       // The selected kind must not hide an alarm.
       ...createAlarmTraces(sensors.filter((sensor) => sensor.position !== null), size + 8),
     ];
-    const [xaxis, yaxis] = [...projectionSelect.value].map((index) => ({
-      ...AXIS,
-      title: { text: `${"xyz"[index]} (m)` },
-    }));
-    return drawPlot(plot, traces, { xaxis, yaxis, uirevision: projectionSelect.value }, {
+    const [xaxis, yaxis] = [...projectionSelect.value].map((index) =>
+      createValueAxis(`${"xyz"[index]} (m)`)
+    );
+    return drawPlot(plot, traces, readAxisRanges({ xaxis, yaxis }, AXIS_NAMES), {
+      plotly_relayout: (change) => saveAxisRanges(plot, change, AXIS_NAMES),
       plotly_click: ({ points }) => location.assign(formatRoute("sensor", points[0].customdata)),
     });
   }
@@ -99,14 +113,10 @@ export function createSensorMap() {
     alarms = newAlarms;
     const kinds = new Set(sensors.map(formatKind));
     for (const option of kindSelect.options) kinds.delete(option.value);
-    kindSelect.append(...[...kinds].sort().map((kind) => new Option(kind, kind)));
+    addOptions(kindSelect, [...kinds].sort().map((kind) => [kind, kind]));
     return drawMap();
   }
 
   const controls = [caption, kindSelect, quantitySelect, projectionSelect];
   return { element: createPanel("Sensor map", controls, plot), showSensors };
-}
-
-export function formatKind({ kind, unit }) {
-  return unit ? `${kind} (${unit})` : kind;
 }

@@ -1,7 +1,7 @@
-// Plotly traces and shapes for the intervals that /readings returns for one sensor.
+// Plotly traces and shapes for the intervals that `loadSeries` returns for one sensor.
 
-import { convertToSeconds, convertToTimestamp, formatTime } from "./format.js";
 import { escapeLabel, getSeverityColor } from "./plotting.js";
+import { formatInstant } from "./time.js";
 
 const RANGE_STYLES = {
   no_reading: { name: "No sample", color: "#8794a0" },
@@ -16,11 +16,6 @@ export const LIMITS = [
   ["high_high", "HH", "critical"],
 ];
 
-// Plotly has no time zones: it displays text without an offset as it is.
-export function formatAxisTime(seconds) {
-  return formatTime(convertToTimestamp(seconds));
-}
-
 // Returns the runs of consecutive rows that satisfy `predicate`.
 function findRuns(rows, predicate) {
   const runs = [];
@@ -32,28 +27,29 @@ function findRuns(rows, predicate) {
   return runs;
 }
 
-export function createLineTrace(name, rows, color, width) {
+export function createLineTrace(name, rows, line) {
   const values = rows.map((row) => (Number.isFinite(row.mean) ? row.mean : null));
   const isIsolated = (index) => values[index - 1] == null && values[index + 1] == null;
   return {
     name: escapeLabel(name),
-    x: rows.map((row) => formatTime(row.timestamp)),
+    x: rows.map((row) => row.start),
     y: values,
+    customdata: rows.map((row) => formatInstant(row.start)),
     mode: values.some((value, index) => value !== null && isIsolated(index))
       ? "lines+markers"
       : "lines",
     marker: { size: values.map((_, index) => (isIsolated(index) ? 5 : 0)), line: { width: 0 } },
-    line: { color, width },
+    line,
     yhoverformat: ".2f",
   };
 }
 
-// The envelope keeps a spike of one second visible at any zoom level.
-export function createEnvelopeTrace(rows) {
+// The envelope keeps a spike of one second visible at any zoom level. `color` is "#rrggbb".
+export function createEnvelopeTrace(rows, color) {
   const runs = findRuns(rows, (row) => Number.isFinite(row.min) && Number.isFinite(row.max));
   const points = runs.flatMap((run) => [
-    ...run.map((row) => [formatTime(row.timestamp), row.max]),
-    ...run.map((row) => [formatTime(row.timestamp), row.min]).reverse(),
+    ...run.map((row) => [row.start, row.max]),
+    ...run.map((row) => [row.start, row.min]).reverse(),
     [null, null],
   ]);
   return {
@@ -62,19 +58,17 @@ export function createEnvelopeTrace(rows) {
     y: points.map(([, value]) => value),
     mode: "lines",
     fill: "toself",
-    fillcolor: "rgba(36, 89, 127, 0.18)",
-    line: { color: "rgba(36, 89, 127, 0.4)", width: 0.7 },
+    fillcolor: `${color}2e`,
+    line: { color: `${color}66`, width: 0.7 },
     hoverinfo: "skip",
   };
 }
 
 // An interval is shaded if any of its seconds has the state. `pending` is [start, end] or null.
-export function createRangeShapes(rows, step, pending) {
+export function createRangeShapes(rows, pending) {
   return Object.entries(RANGE_STYLES).flatMap(([state, { name, color }]) => {
-    const ranges = findRuns(rows, (row) => row[`${state}_count`] > 0).map((run) => [
-      convertToSeconds(run[0].timestamp),
-      convertToSeconds(run.at(-1).timestamp) + step,
-    ]);
+    const runs = findRuns(rows, (row) => row[`${state}_count`] > 0);
+    const ranges = runs.map((run) => [run[0].start, run.at(-1).end]);
     if (state === "pending" && pending) ranges.push(pending);
     return ranges.map(([start, end], index) => ({
       type: "rect",
@@ -82,8 +76,8 @@ export function createRangeShapes(rows, step, pending) {
       yref: "paper",
       y0: 0,
       y1: 1,
-      x0: formatAxisTime(start),
-      x1: formatAxisTime(end),
+      x0: start,
+      x1: end,
       fillcolor: color,
       opacity: 0.35,
       line: { color, width: 1 },

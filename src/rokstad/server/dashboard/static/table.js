@@ -2,71 +2,87 @@
 
 import { createButton, createCaption, createElement } from "./dom.js";
 import { formatCount } from "./format.js";
+import { patchChildren } from "./patch.js";
+import { getParameter, setParameters } from "./route.js";
 
 const collator = new Intl.Collator("en", { numeric: true });
 
 function compareKeys(first, second) {
-  if (first == null || second == null) return (first == null) - (second == null);
+  if (first == null || second == null) return Number(first == null) - Number(second == null);
   return typeof first === "string" ? collator.compare(first, second) : first - second;
 }
 
 // A column has a `title`, a `render` function, and optionally a sort `key` and a CSS `style`.
-export function createTable(columns, { pageSize = 25, emptyText = "None" } = {}) {
+// `getId` identifies a row across updates. The URL holds the order and the page under `name`.
+export function createTable(name, columns, getId, { pageSize = 25, emptyText = "None" } = {}) {
   const element = createElement("div.table");
+  const sortParameter = `${name}-sort`;
+  const pageParameter = `${name}-page`;
   let rows = [];
-  let pageIndex = 0;
-  let sortColumn = null;
-  let direction = 1;
 
-  function sortBy(column) {
-    const initialDirection = column.style === "number" ? -1 : 1;
-    direction = column === sortColumn ? -direction : initialDirection;
-    sortColumn = column;
-    showPage(0);
+  // The parameter is a column's title, after "-" if the order is descending.
+  function getOrder() {
+    const value = getParameter(sortParameter) ?? "";
+    const column = columns.find(({ title, key }) => key && title === value.replace(/^-/, ""));
+    return { column, isDescending: value.startsWith("-") };
+  }
+
+  function sortRows(column) {
+    const order = getOrder();
+    const isDescending = column === order.column ? !order.isDescending : column.style === "number";
+    setParameters({ [sortParameter]: (isDescending ? "-" : "") + column.title });
+    openPage(1);
+  }
+
+  function openPage(pageNumber) {
+    setParameters({ [pageParameter]: pageNumber > 1 ? pageNumber : null });
+    renderPage();
   }
 
   function createHeader(column) {
-    const order = direction > 0 ? "ascending" : "descending";
-    const content = column.key ? createButton(column.title, () => sortBy(column)) : column.title;
-    const ariaSort = column === sortColumn ? order : null;
+    const order = getOrder();
+    const direction = order.isDescending ? "descending" : "ascending";
+    const content = column.key ? createButton(column.title, () => sortRows(column)) : column.title;
+    const ariaSort = column === order.column ? direction : null;
     return createElement(`th.${column.style ?? ""}`, { ariaSort }, content);
   }
 
   function createRow(row) {
-    const cells = columns.map(({ style = "", key, render = key }) =>
-      createElement(`td.${style}`, {}, render(row))
-    );
-    return createElement("tr", {}, cells);
+    const cells = columns.map(({ title, style = "", key, render = key }) => {
+      const cell = createElement(`td.${style}`, {}, render(row));
+      cell.dataset.title = title;
+      return cell;
+    });
+    return createElement("tr", { key: getId(row) }, cells);
   }
 
-  function createPager(start, end) {
+  function createPager(pageNumber, start, end) {
     return createElement("div.toolbar", {}, [
       createCaption(`${formatCount(start + 1)}–${formatCount(end)} of ${formatCount(rows.length)}`),
-      createButton("Previous", () => showPage(pageIndex - 1), { disabled: start === 0 }),
-      createButton("Next", () => showPage(pageIndex + 1), { disabled: end === rows.length }),
+      createButton("Previous", () => openPage(pageNumber - 1), { disabled: start === 0 }),
+      createButton("Next", () => openPage(pageNumber + 1), { disabled: end === rows.length }),
     ]);
   }
 
-  function getPageRows() {
-    return rows.slice(pageIndex * pageSize, (pageIndex + 1) * pageSize);
-  }
-
-  function showPage(index) {
-    if (sortColumn) {
-      rows.sort((a, b) => direction * compareKeys(sortColumn.key(a), sortColumn.key(b)));
+  function renderPage() {
+    const { column, isDescending } = getOrder();
+    if (column) {
+      rows.sort((a, b) => (isDescending ? -1 : 1) * compareKeys(column.key(a), column.key(b)));
     }
-    pageIndex = Math.min(index, Math.ceil(rows.length / pageSize) - 1);
-    const start = pageIndex * pageSize;
+    const requestedPage = Math.max(parseInt(getParameter(pageParameter)) || 1, 1);
+    const pageNumber = Math.min(requestedPage, Math.ceil(rows.length / pageSize));
+    const start = (pageNumber - 1) * pageSize;
+    const end = Math.min(start + pageSize, rows.length);
     const head = createElement("thead", {}, createElement("tr", {}, columns.map(createHeader)));
-    const body = createElement("tbody", {}, getPageRows().map(createRow));
-    element.replaceChildren(createElement("table", {}, head, body));
-    if (rows.length > pageSize) element.append(createPager(start, start + body.children.length));
+    const body = createElement("tbody", {}, rows.slice(start, end).map(createRow));
+    const pager = rows.length > pageSize && createPager(pageNumber, start, end);
+    patchChildren(element, createElement("table", {}, head, body), pager);
   }
 
   function setRows(newRows, text = emptyText) {
     rows = [...newRows];
-    if (rows.length > 0) showPage(pageIndex);
-    else element.replaceChildren(createElement("p.empty.muted", {}, text));
+    if (rows.length > 0) renderPage();
+    else patchChildren(element, createElement("p.empty.muted", {}, text));
   }
 
   return { element, setRows };

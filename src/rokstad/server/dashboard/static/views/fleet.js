@@ -1,7 +1,9 @@
 import { countAlarms, createAlarmBadges, createAlarmList, SEVERITIES } from "../alarm-list.js";
-import { createBadge, createCaption, createElement, createTile, formatRoute } from "../dom.js";
+import { createBadge, createCaption, createElement, createTile } from "../dom.js";
 import { formatCount } from "../format.js";
 import { createLinkList, isLinkDown } from "../link-list.js";
+import { patchChildren } from "../patch.js";
+import { formatRoute } from "../route.js";
 
 function createDamCard(dam, { cluster, alarms }) {
   const links = cluster.links.filter((link) => link.dams.includes(dam));
@@ -50,8 +52,8 @@ export function createFleetView() {
     elements: [createElement("h1", {}, "Fleet"), tiles, cards, alarmList.element, linkList.element],
     refresh(fleet) {
       const dams = [...new Set(fleet.cluster.links.flatMap((link) => link.dams))].sort();
-      tiles.replaceChildren(...createTiles(fleet, dams.length));
-      cards.replaceChildren(...dams.map((dam) => createDamCard(dam, fleet)));
+      patchChildren(tiles, createTiles(fleet, dams.length));
+      patchChildren(cards, dams.map((dam) => createDamCard(dam, fleet)));
       alarmList.showAlarms(fleet.alarms);
       linkList.showLinks(fleet.cluster.links, fleet);
     },

@@ -1,8 +1,10 @@
 import { createAlarmList } from "../alarm-list.js";
 import { createAnchors, createCaption, createElement, createHeading, createTile } from "../dom.js";
-import { formatTime, UNKNOWN } from "../format.js";
+import { UNKNOWN } from "../format.js";
 import { createLinkList, LINK_STATISTICS, renderLinkState } from "../link-list.js";
+import { patchChildren } from "../patch.js";
 import { createSensorList, loadSensors } from "../sensor-list.js";
+import { formatTime } from "../time.js";
 
 export function createLinksView() {
   const linkList = createLinkList(50);
@@ -25,12 +27,14 @@ export function createLinkView(id) {
         alarmList.loadAlarms({ link: id }),
       ]);
       const link = cluster.links.find((candidate) => candidate.link === id);
-      caption.replaceChildren(
+      patchChildren(
+        caption,
         createAnchors("dam", link.dams),
         ` · owner ${link.owner ?? UNKNOWN} · replicas ${link.replicas.join(", ")}`,
         ` · link time ${formatTime(link.time)}`,
       );
-      tiles.replaceChildren(
+      patchChildren(
+        tiles,
         createTile("State", renderLinkState(link)),
         ...LINK_STATISTICS.map(({ title, render }) => createTile(title, render(link))),
       );

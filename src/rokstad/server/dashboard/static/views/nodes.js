@@ -26,7 +26,7 @@ const COLUMNS = [
 
 export function createNodesView() {
   const caption = createCaption();
-  const table = createTable(COLUMNS, { pageSize: 50 });
+  const table = createTable("nodes", COLUMNS, (node) => node.name, { pageSize: 50 });
   return {
     elements: [createHeading("Nodes", caption), createPanel("Collector nodes", [], table.element)],
     refresh({ cluster }) {

@@ -2,10 +2,12 @@ import { createAlarmList } from "../alarm-list.js";
 import { createAlarmLog } from "../alarm-log.js";
 import { getResource } from "../api.js";
 import { createAnchor, createCaption, createElement, createHeading, createTile } from "../dom.js";
-import { formatDuration, formatLabel, formatTime, UNKNOWN } from "../format.js";
+import { formatDuration, formatLabel, UNKNOWN } from "../format.js";
+import { patchChildren } from "../patch.js";
 import { createRuleList } from "../rule-list.js";
 import { loadSensors, renderDrift, renderValue } from "../sensor-list.js";
 import { createSeriesPlot } from "../series-plot.js";
+import { formatTime } from "../time.js";
 
 function createTiles(sensor) {
   const { latest, position } = sensor;
@@ -27,7 +29,7 @@ export function createSensorView(id) {
   const selectors = { sensor: id };
   const caption = createCaption();
   const tiles = createElement("div.tiles");
-  const plot = createSeriesPlot();
+  const plot = createSeriesPlot(id);
   const alarmList = createAlarmList(10);
   const ruleList = createRuleList("Rules in force", selectors);
   const log = createAlarmLog(10);
@@ -43,15 +45,16 @@ export function createSensorView(id) {
         log.loadEvents(selectors),
       ]);
       neighbours ??= (await getResource("neighbours", selectors)).neighbours;
-      caption.replaceChildren(
+      patchChildren(
+        caption,
         createAnchor("dam", sensor.dam),
         " · ",
         createAnchor("link", sensor.link),
         ...[sensor.kind, sensor.description].filter(Boolean).map((text) => ` · ${text}`),
       );
-      tiles.replaceChildren(...createTiles(sensor));
+      patchChildren(tiles, createTiles(sensor));
       const limitRule = rules.find((rule) => rule.type === "limit" && rule.enabled);
-      await plot.showSensor(sensor, neighbours, limitRule);
+      await plot.showSensor({ sensor, neighbours, limitRule });
     },
   };
 }

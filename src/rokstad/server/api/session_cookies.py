@@ -1,0 +1,46 @@
+"""The two cookies of a browser's session.
+
+One holds the encrypted token, and scripts cannot read it. The other holds its key, and scripts can
+delete it. A page can therefore end its session while its node does not answer.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Self
+
+from cryptography.fernet import Fernet, InvalidToken
+from fastapi import Response
+
+_TOKEN_COOKIE = "__Host-rokstad_token"
+_KEY_COOKIE = "__Host-rokstad_key"
+
+
+@dataclass(frozen=True)
+class SessionCookies:
+    """The values of the cookies, without the Base64 padding, which a cookie would quote."""
+
+    encrypted_token: str
+    key: str
+
+    @classmethod
+    def encrypt_secret(cls, secret: str) -> Self:
+        key = Fernet.generate_key()
+        encrypted_token = Fernet(key).encrypt(secret.encode())
+        return cls(encrypted_token.decode().rstrip("="), key.decode().rstrip("="))
+
+    @classmethod
+    def read_cookies(cls, cookies: Mapping[str, str]) -> Self:
+        return cls(cookies.get(_TOKEN_COOKIE, ""), cookies.get(_KEY_COOKIE, ""))
+
+    def decrypt_secret(self) -> str:
+        """Return the secret of the token, or "" if a cookie is missing or invalid."""
+        try:
+            return Fernet(f"{self.key}=").decrypt(f"{self.encrypted_token}==").decode()
+        except (InvalidToken, ValueError):
+            return ""
+
+    def set_cookies(self, response: Response) -> None:
+        response.set_cookie(
+            _TOKEN_COOKIE, self.encrypted_token, secure=True, httponly=True, samesite="strict"
+        )
+        response.set_cookie(_KEY_COOKIE, self.key, secure=True, samesite="strict")

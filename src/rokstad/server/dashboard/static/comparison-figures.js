@@ -1,0 +1,78 @@
+// Plotly figures that compare several sensors. `series` is the result of `loadSeries`.
+
+import { formatKind } from "./format.js";
+import { createValueAxis, escapeLabel, SERIES_COLORS, VALUE_COLOR_SCALE } from "./plotting.js";
+import { createEnvelopeTrace, createLineTrace } from "./series-traces.js";
+import { formatInstant } from "./time.js";
+
+// Sensors without a unit share an axis only if they are of the same kind.
+function getAxisTitle({ unit, kind }) {
+  return unit || kind;
+}
+
+function formatSeriesName(sensor) {
+  return `${sensor.sensor_id} (${getAxisTitle(sensor)})`;
+}
+
+// Returns a layout with a y axis per unit, and a function that gives a sensor's axis.
+function createUnitAxes(sensors) {
+  const titles = [...new Set(sensors.map(getAxisTitle))];
+  const getSuffix = (index) => (index === 0 ? "" : index + 1);
+  const axes = titles.map((title, index) => {
+    const position = { overlaying: "y", side: index % 2 ? "right" : "left", anchor: "free" };
+    const overlay = { ...position, autoshift: true, showgrid: false, tickmode: "auto" };
+    return [`yaxis${getSuffix(index)}`, { ...createValueAxis(title), ...(index > 0 && overlay) }];
+  });
+  const getAxisId = (sensor) => `y${getSuffix(titles.indexOf(getAxisTitle(sensor)))}`;
+  return { layout: Object.fromEntries(axes), getAxisId };
+}
+
+// Plots `sensors` over time.
+export function createOverlayFigure(sensors, series) {
+  const { layout, getAxisId } = createUnitAxes(sensors);
+  const traces = sensors.flatMap((sensor, index) => {
+    const rows = series.getRows(sensor.sensor_id);
+    const color = SERIES_COLORS[index];
+    const shared = { yaxis: getAxisId(sensor), legendgroup: `${index}` };
+    return [
+      { ...createEnvelopeTrace(rows, color), ...shared, showlegend: false },
+      { ...createLineTrace(formatSeriesName(sensor), rows, { color, width: 1.6 }), ...shared },
+    ];
+  });
+  return { traces, layout };
+}
+
+function createTimeMarker(times) {
+  const ticks = times.length > 0 ? [times[0], times.at(-1)] : [];
+  const ticktext = ticks.map((seconds) => formatInstant(seconds).replace(" ", "<br>"));
+  const colorbar = { tickvals: ticks, ticktext, thickness: 12, outlinewidth: 0 };
+  return {
+    color: times,
+    colorscale: VALUE_COLOR_SCALE,
+    colorbar,
+    line: { width: 0.5, color: "#8794a0" },
+  };
+}
+
+// Plots `sensors` against `xSensor`, with a point for each interval in which both have a value.
+export function createScatterFigure(xSensor, sensors, series) {
+  const selectRows = ({ sensor_id: id }) =>
+    series.getRows(id).filter((row) => Number.isFinite(row.mean));
+  const xValues = new Map(selectRows(xSensor).map((row) => [row.start, row.mean]));
+  const { layout, getAxisId } = createUnitAxes(sensors);
+  const traces = sensors.map((sensor, index) => {
+    const rows = selectRows(sensor).filter((row) => xValues.has(row.start));
+    const times = rows.map((row) => row.start);
+    return {
+      name: escapeLabel(formatSeriesName(sensor)),
+      x: times.map((time) => xValues.get(time)),
+      y: rows.map((row) => row.mean),
+      yaxis: getAxisId(sensor),
+      text: times.map(formatInstant),
+      mode: "markers",
+      marker: sensors.length === 1 ? createTimeMarker(times) : { color: SERIES_COLORS[index] },
+    };
+  });
+  const xaxis = createValueAxis(`${xSensor.sensor_id}: ${formatKind(xSensor)}`);
+  return { traces, layout: { ...layout, xaxis } };
+}

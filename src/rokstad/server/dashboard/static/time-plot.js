@@ -1,0 +1,145 @@
+// A plot over a range of time, with the controls that choose the range.
+//
+// The URL holds either a fixed `start` and `end`, or a `span` that follows the newest readings.
+
+import { formatUrl } from "./api.js";
+import { createRangeFields, openDialog, readRange } from "./dialog.js";
+import { createButton, createCaption, createElement, createErrorMessage } from "./dom.js";
+import { drawPlot, readAxisRanges, saveAxisRanges } from "./plotting.js";
+import { getParameter, setParameters } from "./route.js";
+import { convertToSeconds, convertToTimestamp, DAY, HOUR } from "./time.js";
+import { createTimeAxis } from "./time-axis.js";
+
+const SPANS = new Map([
+  ["5 min", 300],
+  ["Hour", HOUR],
+  ["Day", DAY],
+  ["Week", 7 * DAY],
+  ["Month", 31 * DAY],
+  ["Year", 366 * DAY],
+  ["All", Infinity],
+]);
+
+function getFixedRange() {
+  const [start, end] = ["start", "end"].map((name) =>
+    Math.floor(convertToSeconds(getParameter(name)))
+  );
+  return start < end ? [start, end] : null;
+}
+
+function getSpanName() {
+  return SPANS.has(getParameter("span")) ? getParameter("span") : "Hour";
+}
+
+// Returns the current time of the sensor's link, in seconds.
+export function getLinkTime({ latest }) {
+  return convertToSeconds(latest.timestamp) + Math.max(latest.age, 1);
+}
+
+function getFollowingRange(sensors) {
+  const sampled = sensors.filter(({ latest }) => latest.timestamp != null);
+  if (sampled.length === 0) throw new Error("No readings are available.");
+  const end = Math.max(...sampled.map(getLinkTime));
+  const starts = sampled.map((sensor) =>
+    convertToSeconds(sensor.series_start ?? sensor.latest.timestamp)
+  );
+  return [Math.max(end - SPANS.get(getSpanName()), Math.min(...starts)), end];
+}
+
+// `loadFigure(range)` resolves to { traces, layout, description, csvQuery }.
+// The x axis is time, unless `layout` has its own `xaxis`.
+export function createTimePlot(loadFigure) {
+  const plot = createElement("div.plot");
+  const caption = createCaption();
+  const message = createErrorMessage();
+  const download = createElement("a", { download: "readings.csv", hidden: true }, "Download CSV");
+  const spanButtons = [...SPANS.keys()].map((span) =>
+    createButton(span, () => resetZoom({ span, start: null, end: null }))
+  );
+  const rangeButton = createButton("Range…", openRangeForm);
+  let sensors = [];
+  let range = [null, null];
+  // The names of the axes that show values, whose zoom needs no request.
+  let valueAxes = [];
+  let requestNumber = 0;
+
+  function clearValueRanges() {
+    setParameters(Object.fromEntries(valueAxes.map((name) => [name, null])));
+  }
+
+  function resetZoom(parameters = {}) {
+    clearValueRanges();
+    setParameters(parameters);
+    drawFigure();
+  }
+
+  function openRangeForm() {
+    openDialog(
+      "Time range",
+      createRangeFields(range),
+      "Show",
+      (form) => resetZoom(readRange(form)),
+    );
+  }
+
+  function handleRelayout(change) {
+    saveAxisRanges(plot, change, valueAxes);
+    if (valueAxes.includes("xaxis")) return;
+    if (change["xaxis.autorange"]) return resetZoom({ start: null, end: null });
+    if (!("xaxis.range[0]" in change || "xaxis.range[1]" in change)) return;
+    const [start, end] = plot.layout.xaxis.range;
+    setParameters({
+      start: convertToTimestamp(Math.floor(start)),
+      end: convertToTimestamp(Math.ceil(end)),
+    });
+    drawFigure();
+  }
+
+  function showResult(errorText, description) {
+    message.textContent = errorText;
+    caption.textContent = description;
+    plot.hidden = download.hidden = errorText !== "";
+  }
+
+  async function drawFigure() {
+    const number = ++requestNumber;
+    const fixedRange = getFixedRange();
+    rangeButton.ariaPressed = fixedRange !== null;
+    for (const button of spanButtons) {
+      button.ariaPressed = fixedRange === null && button.textContent === getSpanName();
+    }
+    try {
+      range = fixedRange ?? getFollowingRange(sensors);
+      const { traces, layout, description, csvQuery } = await loadFigure(range);
+      // Plotly adds ".dragcover" during a drag, which a redraw would interrupt.
+      if (number !== requestNumber || document.querySelector(".dragcover")) return;
+      showResult("", description);
+      download.href = formatUrl("readings", csvQuery);
+      valueAxes = Object.keys(layout).filter((name) => /^[xy]axis/.test(name));
+      const timeLayout = { xaxis: createTimeAxis(range, plot.clientWidth), hovermode: "x unified" };
+      const fullLayout = {
+        ...(layout.xaxis ? {} : timeLayout),
+        ...readAxisRanges(layout, valueAxes),
+      };
+      await drawPlot(plot, traces, fullLayout, { plotly_relayout: handleRelayout });
+    } catch (error) {
+      if (number === requestNumber) showResult(error.message, "");
+    }
+  }
+
+  function showSensors(newSensors) {
+    sensors = newSensors;
+    return drawFigure();
+  }
+
+  return {
+    caption,
+    controls: [...spanButtons, rangeButton, download],
+    elements: [message, plot],
+    getRange: () => range,
+    clearValueRanges,
+    drawFigure,
+    resetZoom,
+    showSensors,
+  };
+}

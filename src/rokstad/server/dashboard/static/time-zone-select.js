@@ -1,0 +1,30 @@
+// The choice of time zone. The URL holds it, and the browser remembers it for URLs without one.
+
+import { getParameter, setParameters } from "./route.js";
+import { getTimeZone, setTimeZone } from "./time.js";
+
+const STORAGE_KEY = "time-zone";
+const BROWSER_ZONE = new Intl.DateTimeFormat().resolvedOptions().timeZone;
+
+// Returns a function that applies the zone of the current URL.
+export function attachTimeZoneSelect(select, handleChange) {
+  select.onchange = () => {
+    localStorage.setItem(STORAGE_KEY, select.value);
+    setParameters({ zone: select.value });
+    handleChange();
+  };
+  return function applyTimeZone() {
+    const defaultZone = select.value || localStorage.getItem(STORAGE_KEY) || "UTC";
+    try {
+      setTimeZone(getParameter("zone") ?? defaultZone);
+    } catch {
+      setTimeZone("UTC");
+    }
+    const zone = getTimeZone();
+    const names = new Set(["UTC", BROWSER_ZONE, ...Intl.supportedValuesOf("timeZone"), zone]);
+    select.replaceChildren(
+      ...[...names].map((name) => new Option(name, name, false, name === zone)),
+    );
+    setParameters({ zone: zone === "UTC" ? null : zone });
+  };
+}
