@@ -2,6 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 # pip compiles every module on one core, and most are never imported.
 PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable
+DENO := DENO_NO_UPDATE_CHECK=1 $(BIN)/deno
 # Without cached bytecode, every node and command would compile its modules again.
 unexport PYTHONDONTWRITEBYTECODE
 
@@ -17,6 +18,9 @@ lint: .venv/installed-test
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+	$(DENO) lint
+	$(DENO) fmt --check
+	$(DENO) check src/rokstad/server/dashboard/static/main.js
 
 kernels: .venv/installed
 	$(BIN)/python -c 'from rokstad.simulation.live.kernels import compile_kernels; compile_kernels()'
