@@ -63,8 +63,14 @@ async def start_services(directory: Path, sensor_count: int, node_count: int):
 def own_link(link: str, service: DeliveryService, commit_times: dict) -> Callable[[int], None]:
     """Return a function that commits the staggered blocks that end at a second."""
     starts = {address: address % BLOCK_SECONDS - BLOCK_SECONDS for address in range(LINK_SENSORS)}
+    sensors = [SensorInfo("", "", link, "", address=address) for address in starts]
     owned = OwnedLink(
-        link, Epoch(1, 0), LinkSummary(series_starts=starts), is_vouched=True, second=0
+        link,
+        Epoch(1, 0),
+        LinkSummary(series_starts=starts),
+        is_vouched=True,
+        second=0,
+        sensors=sensors,
     )
     service.served.handle_event(OwnershipStarted(link, owned))
     payload = pack_symbols(np.random.default_rng(0).integers(-30, 30, BLOCK_SECONDS))

@@ -57,8 +57,8 @@ def test_every_format_carries_every_state(http, result_format, sensor, rows):
 def test_range_and_step(client):
     table = client.read_readings(sensor="a", start=START + 30, end=START + 500, step=60)
     assert list_rows([table]) == [
-        pytest.approx(("a", START, 30, 44.5, 59, 30, 0, 0, 0), abs=0.05),
-        pytest.approx(("a", START + 60, 60, 79.5, 99, 40, 0, 0, 0), abs=0.05),
+        pytest.approx(("a", START, 30, 44.5, 59, 30, 0, 0, 0, 0), abs=0.05),
+        pytest.approx(("a", START + 60, 60, 79.5, 99, 40, 0, 0, 0, 0), abs=0.05),
     ]
     assert client.read_readings(sensor="silent").num_rows == 0
 
@@ -107,6 +107,12 @@ def test_ndjson_stream_waits_at_the_undecoded_reading_and_resumes_there(http):
         ("readings?sensor=z", "sensor 'z'"),
         ("readings?sensors=a", "sensors"),
         ("readings?step=0", "step"),
+        ("readings?kind=z", "kind 'z'"),
+        ("readings?state=good", "'good'"),
+        ("readings?step=day&timezone=../x", "timezone"),
+        ("readings?step=day&timezone=Europe", "timezone"),
+        ("readings?step=60&timezone=UTC", "timezone needs"),
+        ("readings?step=60&state=ok", "state"),
         ("readings?format=xml", "'xml'"),
         ("readings?start=soon", "'soon'"),
         ("readings?after_sensor=a", "after_time"),
@@ -118,6 +124,53 @@ def test_invalid_request_names_its_parameter(http, query, message):
     response = http.get(f"/api/v1/{query}")
     assert response.status_code == 400
     assert message in response.json()["detail"]
+
+
+@pytest.mark.parametrize("route", ["readings", "stream"])
+@pytest.mark.parametrize("selector", ["sensor", "link", "dam", "kind"])
+@pytest.mark.parametrize("value", [[], None])
+def test_empty_selector_does_not_select_the_fleet(http, route, selector, value):
+    response = http.post(f"/api/v1/{route}", json={selector: value})
+    assert response.status_code == 400
+    assert selector in response.json()["detail"]
+
+
+def test_every_route_refuses_a_request_with_too_many_keys_or_values(http):
+    many_keys = json.dumps({f"{index:x}": 0 for index in range(400_000)}, separators=(",", ":"))
+    bodies = {
+        many_keys.encode(): f"{limits.MAX_BODY_VALUES} values",
+        json.dumps({"sensor": [[]] * 200_000}).encode("utf-16"): f"{limits.MAX_BODY_VALUES} values",
+        json.dumps([dict.fromkeys(range(1000))]).encode(): f"{limits.MAX_FIELD_COUNT} keys",
+    }
+    paths = http.get("/openapi.json").json()["paths"]
+    routes = [
+        (key, path) for path in paths for key in paths[path] if "requestBody" in paths[path][key]
+    ]
+    assert {("post", "/api/v1/readings"), ("post", "/api/v1/alarms/rules")} < set(routes)
+    http.headers["Content-Type"] = "application/json"
+    for method, path in routes:
+        for body, message in bodies.items():
+            response = http.request(method, path, content=body)
+            assert response.status_code == 400, path
+            assert message in response.json()["detail"], path
+    refusal = http.get("/api/v1/latest", params=dict.fromkeys(map(str, range(5000)), ""))
+    assert "parameters, got 5000" in refusal.json()["detail"]
+    # Punctuation within strings is not structure.
+    refusal = http.post("/api/v1/readings", json={"sensor": ['\\",[{' * 20] * 10_000})
+    assert "is not in the inventory" in refusal.json()["detail"]
+
+
+def test_selection_by_state_and_kind_with_optional_columns(http, client):
+    table = client.read_readings(kind="strain", state=["lost", "undecoded"], column="error_bound")
+    assert list_rows([table]) == [(*row, False, 0.05) for row in SPECIAL_ROWS[2:4]]
+    assert client.read_readings(sensor="a", state="lost").num_rows == 0
+    for result_format in ("json", "csv", "parquet"):
+        query = f"state=lost&format={result_format}&dialect=raw"
+        response = http.post(f"/api/v1/readings?{query}", json={})
+        assert parse_document(response.content, result_format) == [SPECIAL_ROWS[2]]
+    with http.stream("GET", "/api/v1/stream?sensor=a&column=is_invalid") as response:
+        records = map(json.loads, response.iter_lines())
+        assert next(each for each in records if "value" in each)["is_invalid"] is False
 
 
 def test_only_public_paths_answer_without_a_token(http):

@@ -14,6 +14,7 @@ from rokstad.cluster.events import ChangeReady
 from rokstad.cluster.node_commands import ChangeSettings
 from rokstad.cluster.sensor_commands import AddSensors
 from rokstad.delivery import messages
+from rokstad.delivery.grids import CalendarGrid
 from rokstad.delivery.selection import Selection
 from rokstad.server.alarms import directory, mailer
 from rokstad.server.alarms.service import AlarmService
@@ -38,16 +39,16 @@ def list_requests(configuration):
     commands = ChangeSettings(9), AddSensors(tuple(configuration.links["l"]))
     channel = EmailChannel(name="a", host="localhost", sender="a@b.test", recipients=("c@b.test",))
     digest = Digest("identity", [Entry((True, 1), "warning", 1.0, 0, "a", "b", "c")], {"dam": 1})
-    link_poll = messages.LinkPoll(b"positions", {0: 1}, {0})
+    link_poll = messages.LinkPoll(b"positions", {0})
     operations = (
         directory.ListAlarms(Selection(), 10),
         directory.ListEvents(Selection(), 10),
         directory.AcknowledgeAlarms({"id"}, "kari", "comment"),
     )
     return [
-        ("delivery/1/poll", messages.PollRequest({"link": link_poll}, 100, 1.0)),
-        ("delivery/1/read", messages.ReadRequest("link", [(0, 1, 2)], 300)),
-        ("delivery/1/gaps", messages.SurveyRequest({"link": [0]})),
+        ("delivery/2/poll", messages.PollRequest({"link": link_poll}, 100, 1.0)),
+        ("delivery/2/read", messages.ReadRequest("link", [(0, 1, 2)], CalendarGrid("day", "UTC"))),
+        ("delivery/2/gaps", messages.SurveyRequest({"link": [0]})),
         *((directory.CHANNEL, directory.Request(["link"], each)) for each in operations),
         ("alarms.email", {"channel": channel, "digest": digest, "version": 1}),
         *((EXECUTE_COMMAND.channel, CommandRequest(b"id", 1, each)) for each in commands),

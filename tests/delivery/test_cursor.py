@@ -33,6 +33,13 @@ def test_cursor_of_the_fleet_round_trips_in_under_two_bytes_per_sensor():
     assert np.array_equal(list(decode_cursor(text).positions.values()), positions)
 
 
+def test_cursor_of_version_1_is_read():
+    cursor = decode_cursor(
+        wrap_payload(msgspec.msgpack.encode([[["a"], [], [], None], 0, 1, {"x": 1}, b"\x0e"]))
+    )
+    assert (cursor.selection, cursor.positions["x"].tolist()) == (Selection(("a",)), [7])
+
+
 def test_every_truncation_is_refused():
     for length in range(len(VALID)):
         with pytest.raises(InvalidInputError):

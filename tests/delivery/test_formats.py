@@ -15,12 +15,12 @@ from rokstad.delivery.batches import build_reading_batch
 from rokstad.delivery.formats import ParquetEncoder, ResultFormat, create_encoder
 from rokstad.delivery.schemas import READING_SCHEMA
 from rokstad.delivery.text import CsvDialect
-from tests.support.delivery import list_rows, parse_document
+from tests.support.delivery import create_sensor, list_rows, parse_document
 
 
 def create_batch(sensor_id, values, start=0):
     symbols = quantize_values(np.array(values, np.float64))
-    return build_reading_batch([(sensor_id, start, len(values))], symbols)
+    return build_reading_batch([(create_sensor(sensor_id, "x", 0), start, len(values))], symbols)
 
 
 def encode_document(batches, result_format, dialect="raw", is_ascii=True):

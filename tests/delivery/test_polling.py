@@ -29,6 +29,7 @@ class Node:
             placements=dict.fromkeys("xy", ReplicaSet(("live",))),
             generation=1,
             max_age=60,
+            documents={},
         )
         context = SimpleNamespace(
             transport=self,
@@ -41,7 +42,7 @@ class Node:
         )
         self.service = DeliveryService(context, collection)
         for link, summary in self.harness.summaries.items():
-            owned = OwnedLink(link, Epoch(1, 0), summary)
+            owned = OwnedLink(link, Epoch(1, 0), summary, sensors=self.harness.catalog.links[link])
             self.service.served.handle_event(OwnershipStarted(link, owned))
             self.commit_reading(link, 0)
         self.stream = self.service.follow_stream(Cursor(Selection()))

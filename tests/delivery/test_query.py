@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.overview import build_gap_list
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.schemas import STATES
@@ -57,7 +58,7 @@ def aggregate_model(model, step):
         values = [value for value, state in readings if state == "ok"]
         counts = Counter(state for _, state in readings)
         statistics = (min(values), np.mean(values), max(values)) if values else (None,) * 3
-        rows[key] = (*statistics, *(counts[state] for state in STATES))
+        rows[key] = (*statistics, *(counts[state] for state in STATES), 0)
     return rows
 
 
@@ -92,7 +93,7 @@ def test_gaps_match_the_model():
     reported = {
         (sensor.sensor_id, second): "lost" if gap.is_lost else "undecoded"
         for sensor in SENSORS
-        for gap in harness.sources[sensor.link].list_gaps(sensor.address, 0, 10**6)
+        for gap in harness.get_series(sensor).list_gaps(0, 10**6)
         for second in range(gap.start, gap.end)
     }
     assert set(reported.values()) == {"lost", "undecoded"}
@@ -102,13 +103,13 @@ def test_gaps_match_the_model():
 def test_only_a_range_with_a_known_start_and_no_hole_is_fully_covered():
     harness = DeliveryHarness(SENSORS)
     harness.commit_records("x", create_block(0, 10, [1] * 10))
-    source = harness.sources["x"]
-    assert source.is_fully_covered([0], 10, 20)
-    assert not source.is_fully_covered([0], 10, 21)
-    assert not source.is_fully_covered([0, 1], 10, 20)
-    assert not source.is_fully_covered([0], 0, 20)
+    series = harness.get_series(SENSORS[0])
+    assert series.is_fully_covered(10, 20)
+    assert not series.is_fully_covered(10, 21)
+    assert not harness.get_series(SENSORS[1]).is_fully_covered(10, 20)
+    assert not series.is_fully_covered(0, 20)
     harness.commit_records("x", SeriesStart(0, 10))
-    assert source.is_fully_covered([0], 0, 20)
+    assert harness.get_series(SENSORS[0]).is_fully_covered(0, 20)
 
 
 def test_query_fails_while_it_depends_on_an_unknown_series_start():
@@ -118,7 +119,7 @@ def test_query_fails_while_it_depends_on_an_unknown_series_start():
         with pytest.raises(UnavailableError, match=r"sensor 'a' .* before 1970-01-01T00:00:10"):
             harness.plan_query(start, end)
     assert harness.plan_query(10).count_rows() == 10
-    reports = {"x": harness.sources["x"].list_gaps(0, MIN_SECOND, MAX_SECOND)}
+    reports = {"x": harness.get_series(SENSORS[0]).list_gaps(MIN_SECOND, MAX_SECOND)}
     [gap] = build_gap_list(SENSORS, reports).gaps
     assert (gap.start, gap.end.timestamp(), gap.state) == (None, 10, "undecoded")
 
@@ -128,23 +129,22 @@ def test_query_fails_while_it_depends_on_an_unknown_series_start():
 
 
 def test_installation_bounds_an_unknown_series_start():
-    harness, old, new = DeliveryHarness(SENSORS), SENSORS[1], SENSORS[3]
-    harness.commit_records("x", create_block(1, MOVE - 5, [1] * 5))
-    harness.commit_records("y", create_block(1, MOVE, [1] * 5))
-    assert harness.sources["y"].find_extent(new, 0, LAST) == (MOVE, MOVE + 5)
-    with pytest.raises(UnavailableError, match="sensor 'moved'"):
-        harness.sources["x"].find_extent(old, 0, LAST, closed_before=MOVE)
-    assert harness.sources["x"].find_extent(old, 0, LAST, closed_before=LAST) == (MOVE - 5, MOVE)
+    harness = DeliveryHarness(SENSORS)
+    harness.commit_records("y", create_block(1, MOVE + 2, [1] * 3))
+    series = harness.get_series(SENSORS[3])
+    assert series.find_extent(0, LAST) == (MOVE, MOVE + 5)
+    assert series.plan_span(MOVE, MOVE + 5).undecoded == [(MOVE, MOVE + 2)]
 
 
-def test_silent_sensor_without_a_series_start_begins_with_an_undecoded_second():
-    harness = DeliveryHarness(SENSORS[:1])
-    harness.commit_records("x", create_block(0, 10, [1] * 10))
-    source = harness.sources["x"]
+@pytest.mark.parametrize("sensor", SENSORS[:2])
+def test_silent_sensor_without_a_series_start_begins_with_an_undecoded_second(sensor):
+    harness = DeliveryHarness(SENSORS)
+    harness.commit_records("x", create_block(sensor.address, 10, [1] * 10))
+    series = harness.get_series(sensor)
     with pytest.raises(UnavailableError, match="has not yet reported"):
-        source.find_extent(SENSORS[0], 0, LAST, closed_before=20)
-    assert source.find_extent(SENSORS[0], 0, LAST, closed_before=21) == (9, 20)
-    assert source.plan_span((0, 9, 20)).undecoded == [(9, 10)]
+        series.find_extent(0, LAST, silent_before=20)
+    assert series.find_extent(0, LAST, silent_before=21) == (9, 20)
+    assert series.plan_span(9, 20).undecoded == [(9, 10)]
 
 
 def test_mean_of_huge_values_does_not_overflow():
@@ -152,14 +152,15 @@ def test_mean_of_huge_values_does_not_overflow():
     harness.commit_records("x", SeriesStart(0, 0))
     harness.commit_records("x", *(create_block(0, start, [1.7e308] * 3) for start in (0, 5)))
     [row] = list_rows(harness.execute_query(harness.plan_query(step=10)))
-    assert row[2:] == pytest.approx((1.7e308, 1.7e308, 1.7e308, 6, 0, 2, 0))
+    assert row[2:] == pytest.approx((1.7e308, 1.7e308, 1.7e308, 6, 0, 2, 0, 0))
 
 
 @pytest.mark.parametrize("step", [None, 1, 301, 3600])
 @pytest.mark.parametrize("sensor_count", [1, 4000])
 def test_pages_of_ten_years_are_bounded(step, sensor_count):
     sensors = [create_sensor(str(address), "x", address) for address in range(sensor_count)]
-    plan = QueryPlan(sensors, {"x": dict.fromkeys(range(sensor_count), (0, 315_360_000))}, step)
+    extents = {"x": dict.fromkeys(range(sensor_count), (0, 315_360_000))}
+    plan = QueryPlan(sensors, extents, (MIN_SECOND, MAX_SECOND), step and FixedGrid(step))
     segments = next(plan.iterate_pages()).segments
     assert sum(segment.end - segment.start for segment in segments) / (step or 1) <= 220_000
 
@@ -188,5 +189,5 @@ def test_aggregates_over_many_gaps_take_one_read_and_omit_uncommitted_blocks():
     harness.store.write({"x": [create_block(0, 2, [50])]})
     with patch.object(harness.store, "read_ranges", wraps=harness.store.read_ranges) as read_ranges:
         rows = list_rows(harness.execute_query(harness.plan_query(1, 90, step=30)))
-    assert [row[2:] for row in rows] == [(0, 0, 0, count, 10, 10, 0) for count in (9, 10, 10)]
+    assert [row[2:] for row in rows] == [(0, 0, 0, count, 10, 10, 0, 0) for count in (9, 10, 10)]
     assert read_ranges.call_count == 1

@@ -154,22 +154,9 @@ def test_moved_sensor_continues_only_after_its_old_installation():
     stream = open_stream(harness)
     assert harness.drain_stream(stream) == []
     assert stream.build_checkpoint().waiting_count == 1
-    harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 13))
+    harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 10))
     rows = harness.drain_stream(stream)
     assert [(row[1], round(row[2])) for row in rows] == [(t, 1 + t // 10) for t in range(20)]
-
-
-@pytest.mark.parametrize("old_count", [0, 7])
-def test_replaced_sensor_that_never_transmits_again_does_not_block_its_successor(old_count):
-    harness = DeliveryHarness(MOVED)
-    if old_count:
-        harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * old_count))
-    harness.commit_records("y", SeriesStart(0, 10), create_block(0, 10, [2]))
-    stream = open_stream(harness)
-    assert len(harness.drain_stream(stream, closed_before=10)) == old_count
-    rows = harness.drain_stream(stream, closed_before=11)
-    undecoded = [(second, "undecoded") for second in range(old_count, 10)] if old_count else []
-    assert [(row[1], row[3]) for row in rows] == [*undecoded, (10, "ok")]
 
 
 def test_backdated_move_repeats_nothing():

@@ -10,20 +10,22 @@ import numpy as np
 import pytest
 
 from rokstad.codec.quantizer import quantize_values
-from rokstad.delivery.batches import LOST, build_reading_batch
+from rokstad.delivery.batches import LOST, RowOptions, build_reading_batch
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.mqtt.connection import BrokerConnection
+from rokstad.server.mqtt.messages import FEED_SCHEMA
 from rokstad.server.mqtt.settings import BrokerSettings
 from tests.support.cluster import wait_until
 from tests.support.receivers import HOST, start_broker, subscribe_to_feed, write_server_identity
 
 SENSOR = SensorInfo("a/+#% ø", "$dam", "link", "strain", unit="mm", address=0)
+FEED_OPTIONS = RowOptions(FEED_SCHEMA)
 CONNACK, DISCONNECT = bytes.fromhex("2003000000"), bytes.fromhex("e000")
 
 
 def publish_symbols(symbols, **settings):
     async def publish():
-        readings = build_reading_batch([(SENSOR.sensor_id, 0, len(symbols))], np.array(symbols))
+        readings = build_reading_batch([(SENSOR, 0, len(symbols))], np.array(symbols), FEED_OPTIONS)
         async with BrokerConnection(BrokerSettings(host=HOST, **settings), "test") as connection:
             await connection.publish_readings(readings, {SENSOR.sensor_id: SENSOR})
 
@@ -31,17 +33,19 @@ def publish_symbols(symbols, **settings):
 
 
 def test_readings_are_split_by_state_and_size_under_one_escaped_topic(tmp_path):
-    symbols = [*quantize_values(np.array([0.0] * 600 + [-math.inf, math.nan])), LOST, LOST]
+    symbols = [*quantize_values(np.array([0.0] * 600 + [-math.inf, -7999, math.nan])), LOST, LOST]
     with start_broker(tmp_path) as port, subscribe_to_feed(port) as messages:
         publish_symbols(symbols, port=port, tls=False)
-        wait_until(lambda: len(messages) == 4)
+        wait_until(lambda: len(messages) == 5)
     assert {topic for topic, _ in messages} == {"rokstad/$dam/a%2F%2B%23%25%20%C3%B8"}
     assert [(body["start"], body["state"], body["values"]) for _, body in messages] == [
         ("1970-01-01T00:00:00Z", "ok", [0.0] * 600),
         ("1970-01-01T00:10:00Z", "ok", ["-Infinity"]),
-        ("1970-01-01T00:10:01Z", "no_reading", [None]),
-        ("1970-01-01T00:10:02Z", "lost", [None, None]),
+        ("1970-01-01T00:10:01Z", "ok", [-7998.993]),
+        ("1970-01-01T00:10:02Z", "no_reading", [None]),
+        ("1970-01-01T00:10:03Z", "lost", [None, None]),
     ]
+    assert [body["is_invalid"] for _, body in messages] == [False, False, True, False, False]
 
 
 def test_messages_fit_the_maximum_packet_size_of_the_broker(tmp_path):
@@ -61,7 +65,8 @@ def test_publication_that_access_control_refuses_is_an_error(tmp_path):
 
 def test_messages_in_flight_do_not_exceed_the_receive_maximum_of_the_broker(tmp_path):
     sensors = {name: SensorInfo(name, "dam", "link", "strain") for name in "abcdefgh"}
-    readings = build_reading_batch([(name, 0, 1) for name in sensors], np.arange(len(sensors)))
+    runs = [(sensor, 0, 1) for sensor in sensors.values()]
+    readings = build_reading_batch(runs, np.arange(len(sensors)), FEED_OPTIONS)
     in_flight_changes = []
 
     class RecordingConnection(BrokerConnection):

@@ -70,7 +70,7 @@ def test_readings_of_the_archive_and_the_log(store):
         seconds = slice(block.start - START, block.end - START)
         values[block.address, seconds] = reconstruct_values(unpack_symbols([block.payload]))
     np.testing.assert_allclose(values, written.create_series(), rtol=0, atol=ERROR_BOUND)
-    rollups = store.read_rollups(LINK, [1], START, END, 300)
+    rollups = store.read_rollups(LINK, [SENSORS[1]], np.arange(START, END + 1, 300))
     np.testing.assert_allclose(rollups.mean.ravel(), values[1].reshape(-1, 300).mean(axis=1))
 
 

@@ -7,6 +7,7 @@ import duckdb
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from rokstad.codec.quantizer import quantize_values, reconstruct_values
 from rokstad.protocol.records import LinkSummary, LostRange, SeriesStart, StateRecord
@@ -21,6 +22,7 @@ from tests.support.storage import (
     check_covered_symbols,
     create_block,
     generate_symbols,
+    read_rollups,
     run_maintenance,
     write_symbols,
 )
@@ -61,7 +63,7 @@ def test_aligned_rollups_do_not_read_symbols(store):
     write_symbols(store, generate_symbols(2, HOUR_SECONDS))
     run_maintenance(store)
     next(store.directory.rglob("*.readings.parquet")).unlink()
-    rollups = store.read_rollups(LINK, [1], START, START + HOUR_SECONDS, 1800)
+    rollups = read_rollups(store, [1], START, START + HOUR_SECONDS, 1800)
     assert rollups.count.tolist() == [[1800, 1800]]
 
 
@@ -80,7 +82,7 @@ def test_each_sensor_of_a_tile_with_gaps_can_be_read_alone(store):
         expected = symbols[block.address, offset:]
         actual = store.read_ranges(LINK, [(block.address, block.start, block.end)])
         np.testing.assert_array_equal(actual, expected)
-        rollups = store.read_rollups(LINK, [block.address], block.start, block.end, 1001)
+        rollups = read_rollups(store, [block.address], block.start, block.end, 1001)
         intervals = np.split(reconstruct_values(expected), range(1001, expected.size, 1001))
         np.testing.assert_allclose(rollups.mean[0], list(map(np.mean, intervals)), atol=1e-12)
 
@@ -102,7 +104,7 @@ def test_reads_are_complete_during_sealing_and_compaction(store):
     def read_until_finished():
         while not is_finished.is_set():
             assert check_covered_symbols(store, symbols) == symbols.size
-            rollups = store.read_rollups(LINK, [0, 1], START, START + 3 * DAY_SECONDS, DAY_SECONDS)
+            rollups = read_rollups(store, [0, 1], START, START + 3 * DAY_SECONDS, DAY_SECONDS)
             assert rollups.count.sum() == symbols.size
 
     with ThreadPoolExecutor() as executor:
@@ -118,9 +120,13 @@ def test_reads_are_complete_during_sealing_and_compaction(store):
 
 
 def test_documented_duckdb_view_returns_the_readings(store, tmp_path, monkeypatch):
-    values = np.array([[1.5, np.nan, -2.25, 99_999_999.99], [1e300, -np.inf, 0, -1e8]])
-    write_symbols(store, quantize_values(values))
-    run_maintenance(store)
+    values = np.array([[1.5, np.nan, -2.25, 99_999_999.99], [1e300, -np.inf, 0.0123, -1e8]])
+    sensors = [SENSORS[0], replace(SENSORS[1], error_bound=0.001)]
+    symbols = [
+        quantize_values(row, each.error_bound) for row, each in zip(values, sensors, strict=True)
+    ]
+    write_symbols(store, np.array(symbols))
+    run_maintenance(store, sensors=sensors)
     (tmp_path / "archive").symlink_to(store.directory / "archive")
     manual = (Path(__file__).parents[2] / "docs" / "storage.md").read_text()
     monkeypatch.chdir(tmp_path)
@@ -131,8 +137,12 @@ def test_documented_duckdb_view_returns_the_readings(store, tmp_path, monkeypatc
             "SELECT sensor_id, epoch(timestamp), value FROM readings ORDER BY ALL"
         ).fetchall()
     assert rows == [
-        (SENSORS[address].sensor_id, START + second, None if np.isnan(value) else value)
-        for (address, second), value in np.ndenumerate(reconstruct_values(quantize_values(values)))
+        (
+            SENSORS[address].sensor_id,
+            START + second,
+            None if np.isnan(value) else pytest.approx(value, abs=sensors[address].error_bound),
+        )
+        for (address, second), value in np.ndenumerate(values)
     ]
 
 

@@ -13,6 +13,7 @@ from tests.support.storage import (
     START,
     check_covered_symbols,
     generate_symbols,
+    read_rollups,
     run_maintenance,
     write_symbols,
 )
@@ -44,7 +45,7 @@ def seal_and_compact(store, first_day):
 
 def check_recovery(store):
     assert check_covered_symbols(store, SYMBOLS) == SYMBOLS.size
-    assert store.read_rollups(LINK, [0], START, START + 1200, 1200).count.tolist() == [[1200]]
+    assert read_rollups(store, [0], START, START + 1200, 1200).count.tolist() == [[1200]]
     seal_and_compact(store, first_day=3)
     assert check_covered_symbols(store, SYMBOLS) == SYMBOLS.size
     assert (len(store.archive.list_segments()), store.log.list_hours(LINK)) == (1, {})

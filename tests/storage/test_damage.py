@@ -19,6 +19,7 @@ from tests.support.storage import (
     create_block,
     flip_bit,
     generate_symbols,
+    read_rollups,
     run_maintenance,
     write_symbols,
 )
@@ -34,15 +35,15 @@ def check_damaged_store(directory, symbols):
         assert store.get_epoch(LINK) in (EPOCH, Epoch(0, 0))
         assert store.get_summary(LINK).rates in ({}, {0: RATE})
         with suppress(DamagedDataError):
-            store.read_rollups(LINK, [0, 1], START, START + 900, 300)
+            read_rollups(store, [0, 1], START, START + 900, 300)
         with suppress(DamagedDataError):
             check_covered_symbols(store, symbols)
-        rollups = store.read_rollups(LINK, [0, 1], START, START + 900, 300)
+        rollups = read_rollups(store, [0, 1], START, START + 900, 300)
         assert check_covered_symbols(store, symbols) == rollups.count.sum()
         store.write({LINK: [RATE]})
         write_symbols(store, symbols, length=900)
         assert check_covered_symbols(store, symbols) == symbols.size
-        return store.read_rollups(LINK, [0, 1], START, START + 900, 300).mean
+        return read_rollups(store, [0, 1], START, START + 900, 300).mean
 
 
 def create_small_store(directory):

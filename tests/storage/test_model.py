@@ -17,6 +17,7 @@ from tests.support.storage import (
     check_covered_symbols,
     create_block,
     generate_symbols,
+    read_rollups,
     run_maintenance,
     write_symbols,
 )
@@ -29,7 +30,7 @@ def check_rollups(store, symbols, is_stored, rng):
     alignment = int(rng.choice([1, 300]))
     start, step = (int(value) // alignment * alignment for value in rng.integers(300, 20_000, 2))
     addresses = [32, 0, 5, 0]
-    rollups = store.read_rollups(LINK, addresses, START + start, START + SECOND_COUNT, step)
+    rollups = read_rollups(store, addresses, START + start, START + SECOND_COUNT, step)
     values = np.where(is_stored[addresses], reconstruct_values(symbols[addresses]), np.nan)
     offsets = range(start, SECOND_COUNT, step)
     count = np.add.reduceat(~np.isnan(values), offsets, axis=1)
@@ -80,7 +81,7 @@ def test_extreme_values_are_exact_and_their_mean_does_not_overflow(store, is_sea
     if is_sealed:
         run_maintenance(store)
     assert check_covered_symbols(store, symbols) == symbols.size
-    rollups = store.read_rollups(LINK, range(4), START, START + 600, 600)
+    rollups = read_rollups(store, range(4), START, START + 600, 600)
     means = [float(sum(map(Fraction, row)) / 600) for row in values[:2]]
     np.testing.assert_allclose(rollups.mean[:, 0], [*means, np.inf, np.nan])
     np.testing.assert_array_equal(rollups.minimum[:, 0], values.min(axis=1))

@@ -31,6 +31,7 @@ from tests.support.storage import (
     check_covered_symbols,
     create_block,
     generate_symbols,
+    read_rollups,
     run_maintenance,
     write_symbols,
 )
@@ -96,7 +97,7 @@ def test_oversized_reads_are_refused(store):
     with pytest.raises(ValueError, match="at most"):
         store.read_ranges(LINK, [(0, 0, MAX_READ_SYMBOLS + 1)])
     with pytest.raises(ValueError, match="at most"):
-        store.read_rollups(LINK, [0], 0, 1 << 40, 1)
+        read_rollups(store, [0], 0, 1 << 23, 1)
 
 
 @pytest.mark.parametrize(

@@ -11,8 +11,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from rokstad.codec.packing import pack_symbols
-from rokstad.codec.quantizer import quantize_values
+from rokstad.codec.quantizer import ERROR_BOUND, quantize_values
 from rokstad.delivery import reader
+from rokstad.delivery.batches import RowOptions
+from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.source import LinkSource
@@ -28,8 +30,8 @@ def create_sensor(sensor_id, link, address, **fields) -> SensorInfo:
     return SensorInfo(sensor_id, f"dam-{link}", link, "strain", address=address, **fields)
 
 
-def create_block(address, start, values) -> Block:
-    symbols = quantize_values(np.array(values, np.float64))
+def create_block(address, start, values, error_bound=ERROR_BOUND) -> Block:
+    symbols = quantize_values(np.array(values, np.float64), error_bound)
     return Block(address, start, start + len(symbols), pack_symbols(symbols))
 
 
@@ -45,9 +47,9 @@ def list_rows(batches) -> list[tuple]:
 
 def parse_document(data, result_format):
     if result_format == "arrow":
-        return list_rows(pa.ipc.open_stream(data))
+        return [row[:4] for row in list_rows(pa.ipc.open_stream(data))]
     if result_format == "parquet":
-        return list_rows([pq.read_table(pa.BufferReader(data))])
+        return [row[:4] for row in list_rows([pq.read_table(pa.BufferReader(data))])]
     if result_format == "json":
         records = json.loads(data, parse_constant=pytest.fail)["readings"]
     else:
@@ -74,21 +76,24 @@ class DeliveryHarness:
 
     def replace_owner(self):
         """Discard the owner's cache, as a failover does."""
-        self.sources = {link: LinkSource(summary) for link, summary in self.summaries.items()}
+        self.sources = {
+            link: LinkSource(summary, self.catalog.links[link])
+            for link, summary in self.summaries.items()
+        }
 
     def commit_records(self, link, *records):
         self.store.write({link: records})
         merge_records(self.summaries[link], records)
         self.sources[link].note_records(records)
 
-    def poll_stream(self, stream: OrderedStream, max_rows=10**6, closed_before=MIN_SECOND):
+    def poll_stream(self, stream: OrderedStream, max_rows=10**6, **options):
         """Return the rows of one round of polls, and whether more are ready."""
         deltas = {}
         for link in stream.links:
             poll = stream.build_poll(link)
-            deltas[link], plans, _ = self.sources[link].plan_poll(poll, max_rows, closed_before)
+            deltas[link], plans, _ = self.sources[link].plan_poll(poll, max_rows, **options)
             deltas[link].blocks += reader.read_blocks(self.store, link, plans)
-        has_more = any(delta.blocks for delta in deltas.values())
+        has_more = any(delta.blocks or delta.completed for delta in deltas.values())
         return list_rows([stream.apply_deltas(deltas)]), has_more
 
     def drain_stream(self, stream: OrderedStream, **options):
@@ -98,13 +103,20 @@ class DeliveryHarness:
             rows += added
         return rows
 
-    def plan_query(self, start=MIN_SECOND, end=MAX_SECOND, step=None) -> QueryPlan:
+    def plan_query(self, start=MIN_SECOND, end=MAX_SECOND, step=None, **options) -> QueryPlan:
+        """`step` is seconds or a grid, and `options` are the fields of `RowOptions`."""
         sensors = self.catalog.select_installations(Selection())
         extents = defaultdict(dict)
         for sensor in sensors:
-            extent = self.sources[sensor.link].find_extent(sensor, start, end)
-            extents[sensor.link][sensor.address] = extent
-        return QueryPlan(sensors, extents, step)
+            extents[sensor.link][sensor.address] = self.get_series(sensor).find_extent(start, end)
+        grid = FixedGrid(step) if isinstance(step, int) else step
+        return QueryPlan(sensors, extents, (start, end), grid, RowOptions(**options))
+
+    def get_series(self, sensor):
+        return self.sources[sensor.link].get_series(sensor.address)
+
+    def read_rows(self, *arguments, **options):
+        return list_rows(self.execute_query(self.plan_query(*arguments, **options)))
 
     def execute_query(self, plan: QueryPlan) -> list[pa.RecordBatch]:
         batches = []

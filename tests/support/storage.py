@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
@@ -38,10 +39,10 @@ def write_symbols(
         store.write({link: [create_block(address, start + offset, row) for address, row in rows]})
 
 
-def run_maintenance(store: Store, now: float = 0) -> Archiver:
+def run_maintenance(store: Store, now: float = 0, sensors=SENSORS) -> Archiver:
     """Seal every hour, then run passes until no work is due."""
     archiver = Archiver(store)
-    inventory = dict.fromkeys(store.get_links(), SENSORS)
+    inventory = dict.fromkeys(store.get_links(), sensors)
     archiver.run_pass(inventory, now - 120)
     while archiver.run_pass(inventory, now):
         pass
@@ -68,3 +69,9 @@ def check_covered_symbols(store: Store, symbols: IntArray) -> int:
     ranges = [(address, START, START + symbols.shape[1]) for address in range(len(symbols))]
     assert np.array_equal(store.read_ranges(LINK, ranges), expected.ravel())
     return int((expected != ABSENT).sum())
+
+
+def read_rollups(store, addresses, start, end, step):
+    """Return the rollups of `LINK` with no value taken as invalid."""
+    sensors = [replace(SENSORS[each], address=each, valid_min=-np.inf) for each in addresses]
+    return store.read_rollups(LINK, sensors, np.append(np.arange(start, end, step), end))

@@ -82,10 +82,7 @@ def _find_selected_dams(
 ) -> set[str]:
     """Return the dams of the selected sensors that `alarm` concerns."""
     return {
-        sensor.dam
-        for sensor in alarm.select_sensors(sensors)
-        if (not selection.sensors or sensor.sensor_id in selection.sensors)
-        and (not selection.dams or sensor.dam in selection.dams)
+        sensor.dam for sensor in alarm.select_sensors(sensors) if selection.matches_sensor(sensor)
     }
 
 

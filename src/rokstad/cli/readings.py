@@ -3,7 +3,7 @@
 import signal
 import sys
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, cast
 
 import typer
 
@@ -11,6 +11,7 @@ from rokstad.cli.options import ClusterOption, SelectorOption
 from rokstad.cli.progress import create_progress
 from rokstad.delivery.times import parse_time_range
 from rokstad.delivery.views import Checkpoint
+from rokstad.errors import InvalidInputError
 
 
 def export_readings(
@@ -21,11 +22,22 @@ def export_readings(
     sensor: SelectorOption = None,
     link: SelectorOption = None,
     dam: SelectorOption = None,
+    kind: SelectorOption = None,
+    state: Annotated[
+        list[str] | None, typer.Option(help="Write only rows in this state. Repeatable.")
+    ] = None,
     start: Annotated[str | None, typer.Option(metavar="T", help="RFC 3339, inclusive.")] = None,
     end: Annotated[str | None, typer.Option(metavar="T", help="RFC 3339, exclusive.")] = None,
     step: Annotated[
-        int | None, typer.Option(min=1, help="Write min, mean and max per this many seconds.")
+        str | None,
+        typer.Option(metavar="SECONDS|day|month", help="Write min, mean and max per interval."),
     ] = None,
+    timezone: Annotated[
+        str | None, typer.Option(help="Of days and months, as in Europe/Oslo.", show_default="UTC")
+    ] = None,
+    error_bound: Annotated[
+        bool, typer.Option("--error-bound", help="Add each reading's error bound as a column.")
+    ] = False,
     dialect: Annotated[
         Literal["standard", "raw", "excel", "excel-semicolon"],
         typer.Option(help="The CSV dialect."),
@@ -33,13 +45,19 @@ def export_readings(
 ) -> None:
     """Write stored readings, by default all of them. A failed export leaves no file."""
     from rokstad.client import Client
+    from rokstad.client.api import Selectors
     from rokstad.client.export import choose_file_format, write_result
     from rokstad.delivery.formats import ResultFormat, create_encoder
-    from rokstad.delivery.schemas import get_result_schema
+    from rokstad.delivery.schemas import OptionalColumn, State, get_result_schema
     from rokstad.delivery.text import CsvDialect
 
     file_format = choose_file_format(output)
     parse_time_range(start, end)
+    parsed_step = None if step is None else _parse_step(step)
+    selectors = Selectors(sensor=sensor, link=link, dam=dam, kind=kind)
+    columns: list[OptionalColumn] = ["flag", "note"] if step is None else []
+    if error_bound:
+        columns.append("error_bound")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Removes the staged file too.
     with (
         Client.from_directory(cluster) as client,
@@ -48,15 +66,24 @@ def export_readings(
         task = progress.add_task("Exporting", total=None)
         is_ascii = True
         if file_format is ResultFormat.CSV:
-            sensor_ids = client.get_sensors(sensor=sensor, link=link, dam=dam)["sensor_id"]
+            sensor_ids = client.get_sensors(**selectors)["sensor_id"]
             is_ascii = "".join(sensor_ids.to_pylist()).isascii()
         row_count = write_result(
             output,
             client.iterate_readings(
-                start=start, end=end, step=step, sensor=sensor, link=link, dam=dam
+                start=start,
+                end=end,
+                step=parsed_step,
+                timezone=timezone,
+                state=cast("list[State] | None", state),
+                column=columns or None,
+                **selectors,
             ),
             create_encoder(
-                file_format, get_result_schema(step), CsvDialect(dialect), is_ascii=is_ascii
+                file_format,
+                get_result_schema(step, columns),
+                CsvDialect(dialect),
+                is_ascii=is_ascii,
             ),
             lambda completed, total: progress.update(task, completed=completed, total=total),
         )
@@ -68,6 +95,7 @@ def follow_readings(
     sensor: SelectorOption = None,
     link: SelectorOption = None,
     dam: SelectorOption = None,
+    kind: SelectorOption = None,
     start: Annotated[
         str, typer.Option(metavar="T", help="An RFC 3339 time, 'earliest' or 'latest'.")
     ] = "latest",
@@ -85,7 +113,11 @@ def follow_readings(
     last_notice = ""
     with Client.from_directory(cluster) as client:
         for batch in client.stream_readings(
-            start=None if start == "earliest" else start, sensor=sensor, link=link, dam=dam
+            start=None if start == "earliest" else start,
+            sensor=sensor,
+            link=link,
+            dam=dam,
+            kind=kind,
         ):
             if batch.readings.num_rows:
                 [rows] = batch.readings.cast(READING_SCHEMA).to_batches()
@@ -99,6 +131,14 @@ def follow_readings(
             if notice != last_notice:
                 typer.echo(notice or "no longer waiting", err=True)
                 last_notice = notice
+
+
+def _parse_step(text: str) -> int | Literal["day", "month"]:
+    if text in ("day", "month"):
+        return cast('Literal["day", "month"]', text)
+    if not (text.isdecimal() and len(text) < 10):
+        raise InvalidInputError(f"--step must be seconds, 'day' or 'month', got {text[:80]!r}")
+    return int(text)
 
 
 def _describe_delays(checkpoint: Checkpoint) -> str:

@@ -15,9 +15,12 @@ from rokstad.client.failover import NodePool, ResponseFile
 from rokstad.client.settings import load_client_settings
 from rokstad.client.tables import GAP_SCHEMA, LATEST_SCHEMA, SENSOR_SCHEMA, build_table
 from rokstad.delivery import views
+from rokstad.delivery.grids import CalendarUnit
 from rokstad.delivery.schemas import (
     CHECKPOINT_KEY,
     ROW_COUNT_HEADER,
+    OptionalColumn,
+    State,
     decode_dictionaries,
     get_result_schema,
 )
@@ -26,6 +29,8 @@ from rokstad.errors import InvalidInputError, UnavailableError
 
 # A datetime, RFC 3339 text or Unix seconds. A time with no offset is UTC.
 Time = datetime | str | int | None
+# Seconds per interval, a calendar unit, or None for a row per reading.
+Step = int | CalendarUnit | None
 Names = str | Sequence[str] | None
 _Body = TypeVar("_Body")
 
@@ -42,6 +47,15 @@ class Selectors(TypedDict, total=False):
     sensor: Names
     link: Names
     dam: Names
+    kind: Names
+
+
+class QueryOptions(Selectors, total=False):
+    """The selectors, the states to keep, the columns to add and the zone of a calendar step."""
+
+    state: State | Sequence[State] | None
+    column: OptionalColumn | Sequence[OptionalColumn] | None
+    timezone: str | None
 
 
 @dataclass(frozen=True)
@@ -59,10 +73,13 @@ class StreamBatch:
 
 @dataclass(frozen=True)
 class ResultBatch:
-    """Rows of a query, with dictionary-encoded strings, and the number of rows after them."""
+    """Rows of a query, with dictionary-encoded strings, and the number of rows after them.
+
+    That number is None in a selection by state.
+    """
 
     readings: pa.RecordBatch
-    remaining_row_count: int
+    remaining_row_count: int | None
 
 
 class Client:
@@ -104,31 +121,36 @@ class Client:
         *,
         start: Time = None,
         end: Time = None,
-        step: int | None = None,
-        **selectors: Unpack[Selectors],
+        step: Step = None,
+        **options: Unpack[QueryOptions],
     ) -> pa.Table:
-        """Return the readings of `[start, end)`, or their aggregates per `step` seconds."""
-        batches = self.iterate_readings(start=start, end=end, step=step, **selectors)
+        """Return the readings of `[start, end)`, or their aggregates per `step`."""
+        batches = self.iterate_readings(start=start, end=end, step=step, **options)
         readings = [batch.readings for batch in batches]
-        return decode_dictionaries(pa.Table.from_batches(readings, get_result_schema(step)))
+        schema = get_result_schema(step, _build_parameters(options).get("column", ()))
+        return decode_dictionaries(pa.Table.from_batches(readings, schema))
 
     def iterate_readings(
         self,
         *,
         start: Time = None,
         end: Time = None,
-        step: int | None = None,
-        **selectors: Unpack[Selectors],
+        step: Step = None,
+        **options: Unpack[QueryOptions],
     ) -> Generator[ResultBatch, None, None]:
         """Yield the rows of `read_readings` in batches, for results larger than memory."""
-        body = _build_parameters(selectors, start, end)
+        body = _build_parameters(options, start, end)
         body.update(format="arrow", compression="zstd", step=step)
 
         def parse_response(response: httpx.Response) -> Iterator[ResultBatch]:
-            remaining_row_count = int(response.headers[ROW_COUNT_HEADER])
+            header = response.headers.get(ROW_COUNT_HEADER)
+            remaining_row_count = None if header is None else int(header)
             file = ResponseFile(response)
             for batch in pa.ipc.open_stream(file):
-                remaining_row_count -= batch.num_rows
+                if not batch.num_rows:
+                    continue
+                if remaining_row_count is not None:
+                    remaining_row_count -= batch.num_rows
                 body["after_sensor"] = batch["sensor_id"][-1].as_py()
                 body["after_time"] = _format_time(batch["timestamp"][-1].value // 1_000_000)
                 yield ResultBatch(batch, remaining_row_count)
@@ -248,9 +270,11 @@ def _build_parameters(
 ) -> dict[str, Any]:
     parameters: dict[str, Any] = {}
     for name, values in selectors.items():
-        if values is not None:
+        if name == "timezone":
+            parameters[name] = values
+        elif values is not None:
             parameters[name] = [values] if isinstance(values, str) else list(values)
-            if not parameters[name]:  # The API would take it for no selector, so for all sensors.
+            if not parameters[name]:  # In a URL it would be no selector, and select all sensors.
                 raise InvalidInputError(f"{name} must not be an empty list")
     for name, value in (("start", start), ("end", end)):
         if value is not None:

@@ -27,11 +27,11 @@ def write_result(
     path: Path,
     batches: Iterator[ResultBatch],
     encoder: ResultEncoder,
-    report_progress: Callable[[int, int], None],
+    report_progress: Callable[[int, int | None], None],
 ) -> int:
     """Replace `path` atomically, and return the row count.
 
-    `report_progress` receives the number of rows so far and in total.
+    `report_progress` receives the number of rows so far, and their total if it is known.
     """
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -52,7 +52,7 @@ def _write_batches(
     file: BinaryIO,
     batches: Iterator[ResultBatch],
     encoder: ResultEncoder,
-    report_progress: Callable[[int, int], None],
+    report_progress: Callable[[int, int | None], None],
 ) -> int:
     row_count = 0
     batch = next(batches, None)
@@ -63,7 +63,8 @@ def _write_batches(
             write = executor.submit(_write_chunks, file, chunks)
             encoding = executor.submit(list[Chunk], encoder.encode_batch(batch.readings))
             row_count += batch.readings.num_rows
-            report_progress(row_count, row_count + batch.remaining_row_count)
+            remaining = batch.remaining_row_count
+            report_progress(row_count, None if remaining is None else row_count + remaining)
             batch = next(batches, None)
             write.result()
             chunks = encoding.result()

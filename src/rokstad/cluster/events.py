@@ -1,9 +1,11 @@
 """What the data plane tells the rest of a node."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Literal
 
 from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, Record
 
@@ -27,6 +29,8 @@ class OwnedLink:
     # Link time and the collector are None until the gateway's first tick.
     second: int | None = None
     collector: "LinkCollector | None" = None
+    # The inventory with which the link is collected. A change of it begins a new epoch.
+    sensors: Sequence[SensorInfo] = ()
 
 
 @dataclass(frozen=True, slots=True)

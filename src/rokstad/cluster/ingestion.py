@@ -76,6 +76,7 @@ class Ingestion:
         """Write through `writer` from now on, first what the previous epoch did not commit."""
         self._writer, self._reconciler = writer, reconciler
         self._durable, self._owned = publisher.durable, publisher.owned
+        self._owned.sensors = self._inputs.config.sensors
         for records, _ in self._pending_writes:
             writer.submit_write(records, self._confirm_write)
         if self._collector is None:

@@ -1,7 +1,8 @@
 """The cursor of an ordered stream: its selection and the next second of every installation.
 
-Version 1 is `1.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
+Version 2 is `2.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
 state, so any node resumes it. Positions are coded as differences, which are small and repetitive.
+Version 1, which consumers may have stored, lacks the selector `kind`.
 """
 
 import base64
@@ -21,11 +22,15 @@ from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 
-CURSOR_VERSION = "1"
+CURSOR_VERSION = "2"
 # The position that a link's owner resolves to the sensor's newest reading.
 LATEST = MIN_SECOND - 1
 
 _MAX_DECOMPRESSED_BYTES = 8 << 20
+# The number of links in a cursor, each of which takes an array when it is decoded.
+_MAX_LINK_COUNT = 100_000
+
+_AddressCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_LINK_ADDRESSES)]
 
 
 @dataclass(frozen=True)
@@ -46,7 +51,7 @@ class _PackedCursor(msgspec.Struct, array_like=True):
     selection: Selection
     start: Annotated[int, msgspec.Meta(ge=LATEST, le=MAX_SECOND)]
     generation: int | None
-    address_counts: dict[str, Annotated[int, msgspec.Meta(ge=0, le=MAX_LINK_ADDRESSES)]]
+    address_counts: Annotated[dict[str, _AddressCount], msgspec.Meta(max_length=_MAX_LINK_COUNT)]
     positions: bytes
 
 
@@ -66,8 +71,10 @@ def encode_cursor(cursor: Cursor) -> str:
 def decode_cursor(text: str) -> Cursor:
     """Parse the result of `encode_cursor`. Raise InvalidInputError for any other text."""
     version, _, body = text.partition(".")
-    if version != CURSOR_VERSION:
-        raise InvalidInputError(f"cursor must have version {CURSOR_VERSION}, got {text[:20]!r}")
+    if version not in ("1", CURSOR_VERSION):
+        raise InvalidInputError(
+            f"cursor must have version 1 or {CURSOR_VERSION}, got {text[:20]!r}"
+        )
     corrupt_error = InvalidInputError(f"cursor is truncated or corrupt: {text[:20]!r}...")
     decompressor = zlib.decompressobj()
     try:

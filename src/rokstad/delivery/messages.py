@@ -7,7 +7,9 @@ can be repeated to any later owner. The version is part of the channel names.
 import msgspec
 
 from rokstad.collector.status import LinkStatus, SensorStatus
+from rokstad.delivery.grids import Grid
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
+from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Block
 
 # (address, start, end)
@@ -21,12 +23,11 @@ class _Message(msgspec.Struct, array_like=True):
 class LinkPoll(_Message):
     """A stream's next second per address, in the format of `codec.packing`.
 
-    An address that the stream does not read has MAX_SECOND. `ends` bounds retired installations.
-    `superseded` lists those of them whose successor the stream cannot read until they are complete.
+    An address that the stream does not read has MAX_SECOND. `superseded` lists the installations
+    whose successor the stream cannot read until they are complete.
     """
 
     positions: bytes
-    ends: dict[int, int]
     superseded: set[int]
 
 
@@ -42,20 +43,26 @@ class LinkDelta(_Message):
     """The readings that follow a `LinkPoll`, contiguous and in time order per address.
 
     `waiting` has the undecoded second that blocks an address, or None if its series start is
-    unknown. `has_more` is true if another poll would return readings at once.
+    unknown. `has_more` is true if another poll would return readings at once. `completed` lists
+    the superseded installations that have no second at or after the polled position.
     """
 
     blocks: list[Block] = []
     waiting: dict[int, int | None] = {}
     has_more: bool = False
+    completed: list[int] = []
 
 
 class ReadRequest(_Message):
-    """Asks for the readings of `spans`, or with `step` for their aggregates."""
+    """Asks for the readings of `spans`, or with `grid` for their aggregates.
+
+    Aggregates count the readings in `flagged`, which is keyed by address, as invalid.
+    """
 
     link: str
     spans: list[Span]
-    step: int | None
+    grid: Grid | None
+    flagged: dict[int, list[Range]] = {}
 
 
 class SurveyRequest(_Message):

@@ -3,21 +3,24 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import fields
 
+import numpy as np
+
 from rokstad.cluster.configuration import Configuration
 from rokstad.collector.status import LinkStatus, RadioHealth
 from rokstad.delivery import views
+from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.messages import GapReport, LatestReport, NodeReport, SensorReport
-from rokstad.delivery.selection import get_validity
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.validity import find_invalid_values
 
 MAX_GAPS = 200_000
 _GATEWAY_TIMEOUT_SECONDS = 15
 
 
 def build_sensor_list(
-    sensors: Sequence[SensorInfo], reports: Mapping[str, Mapping[int, SensorReport]]
+    sensors: Sequence[SensorInfo], reports: Mapping[str, Mapping[int, SensorReport]], max_age: int
 ) -> views.SensorList:
     """Return a view per sensor id, which describes the last of its installations."""
     by_id: dict[str, views.SensorView] = {}
@@ -31,10 +34,16 @@ def build_sensor_list(
             sensor.unit,
             sensor.description,
             convert_optional_second(sensor.valid_until),
+            sensor.error_bound,
+            sensor.interval_seconds,
+            sensor.valid_min,
+            sensor.valid_max,
+            dict(sensor.attributes),
         )
         if sensor.link in reports:
             report = reports[sensor.link][sensor.address]
             view.series_start, view.age = convert_optional_second(report.series_start), report.age
+            view.is_stale = None if report.age is None else _is_late(report.age, max_age)
             if status := report.status:
                 view.mode, view.rate_version = status.mode, status.rate_version
                 view.is_drifting, view.drift_score = status.is_drifting, status.drift_score
@@ -45,17 +54,36 @@ def build_sensor_list(
 
 
 def build_latest_list(
-    sensors: Sequence[SensorInfo], reports: Mapping[str, Mapping[int, LatestReport]]
+    sensors: Sequence[SensorInfo],
+    reports: Mapping[str, Mapping[int, LatestReport]],
+    max_age: int,
+    annotations: AnnotationIndex,
 ) -> views.LatestList:
     """Return a reading per sensor id, from the last of its installations that has one."""
     by_id = {sensor.sensor_id: views.LatestReading(sensor.sensor_id) for sensor in sensors}
-    for sensor in sensors:
-        if report := reports.get(sensor.link, {}).get(sensor.address):
-            reading = by_id[sensor.sensor_id]
-            reading.timestamp, reading.age = convert_to_datetime(report.second), report.age
-            reading.value = views.convert_to_json_float(report.value)
-            reading.state = "no_reading" if reading.value is None else "ok"
+    reporting = [sensor for sensor in sensors if sensor.address in reports.get(sensor.link, ())]
+    values = np.array([reports[sensor.link][sensor.address].value for sensor in reporting])
+    invalid_mask = find_invalid_values(values, reporting, [1] * len(reporting))
+    for sensor, is_invalid in zip(reporting, invalid_mask.tolist(), strict=True):
+        report = reports[sensor.link][sensor.address]
+        value = views.convert_to_json_float(report.value)
+        flags = annotations.find_annotations("flag", sensor, report.second, report.second + 1)
+        by_id[sensor.sensor_id] = views.LatestReading(
+            sensor.sensor_id,
+            convert_to_datetime(report.second),
+            value,
+            "no_reading" if value is None else "ok",
+            report.age,
+            is_stale=value is None or _is_late(compute_delay(sensor, report.age), max_age),
+            is_invalid=value is not None and (is_invalid or bool(flags)),
+            error_bound=sensor.error_bound,
+        )
     return views.LatestList(list(by_id.values()), _list_unavailable_links(sensors, reports))
+
+
+def compute_delay(sensor: SensorInfo, age: int) -> int:
+    """Return `age` without the seconds between two samples, in which nothing is due."""
+    return max(0, age - (sensor.interval_seconds - 1))
 
 
 def build_gap_list(
@@ -68,22 +96,17 @@ def build_gap_list(
             "select fewer sensors or a shorter range"
         )
     by_address = {(sensor.link, sensor.address): sensor for sensor in sensors}
-    gaps = []
-    for link in sorted(reports):
-        for report in reports[link]:
-            sensor = by_address[link, report.address]
-            valid_from, valid_until = get_validity(sensor)
-            start, end = max(report.start, valid_from), min(report.end, valid_until)
-            if start < end:
-                gaps.append(
-                    views.Gap(
-                        sensor.sensor_id,
-                        link,
-                        None if start == MIN_SECOND else convert_to_datetime(start),
-                        convert_to_datetime(end),
-                        "lost" if report.is_lost else "undecoded",
-                    )
-                )
+    gaps = [
+        views.Gap(
+            by_address[link, report.address].sensor_id,
+            link,
+            None if report.start == MIN_SECOND else convert_to_datetime(report.start),
+            convert_to_datetime(report.end),
+            "lost" if report.is_lost else "undecoded",
+        )
+        for link in sorted(reports)
+        for report in reports[link]
+    ]
     return views.GapList(gaps, _list_unavailable_links(sensors, reports))
 
 
@@ -153,7 +176,11 @@ def _classify_link(view: views.LinkView, max_age: int) -> views.LinkState:
         return "overloaded"
     if (health.catch_up_seconds or 0) > max_age:
         return "catching_up"
-    return "late_sensors" if (view.age or 0) > 2 * max_age else "normal"
+    return "late_sensors" if _is_late(view.age or 0, max_age) else "normal"
+
+
+def _is_late(delay: int, max_age: int) -> bool:
+    return delay > 2 * max_age
 
 
 def _build_link_health(status: LinkStatus) -> views.LinkHealth:

@@ -8,7 +8,8 @@ The order depends only on `step`, so another node can continue a result after an
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -16,12 +17,20 @@ import pyarrow as pa
 
 from rokstad.arrays import FloatArray
 from rokstad.codec.packing import unpack_symbols
-from rokstad.delivery.batches import Run, build_interval_batch, build_reading_batch
-from rokstad.delivery.intervals import COLUMN_COUNT, count_intervals, merge_intervals
-from rokstad.delivery.messages import ReadRequest, Span
-from rokstad.delivery.selection import Catalog, get_validity
+from rokstad.delivery.batches import (
+    DEFAULT_ROW_OPTIONS,
+    RowOptions,
+    Run,
+    build_interval_batch,
+    build_reading_batch,
+)
+from rokstad.delivery.grids import SECONDS, Grid, find_indices
+from rokstad.delivery.intervals import COLUMN_COUNT, merge_intervals
+from rokstad.delivery.messages import ReadRequest
+from rokstad.delivery.selection import Catalog, get_installed_range
+from rokstad.delivery.times import MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
+from rokstad.protocol.ranges import Range, add_range
 from rokstad.storage.rollups import ROLLUP_SECONDS
 
 _WINDOW_ROWS = 3600
@@ -46,28 +55,34 @@ class Page:
     """Consecutive segments of a result, which become one record batch."""
 
     segments: list[Segment]
-    step: int | None
+    grid: Grid | None
+    options: RowOptions
 
     def build_requests(self) -> list[ReadRequest]:
         """Return a request per link."""
-        spans: dict[str, list[Span]] = defaultdict(list)
+        requests: dict[str, ReadRequest] = {}
         for sensor, start, end in self.segments:
-            spans[sensor.link].append((sensor.address, start, end))
-        return [ReadRequest(link, link_spans, self.step) for link, link_spans in spans.items()]
+            if sensor.link not in requests:
+                requests[sensor.link] = ReadRequest(sensor.link, [], self.grid)
+            request = requests[sensor.link]
+            request.spans.append((sensor.address, start, end))
+            for flagged in self.options.annotations.find_flagged_ranges(sensor, start, end):
+                add_range(request.flagged.setdefault(sensor.address, []), *flagged)
+        return list(requests.values())
 
     def build_batch(self, replies: Mapping[str, bytes]) -> pa.RecordBatch:
         """Return the rows of the page, given the reply to each link's request."""
-        if self.step is not None:
-            return self._build_interval_batch(replies, self.step)
+        if self.grid is not None:
+            return self._build_interval_batch(replies, self.grid)
         symbols = {link: unpack_symbols([reply]) for link, reply in replies.items()}
         runs, parts = [], []
-        for run, link, rows in self._locate_runs(step=1):
+        for run, rows in self._locate_runs(SECONDS):
             runs.append(run)
-            parts.append(symbols[link][rows].data)
+            parts.append(symbols[run[0].link][rows].data)
         # `np.concatenate` would release the GIL for each part, and wait for the event loop.
-        return build_reading_batch(runs, np.frombuffer(b"".join(parts), np.int64))
+        return build_reading_batch(runs, np.frombuffer(b"".join(parts), np.int64), self.options)
 
-    def _build_interval_batch(self, replies: Mapping[str, bytes], step: int) -> pa.RecordBatch:
+    def _build_interval_batch(self, replies: Mapping[str, bytes], grid: Grid) -> pa.RecordBatch:
         intervals = {
             link: np.frombuffer(reply, "<f8").reshape(-1, COLUMN_COUNT).copy()
             for link, reply in replies.items()
@@ -75,24 +90,23 @@ class Page:
         runs: list[Run] = []
         parts: list[FloatArray] = []
         last_row_key = None
-        for (sensor_id, first_second, _), link, rows in self._locate_runs(step):
-            part = intervals[link][rows]
-            if (sensor_id, first_second) == last_row_key:  # The sensor moved within the interval.
+        for (sensor, first_index, _), rows in self._locate_runs(grid):
+            part = intervals[sensor.link][rows]
+            if (sensor.sensor_id, first_index) == last_row_key:  # It changed within the interval.
                 merge_intervals(parts[-1][-1:], part[:1])
-                part, first_second = part[1:], first_second + step
+                part, first_index = part[1:], first_index + 1
             if len(part):
-                runs.append((sensor_id, first_second, len(part)))
+                runs.append((sensor, first_index, len(part)))
                 parts.append(part)
-                last_row_key = sensor_id, first_second + (len(part) - 1) * step
-        return build_interval_batch(runs, np.concatenate(parts), step)
+                last_row_key = sensor.sensor_id, first_index + len(part) - 1
+        return build_interval_batch(runs, np.concatenate(parts), grid)
 
-    def _locate_runs(self, step: int) -> Iterator[tuple[Run, str, slice]]:
+    def _locate_runs(self, grid: Grid) -> Iterator[tuple[Run, slice]]:
         offsets: dict[str, int] = defaultdict(int)
         for sensor, start, end in self.segments:
-            offset, row_count = offsets[sensor.link], count_intervals(start, end, step)
-            offsets[sensor.link] += row_count
-            run = sensor.sensor_id, start // step * step, row_count
-            yield run, sensor.link, slice(offset, offset + row_count)
+            offset, indices = offsets[sensor.link], find_indices(grid, start, end)
+            offsets[sensor.link] += len(indices)
+            yield (sensor, indices.start, len(indices)), slice(offset, offset + len(indices))
 
 
 class QueryPlan:
@@ -102,42 +116,42 @@ class QueryPlan:
         self,
         sensors: Sequence[SensorInfo],
         extents: Mapping[str, Mapping[int, Range]],
-        step: int | None,
+        requested: Range,
+        grid: Grid | None,
+        options: RowOptions = DEFAULT_ROW_OPTIONS,
     ) -> None:
-        """`extents` has the requested part of each series, by link and address."""
+        """`extents` has the result of `StoredSeries.find_extent`, by link and address."""
         self._sensors = sensors
-        self._step = step
-        self._row_seconds = step or 1
-        self._row_weight = _estimate_row_weight(self._row_seconds)
-        self._window_seconds = self._row_seconds * max(1, _WINDOW_ROWS // self._row_weight)
-        bounds = np.array(
-            [(*extents[sensor.link][sensor.address], *get_validity(sensor)) for sensor in sensors],
-            np.int64,
-        ).reshape(-1, 4)
-        self._starts = np.maximum(bounds[:, 0], bounds[:, 2])
-        self._ends = np.minimum(bounds[:, 1], bounds[:, 3])
+        self._grid, self._row_grid = grid, grid or SECONDS
+        self._options = options
+        self._row_weight = _estimate_row_weight(self._row_grid.step)
+        self._window_rows = max(1, _WINDOW_ROWS // self._row_weight)
+        bounds = np.array(_join_extents(sensors, extents), np.int64).reshape(-1, 2)
+        self._starts = np.maximum(bounds[:, 0], requested[0])
+        self._ends = np.minimum(bounds[:, 1], requested[1])
 
     def skip_rows(self, catalog: Catalog, sensor_id: str, second: int) -> None:
         """Remove the rows up to and including that of `sensor_id` at `second`."""
         last_key = catalog.get_sort_key(sensor_id)
-        window_start = second // self._window_seconds * self._window_seconds
+        window_start, window_end = self._find_window(second)
         for index, sensor in enumerate(self._sensors):
             key = catalog.get_sort_key(sensor.sensor_id)
             if key == last_key:
-                start = (second // self._row_seconds + 1) * self._row_seconds
+                start = self._row_grid.get_start(self._row_grid.find_index(second) + 1)
             else:
-                start = window_start + (self._window_seconds if key < last_key else 0)
+                start = window_end if key < last_key else window_start
             self._starts[index] = max(self._starts[index], start)
 
     def count_rows(self) -> int:
-        """Return the number of rows of the result."""
-        indices = np.flatnonzero(self._starts < self._ends)
-        first_rows = self._starts[indices] // self._row_seconds
-        last_rows = (self._ends[indices] - 1) // self._row_seconds
-        sensor_ids = [self._sensors[index].sensor_id for index in indices.tolist()]
-        is_move = np.array([old == new for old, new in pairwise(sensor_ids)], np.bool_)
-        shared_row_count = (is_move & (last_rows[:-1] == first_rows[1:])).sum()
-        return int((last_rows - first_rows + 1).sum() - shared_row_count)
+        """Return the number of rows of the result, before any selection by state."""
+        row_count, last_row_key = 0, None
+        bounds = zip(self._sensors, self._starts.tolist(), self._ends.tolist(), strict=True)
+        for sensor, start, end in bounds:
+            if start < end:
+                indices = find_indices(self._row_grid, start, end)
+                row_count += len(indices) - ((sensor.sensor_id, indices[0]) == last_row_key)
+                last_row_key = sensor.sensor_id, indices[-1]
+        return row_count
 
     def iterate_pages(self) -> Iterator[Page]:
         """Yield the pages in result order."""
@@ -145,20 +159,24 @@ class QueryPlan:
         weight = 0
         for segment in self._iterate_segments():
             if weight >= _PAGE_ROWS and not self._share_read(segments[-1], segment):
-                yield Page(segments, self._step)
+                yield Page(segments, self._grid, self._options)
                 segments, weight = [], 0
             segments.append(segment)
-            row_count = count_intervals(segment.start, segment.end, self._row_seconds)
+            row_count = len(find_indices(self._row_grid, segment.start, segment.end))
             weight += row_count * self._row_weight + _SPAN_OVERHEAD_ROWS
         if segments:
-            yield Page(segments, self._step)
+            yield Page(segments, self._grid, self._options)
+
+    def _find_window(self, second: int) -> Range:
+        grid = self._row_grid
+        first_index = grid.find_index(second) // self._window_rows * self._window_rows
+        return grid.get_start(first_index), grid.get_start(first_index + self._window_rows)
 
     def _iterate_segments(self) -> Iterator[Segment]:
         starts = self._starts.copy()
         indices = np.flatnonzero(starts < self._ends)
         while indices.size:
-            window_index = int(starts[indices].min()) // self._window_seconds
-            window_end = (window_index + 1) * self._window_seconds
+            _, window_end = self._find_window(int(starts[indices].min()))
             active = indices[starts[indices] < window_end]
             for index in active:
                 end = min(int(self._ends[index]), window_end)
@@ -168,13 +186,32 @@ class QueryPlan:
 
     def _share_read(self, first: Segment, second: Segment) -> bool:
         """Return whether two adjacent segments can share a result row or a unit of the archive."""
-        if first.start // self._window_seconds != second.start // self._window_seconds:
+        if self._find_window(first.start) != self._find_window(second.start):
             return False
         left, right = first.sensor, second.sensor
         return left.sensor_id == right.sensor_id or (
             left.link == right.link
             and left.address // _ADDRESS_GROUP_SIZE == right.address // _ADDRESS_GROUP_SIZE
         )
+
+
+def _join_extents(
+    sensors: Sequence[SensorInfo], extents: Mapping[str, Mapping[int, Range]]
+) -> list[Range]:
+    """Return the seconds of each installation, so that those of one sensor are contiguous."""
+    joined: list[Range] = []
+    for _, group in groupby(sensors, key=attrgetter("sensor_id")):
+        chain = [(sensor, *extents[sensor.link][sensor.address]) for sensor in group]
+        newest = max(
+            (index for index, (_, start, end) in enumerate(chain) if start < end), default=0
+        )
+        position = MIN_SECOND
+        for index, (sensor, start, end) in enumerate(chain):
+            if index < newest:
+                end = max(end, get_installed_range(sensor)[1])
+            joined.append((max(start, position), end))
+            position = max(position, end)
+    return joined
 
 
 def _estimate_row_weight(step: int) -> int:

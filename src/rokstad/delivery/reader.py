@@ -7,24 +7,30 @@ from collections import defaultdict
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
 
+import numpy as np
+
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.packing import pack_symbols
-from rokstad.codec.quantizer import ABSENT
+from rokstad.codec.quantizer import ABSENT, MISSING
 from rokstad.delivery import intervals
 from rokstad.delivery.batches import LOST, UNDECODED
+from rokstad.delivery.grids import Grid, find_indices, list_edges
 from rokstad.delivery.messages import ReadRequest
-from rokstad.delivery.source import SpanPlan
+from rokstad.delivery.series import SpanPlan
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block
+from rokstad.storage.coverage import Coverage
+from rokstad.storage.rollups import Rollups
 from rokstad.storage.store import Store
 
 
 def read_page(store: Store, request: ReadRequest, plans: Sequence[SpanPlan]) -> bytes:
     """Return the reply to `request`, given the plans of its spans."""
-    if request.step is None:
+    if request.grid is None:
         return pack_symbols(read_symbols(store, request.link, plans))
-    return read_intervals(store, request.link, plans, request.step).astype("<f8").tobytes()
+    rows = read_intervals(store, request.link, plans, request.grid, request.flagged)
+    return rows.astype("<f8").tobytes()
 
 
 def read_symbols(store: Store, link: str, plans: Sequence[SpanPlan]) -> IntArray:
@@ -34,12 +40,13 @@ def read_symbols(store: Store, link: str, plans: Sequence[SpanPlan]) -> IntArray
     shifts = [(plan, offset - plan.start) for plan, offset in zip(plans, offsets, strict=False)]
     for plan, shift in shifts:
         for start, end in plan.uncovered:
-            symbols[start + shift : end + shift] = LOST
+            symbols[start + shift : end + shift] = MISSING
     if ABSENT in symbols:
         raise _create_missing_error(link)
     for plan, shift in shifts:
-        for start, end in plan.undecoded:
-            symbols[start + shift : end + shift] = UNDECODED
+        for symbol, gaps in ((UNDECODED, plan.undecoded), (LOST, plan.lost)):
+            for start, end in gaps:
+                symbols[start + shift : end + shift] = symbol
     return symbols
 
 
@@ -53,51 +60,70 @@ def read_blocks(store: Store, link: str, plans: Sequence[SpanPlan]) -> list[Bloc
     ]
 
 
-def read_intervals(store: Store, link: str, plans: Sequence[SpanPlan], step: int) -> FloatArray:
-    """Return the concatenated aggregates of `plans`."""
-    row_counts = [intervals.count_intervals(plan.start, plan.end, step) for plan in plans]
-    result = intervals.create_intervals(sum(row_counts))
+def read_intervals(
+    store: Store, link: str, plans: Sequence[SpanPlan], grid: Grid, flagged: Coverage
+) -> FloatArray:
+    """Return the concatenated aggregates of `plans`. The readings of `flagged` are invalid."""
+    row_indices = [find_indices(grid, plan.start, plan.end) for plan in plans]
+    offsets = list(accumulate(map(len, row_indices), initial=0))
+    result = intervals.create_intervals(offsets.pop())
     # The plans that span the same intervals share a read, however many gaps they have.
-    reads: dict[Range, list[tuple[SpanPlan, FloatArray]]] = defaultdict(list)
-    for plan, (first, last) in zip(plans, pairwise(accumulate(row_counts, initial=0)), strict=True):
-        start = plan.start - plan.start % step
-        reads[start, start + (last - first) * step].append((plan, result[first:last]))
-    for (start, end), members in reads.items():
-        excluded = {
-            plan.address: find_gaps(_list_covered_ranges(plan), start, end) for plan, _ in members
-        }
-        addresses = [plan.address for plan, _ in members]
-        rollups = store.read_rollups(link, addresses, start, end, step, excluded)
-        for index, (plan, rows) in enumerate(members):
-            rows[:, intervals.MINIMUM] = rollups.minimum[index]
-            rows[:, intervals.MEAN] = rollups.mean[index]
-            rows[:, intervals.MAXIMUM] = rollups.maximum[index]
-            rows[:, intervals.OK_COUNT] = rollups.count[index]
-            _count_other_states(plan, rows, step)
+    reads: dict[range, list[tuple[SpanPlan, FloatArray]]] = defaultdict(list)
+    for plan, indices, offset in zip(plans, row_indices, offsets, strict=True):
+        reads[indices].append((plan, result[offset : offset + len(indices)]))
+    for indices, members in reads.items():
+        _fill_intervals(store, link, members, list_edges(grid, indices), flagged)
     # Rollups do not distinguish a second that the store lacks from one with no sample.
     stored = store.get_summary(link).covered
-    if any(
-        subtract_ranges(_list_covered_ranges(plan), stored.get(plan.address, ())) for plan in plans
-    ):
+    if any(subtract_ranges(plan.list_covered(), stored.get(plan.address, ())) for plan in plans):
         raise _create_missing_error(link)
     return result
 
 
-def _list_covered_ranges(plan: SpanPlan) -> list[Range]:
-    return find_gaps(plan.uncovered, plan.start, plan.end)
+def _fill_intervals(
+    store: Store,
+    link: str,
+    members: Sequence[tuple[SpanPlan, FloatArray]],
+    edges: IntArray,
+    flagged: Coverage,
+) -> None:
+    """Fill the rows of each plan of `members`, all of which span the intervals of `edges`."""
+
+    def read_rollups(included: Coverage) -> Rollups:
+        start, end = int(edges[0]), int(edges[-1])
+        excluded = {address: find_gaps(ranges, start, end) for address, ranges in included.items()}
+        return store.read_rollups(link, [plan.sensor for plan, _ in members], edges, excluded)
+
+    covered = {plan.address: plan.list_covered() for plan, _ in members}
+    unflagged = {key: subtract_ranges(covered[key], flagged.get(key, ())) for key in covered}
+    rollups = read_rollups(unflagged)
+    invalid_counts = rollups.invalid_count
+    if unflagged != covered:
+        others = read_rollups(
+            {key: subtract_ranges(covered[key], unflagged[key]) for key in covered}
+        )
+        invalid_counts = invalid_counts + others.count + others.invalid_count
+    for index, (plan, rows) in enumerate(members):
+        rows[:, intervals.MINIMUM] = rollups.minimum[index]
+        rows[:, intervals.MEAN] = rollups.mean[index]
+        rows[:, intervals.MAXIMUM] = rollups.maximum[index]
+        rows[:, intervals.VALID_COUNT] = rollups.count[index]
+        rows[:, intervals.INVALID_COUNT] = invalid_counts[index]
+        rows[:, intervals.UNDECODED_COUNT] = _count_seconds(plan.undecoded, edges)
+        rows[:, intervals.LOST_COUNT] = _count_seconds(plan.lost, edges)
+        seconds = _count_seconds([(plan.start, plan.end)], edges)
+        rows[:, intervals.NO_READING_COUNT] = seconds - rows[:, intervals.VALID_COUNT :].sum(axis=1)
 
 
-def _count_other_states(plan: SpanPlan, rows: FloatArray, step: int) -> None:
-    """Fill the remaining counts of the plan's `rows`, which have their OK_COUNT."""
-    for column, gaps in (
-        (intervals.UNDECODED_COUNT, plan.undecoded),
-        (intervals.LOST_COUNT, subtract_ranges(plan.uncovered, plan.undecoded)),
-    ):
-        for start, end in gaps:
-            seconds = intervals.count_seconds(start, end, step)
-            rows[start // step - plan.start // step :][: seconds.size, column] += seconds
-    seconds = intervals.count_seconds(plan.start, plan.end, step)
-    rows[:, intervals.NO_READING_COUNT] = seconds - rows[:, intervals.OK_COUNT :].sum(axis=1)
+def _count_seconds(ranges: Sequence[Range], edges: IntArray) -> FloatArray:
+    """Return how many seconds of the sorted, disjoint `ranges` are in each interval."""
+    if not ranges:
+        return np.zeros(edges.size - 1)
+    bounds = np.array(ranges, np.float64)
+    # The number of seconds before a time is linear between the bounds of the ranges.
+    totals = np.repeat(np.cumsum([0, *(bounds[:, 1] - bounds[:, 0])]), 2)[1:-1]
+    counts: FloatArray = np.diff(np.interp(edges, bounds.ravel(), totals))
+    return counts
 
 
 def _create_missing_error(link: str) -> UnavailableError:

@@ -1,14 +1,27 @@
 """Arrow schemas of query results and streams."""
 
+from collections.abc import Collection
+from typing import Literal, get_args
+
 import pyarrow as pa
 
-STATES = ("ok", "no_reading", "undecoded", "lost")
+State = Literal["ok", "no_reading", "undecoded", "lost"]
+OptionalColumn = Literal["is_invalid", "error_bound", "flag", "note"]
+
+STATES: tuple[State, ...] = get_args(State)
 ROW_COUNT_HEADER = "Rokstad-Row-Count"
 # The key of the JSON checkpoint in the custom metadata of each batch of an Arrow stream.
 CHECKPOINT_KEY = b"checkpoint"
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
 
-_KEY_FIELDS = [("sensor_id", pa.dictionary(pa.int32(), pa.string())), ("timestamp", TIMESTAMP_TYPE)]
+_TEXT_TYPE = pa.dictionary(pa.int32(), pa.string())
+_KEY_FIELDS = [("sensor_id", _TEXT_TYPE), ("timestamp", TIMESTAMP_TYPE)]
+_OPTIONAL_TYPES: dict[OptionalColumn, pa.DataType] = {
+    "is_invalid": pa.bool_(),
+    "error_bound": pa.float64(),
+    "flag": _TEXT_TYPE,
+    "note": _TEXT_TYPE,
+}
 
 READING_SCHEMA = pa.schema(
     [*_KEY_FIELDS, ("value", pa.float64()), ("state", pa.dictionary(pa.int8(), pa.string()))]
@@ -17,14 +30,20 @@ INTERVAL_SCHEMA = pa.schema(
     [
         *_KEY_FIELDS,
         *((name, pa.float64()) for name in ("min", "mean", "max")),
-        *((f"{state}_count", pa.int64()) for state in STATES),
+        *((f"{name}_count", pa.int64()) for name in (*STATES, "invalid")),
     ]
 )
 
 
-def get_result_schema(step: int | None) -> pa.Schema:
-    """Return the schema of a query with the given `step` parameter."""
-    return READING_SCHEMA if step is None else INTERVAL_SCHEMA
+def get_stream_schema(columns: Collection[OptionalColumn] = ()) -> pa.Schema:
+    """Return the schema of readings that also have the optional `columns`."""
+    optional_fields = [field for field in _OPTIONAL_TYPES.items() if field[0] in columns]
+    return pa.schema([*READING_SCHEMA, *optional_fields])
+
+
+def get_result_schema(step: object, columns: Collection[OptionalColumn] = ()) -> pa.Schema:
+    """Return the schema of a query with the parameters `step` and `column`."""
+    return get_stream_schema(["is_invalid", *columns]) if step is None else INTERVAL_SCHEMA
 
 
 def decode_dictionaries(table: pa.Table) -> pa.Table:

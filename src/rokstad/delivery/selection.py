@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import accumulate
-from typing import overload
+from typing import Annotated, overload
 
 import msgspec
 import numpy as np
@@ -18,6 +18,10 @@ from rokstad.protocol.ranges import Range
 
 # A longer selection builds its sensors on each access, so that it takes little memory.
 _MAX_LISTED_INSTALLATIONS = 4096
+# The number of values that one selector can have.
+MAX_SELECTOR_VALUES = 10_000
+
+_Names = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_SELECTOR_VALUES)]
 
 
 class Selection(msgspec.Struct, frozen=True, array_like=True):
@@ -26,13 +30,23 @@ class Selection(msgspec.Struct, frozen=True, array_like=True):
     `origin_link` selects the sensors that were first installed on that link, wherever they are now.
     """
 
-    sensors: tuple[str, ...] = ()
-    links: tuple[str, ...] = ()
-    dams: tuple[str, ...] = ()
+    sensors: _Names = ()
+    links: _Names = ()
+    dams: _Names = ()
     origin_link: str | None = None
+    kinds: _Names = ()
+
+    def matches_sensor(self, sensor: SensorInfo) -> bool:
+        """Return whether `sensor` satisfies every field except `origin_link`."""
+        return (
+            (not self.sensors or sensor.sensor_id in self.sensors)
+            and (not self.links or sensor.link in self.links)
+            and (not self.dams or sensor.dam in self.dams)
+            and (not self.kinds or sensor.kind in self.kinds)
+        )
 
 
-def get_validity(sensor: SensorInfo) -> Range:
+def get_installed_range(sensor: SensorInfo) -> Range:
     """Return the seconds that an installation covers."""
     return (
         MIN_SECOND if sensor.valid_from is None else sensor.valid_from,
@@ -64,16 +78,18 @@ class Catalog:
         self._link_names = sorted(links)
         self._first_indices = [0, *accumulate(len(links[link]) for link in self._link_names)]
         self._dam_codes: dict[str, int] = {}
+        self._kind_codes: dict[str, int] = {}
         # The installations that have a start or an end, which include all of a moved sensor.
         self.bounded_installations: dict[str, list[SensorInfo]] = {link: [] for link in links}
-        hashes, dams = array("q"), array("i")
+        hashes, dams, kinds = array("q"), array("i"), array("i")
         for link in self._link_names:
             for sensor in links[link]:
                 hashes.append(hash(sensor.sensor_id))
                 dams.append(self._dam_codes.setdefault(sensor.dam, len(self._dam_codes)))
+                kinds.append(self._kind_codes.setdefault(sensor.kind, len(self._kind_codes)))
                 if sensor.valid_from is not None or sensor.valid_until is not None:
                     self.bounded_installations[link].append(sensor)
-        self._dams = np.array(dams)
+        self._dams, self._kinds = np.array(dams), np.array(kinds)
         self._indices_by_hash = np.argsort(hashes, kind="stable").astype(np.int32)
         self._sorted_hashes = np.sort(hashes)
         # The index of the sensor's first installation, and the number of earlier installations.
@@ -106,10 +122,11 @@ class Catalog:
 
     def select_installations(self, selection: Selection) -> Sequence[SensorInfo]:
         """Return the matching installations in result order. An unknown name is an error."""
-        links, dams = set(selection.links), set(selection.dams)
+        links, dams, kinds = set(selection.links), set(selection.dams), set(selection.kinds)
         for field, unknown in (
             ("link", links - self.links.keys()),
             ("dam", dams - self._dam_codes.keys()),
+            ("kind", kinds - self._kind_codes.keys()),
         ):
             if unknown:
                 raise InvalidInputError(f"{field} {min(unknown)!r} is not in the inventory")
@@ -119,8 +136,12 @@ class Catalog:
                 [link in links for link in self._link_names], np.diff(self._first_indices)
             )
             indices = indices[is_selected.take(indices)]
-        if dams:
-            indices = indices[np.isin(self._dams[indices], [self._dam_codes[dam] for dam in dams])]
+        for names, column, codes in (
+            (dams, self._dams, self._dam_codes),
+            (kinds, self._kinds, self._kind_codes),
+        ):
+            if names:
+                indices = indices[np.isin(column[indices], [codes[name] for name in names])]
         selected = _Installations(self, indices)
         return selected if len(selected) > _MAX_LISTED_INSTALLATIONS else list(selected)
 
@@ -140,7 +161,7 @@ class Catalog:
             self._sorted_hashes.searchsorted(key), self._sorted_hashes.searchsorted(key, "right")
         )
         installations = sorted(
-            (get_validity(sensor), index)
+            (get_installed_range(sensor), index)
             for index in self._indices_by_hash[matches].tolist()
             if (sensor := self.get_installation(index)).sensor_id == sensor_id
         )

@@ -1,38 +1,37 @@
 """The consumer's side of an ordered stream: its positions, polls and checkpoints. No I/O.
 
 A position advances only together with the batch that holds the readings before it, so the cursor
-of a batch resumes the stream with no gap or repeat.
+of a batch resumes the stream with no gap or repeat. A completed installation has MAX_SECOND.
 """
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from itertools import islice, pairwise
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
 
 from rokstad.arrays import BoolArray, IntArray
 from rokstad.codec.packing import pack_symbols, unpack_symbols
-from rokstad.delivery.batches import Run, build_reading_batch
+from rokstad.delivery.batches import DEFAULT_ROW_OPTIONS, RowOptions, Run, build_reading_batch
 from rokstad.delivery.cursor import LATEST, Cursor, encode_cursor
 from rokstad.delivery.messages import LinkDelta, LinkPoll
-from rokstad.delivery.schemas import READING_SCHEMA
-from rokstad.delivery.selection import Catalog, get_validity, group_addresses
+from rokstad.delivery.selection import Catalog, get_installed_range, group_addresses
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_optional_second
 from rokstad.delivery.views import Checkpoint, WaitingSensor
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.protocol.inventory import SensorInfo
 
 MAX_LISTED_WAITING = 100
-
-_EMPTY_BATCH = pa.RecordBatch.from_pylist([], READING_SCHEMA)
 
 
 @dataclass
 class _LinkState:
     positions: IntArray
     is_polled: BoolArray
-    ends: dict[int, int]
     superseded: set[int] = field(default_factory=set)
+    # The addresses whose position in the outstanding poll is LATEST.
+    latest_addresses: list[int] = field(default_factory=list)
     waiting: dict[int, int | None] = field(default_factory=dict)
 
 
@@ -60,17 +59,11 @@ class OrderedStream:
             for sensor in catalog.bounded_installations[link]
             if state.is_polled[sensor.address]
         ]
-        bounded.sort(key=lambda sensor: (sensor.sensor_id, get_validity(sensor)))
-        # Consecutive installations of a sensor. The second is polled once the first is complete.
-        self._moves = [
-            (old, new) for old, new in pairwise(bounded) if old.sensor_id == new.sensor_id
-        ]
-        for old, new in self._moves:
-            self._links[new.link].is_polled[new.address] = False
-            self._links[old.link].superseded.add(old.address)
-            if self._links[old.link].positions[old.address] == LATEST:
-                self._links[old.link].positions[old.address] = get_validity(old)[1]
-        self._complete_moves()
+        # The installations of each changed sensor, in time order. One is polled at a time.
+        self._chains: dict[str, list[SensorInfo]] = {}
+        for sensor in sorted(bounded, key=get_installed_range):
+            self._chains.setdefault(sensor.sensor_id, []).append(sensor)
+        self._select_installations()
 
     @property
     def links(self) -> Iterable[str]:
@@ -85,25 +78,34 @@ class OrderedStream:
         """Return the request for the next readings of `link`."""
         state = self._links[link]
         positions = np.where(state.is_polled, state.positions, MAX_SECOND)
-        return LinkPoll(pack_symbols(positions), state.ends, state.superseded)
+        state.latest_addresses = np.flatnonzero(positions == LATEST).tolist()
+        return LinkPoll(pack_symbols(positions), state.superseded.copy())
 
-    def apply_deltas(self, deltas: Mapping[str, LinkDelta]) -> pa.RecordBatch:
+    def apply_deltas(
+        self, deltas: Mapping[str, LinkDelta], options: RowOptions = DEFAULT_ROW_OPTIONS
+    ) -> pa.RecordBatch:
         """Advance by the answers to the outstanding polls, and return their readings."""
         runs: list[Run] = []
         payloads = []
+        may_switch = False
         for link, delta in deltas.items():
             state, sensors = self._links[link], self.catalog.links[link]
             state.waiting = delta.waiting
-            # A position that stays LATEST belongs to a sensor with no readings yet.
-            np.maximum(state.positions, MIN_SECOND, out=state.positions)
+            # A position that stays LATEST belongs to an installation with no readings yet.
+            state.positions[state.latest_addresses] = MIN_SECOND
             for block in delta.blocks:
                 state.positions[block.address] = block.end
-                runs.append(
-                    (sensors[block.address].sensor_id, block.start, block.end - block.start)
-                )
+                runs.append((sensors[block.address], block.start, block.end - block.start))
                 payloads.append(block.payload)
-        self._complete_moves()
-        return build_reading_batch(runs, unpack_symbols(payloads)) if runs else _EMPTY_BATCH
+            for address in delta.completed:
+                self._complete_installation(sensors[address])
+            for address in state.latest_addresses if self._chains else ():
+                if state.positions[address] > MIN_SECOND:
+                    self._skip_predecessors(sensors[address])
+            may_switch |= bool(delta.completed or state.latest_addresses)
+        if may_switch:
+            self._select_installations()
+        return build_reading_batch(runs, unpack_symbols(payloads), options)
 
     def get_cursor(self) -> Cursor:
         """Return the position after the last batch. It is valid until the next batch."""
@@ -117,9 +119,10 @@ class OrderedStream:
             for link, state in self._links.items()
             for address, second in state.waiting.items()
         }
-        for old, _ in self._moves:
-            position = int(self._links[old.link].positions[old.address])
-            waiting.setdefault(old.sensor_id, position if position > MIN_SECOND else None)
+        for link, state in self._links.items():
+            for address in state.superseded:
+                sensor, position = self.catalog.links[link][address], int(state.positions[address])
+                waiting.setdefault(sensor.sensor_id, position if position > MIN_SECOND else None)
         listed = [
             WaitingSensor(sensor_id, convert_optional_second(second))
             for sensor_id, second in islice(waiting.items(), MAX_LISTED_WAITING)
@@ -127,37 +130,46 @@ class OrderedStream:
         cursor = encode_cursor(self.get_cursor())
         return Checkpoint(cursor, len(waiting), listed, sorted(unavailable_links))
 
-    def _complete_moves(self) -> None:
-        remaining = []
-        for old, new in self._moves:
-            old_state, new_state = self._links[old.link], self._links[new.link]
-            position = old_state.positions[old.address]
-            if not old_state.is_polled[old.address] or position < get_validity(old)[1]:
-                remaining.append((old, new))
-                continue
-            old_state.superseded.remove(old.address)
-            new_state.is_polled[new.address] = True
-            # A move can be dated before readings that the stream has already delivered.
-            if LATEST < new_state.positions[new.address] < position:
-                new_state.positions[new.address] = position
-        self._moves = remaining
+    def _get_position(self, sensor: SensorInfo) -> int:
+        return int(self._links[sensor.link].positions[sensor.address])
+
+    def _set_position(self, sensor: SensorInfo, position: int) -> None:
+        self._links[sensor.link].positions[sensor.address] = position
+
+    def _complete_installation(self, sensor: SensorInfo) -> None:
+        """Continue with the successor, after the last second that `sensor` has provided."""
+        chain = self._chains[sensor.sensor_id]
+        successor = chain[chain.index(sensor) + 1]
+        self._set_position(successor, max(map(self._get_position, (sensor, successor))))
+        self._set_position(sensor, MAX_SECOND)
+
+    def _skip_predecessors(self, sensor: SensorInfo) -> None:
+        chain = self._chains.get(sensor.sensor_id, [sensor])
+        for predecessor in chain[: chain.index(sensor)]:
+            self._set_position(predecessor, MAX_SECOND)
+
+    def _select_installations(self) -> None:
+        """Poll each sensor's first incomplete installation. LATEST is resolved from the last."""
+        for chain in self._chains.values():
+            unresolved = [each for each in chain if self._get_position(each) == LATEST]
+            incomplete = (each for each in chain if self._get_position(each) < MAX_SECOND)
+            polled = unresolved[-1] if unresolved else next(incomplete, chain[-1])
+            for sensor in chain:
+                state = self._links[sensor.link]
+                state.is_polled[sensor.address] = sensor is polled
+                state.superseded.discard(sensor.address)
+            if polled is not chain[-1]:
+                self._links[polled.link].superseded.add(polled.address)
 
 
 def _create_link_state(
     cursor: Cursor, link: str, catalog: Catalog, addresses: list[int]
 ) -> _LinkState:
     sensor_count = len(catalog.links[link])
-    state = _LinkState(np.full(sensor_count, cursor.start), np.zeros(sensor_count, np.bool_), {})
+    state = _LinkState(np.full(sensor_count, cursor.start), np.zeros(sensor_count, np.bool_))
     state.is_polled[addresses] = True
     if (resumed := cursor.positions.get(link)) is not None:
         state.positions[: resumed.size] = resumed
-    for sensor in catalog.bounded_installations[link]:
-        if not state.is_polled[address := sensor.address]:
-            continue
-        if sensor.valid_until is not None:
-            state.ends[address] = sensor.valid_until
-        if sensor.valid_from is not None and LATEST < state.positions[address] < sensor.valid_from:
-            state.positions[address] = sensor.valid_from
     return state
 
 

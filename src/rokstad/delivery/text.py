@@ -144,6 +144,6 @@ def _format_timestamps(values: pa.TimestampArray, *, is_rfc_3339: bool = True) -
 
 def _format_numbers(column: pa.Array, *, null: str, quote: str) -> pa.StringArray:
     text = column.cast(pa.string())
-    if pc.any(pc.is_inf(column)).as_py():
+    if pa.types.is_floating(column.type) and pc.any(pc.is_inf(column)).as_py():
         text = pc.replace_substring_regex(text, "^(-?)inf$", rf"{quote}\1Infinity{quote}")
     return text.fill_null(null)

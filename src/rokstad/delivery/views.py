@@ -26,7 +26,10 @@ def convert_to_json_float(value: float | None) -> JsonFloat | None:
 
 @dataclass(slots=True)
 class SensorView:
-    """A sensor's newest installation. The status is null while its link is unavailable."""
+    """A sensor's newest installation. The status is null while its link is unavailable.
+
+    `age` is that of the newest verified second, less the time between a slow sensor's samples.
+    """
 
     sensor_id: str
     dam: str
@@ -36,10 +39,16 @@ class SensorView:
     unit: str
     description: str
     retired_at: datetime | None
+    error_bound: float
+    interval_seconds: int
+    valid_min: float | None
+    valid_max: float | None
+    attributes: dict[str, str]
     mode: str = "unknown"
     rate_version: str | None = None
     series_start: datetime | None = None
     age: int | None = None
+    is_stale: bool | None = None
     is_drifting: bool | None = None
     drift_score: float | None = None
 
@@ -61,6 +70,9 @@ class LatestReading:
     value: JsonFloat | None = None
     state: Literal["ok", "no_reading"] | None = None
     age: int | None = None
+    is_stale: bool | None = None
+    is_invalid: bool | None = None
+    error_bound: float | None = None
 
 
 @dataclass(slots=True)

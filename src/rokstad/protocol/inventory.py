@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from typing import Literal
 
 import msgspec
 
@@ -31,6 +32,29 @@ INVENTORY_COLUMNS = (
 )
 
 
+ChangeAction = Literal[
+    "added", "replaced", "moved", "reconfigured", "retired", "redated", "abandoned", "edited"
+]
+
+
+class FieldChange(msgspec.Struct, frozen=True, gc=False):
+    """The values of a field or an attribute before and after a change. None is no value."""
+
+    name: str
+    old: str | float | None
+    new: str | float | None
+
+
+class Change(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """An entry of the instrument register. `recorded_at` is Unix seconds of the wall clock."""
+
+    action: ChangeAction
+    user: str
+    recorded_at: int
+    reason: str = ""
+    fields: tuple[FieldChange, ...] = ()
+
+
 class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One installation of a sensor on a link.
 
@@ -57,6 +81,11 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     valid_min: float | None = None
     valid_max: float | None = None
     attributes: tuple[tuple[str, str], ...] = ()
+    # An operator has given up the readings that this ended installation has not delivered.
+    is_abandoned: bool = False
+    # No time was given for `valid_from`, so it moves back to an earlier first sample of the device.
+    is_start_provisional: bool = False
+    changes: tuple[Change, ...] = ()
 
 
 def validate_sensor(sensor: SensorInfo) -> None:

@@ -6,7 +6,10 @@ the error bound always is.
 """
 
 import math
+from collections.abc import Sequence
 from functools import lru_cache
+from itertools import groupby
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -33,9 +36,28 @@ class Validity(NamedTuple):
     def may_contain_invalid(self, minima: FloatArray, maxima: FloatArray) -> BoolArray:
         """Return whether each interval `[minimum, maximum]` includes an invalid value."""
         result = (minima < self.minimum) | (maxima > self.maximum)
-        for code in self.error_codes:
-            result |= (minima <= code) & (maxima >= code)
+        if self.error_codes and np.any(minima <= max(self.error_codes)):
+            for code in self.error_codes:
+                result |= (minima <= code) & (maxima >= code)
         return result
+
+    def is_wholly_invalid(self, minima: FloatArray, maxima: FloatArray) -> BoolArray:
+        """Return whether every value of each interval `[minimum, maximum]` is invalid."""
+        is_constant: BoolArray = minima == maxima
+        is_outside = (maxima < self.minimum) | (minima > self.maximum)
+        return is_outside | (is_constant & self.find_invalid(minima))
+
+
+def find_invalid_values(
+    values: FloatArray, sensors: Sequence[SensorInfo], run_lengths: Sequence[int]
+) -> BoolArray:
+    """Like `Validity.find_invalid`, for the concatenated runs of `sensors`."""
+    is_invalid, offset = np.zeros(values.size, np.bool_), 0
+    runs = zip(map(get_validity, sensors), run_lengths, strict=True)
+    for validity, equal_runs in groupby(runs, key=itemgetter(0)):
+        rows = slice(offset, offset := offset + sum(length for _, length in equal_runs))
+        is_invalid[rows] = validity.find_invalid(values[rows])
+    return is_invalid
 
 
 def get_validity(sensor: SensorInfo) -> Validity:

@@ -34,7 +34,7 @@ class LocalLink:
         )  # fmt: skip
         self.summary = LinkSummary()
         self._link, self._store = config.link, store
-        self._source = LinkSource(self.summary)
+        self._source = LinkSource(self.summary, config.sensors)
         self._stream = OrderedStream(
             Cursor(Selection()), Catalog({config.link: config.sensors}, generation=0)
         )

@@ -13,7 +13,7 @@ from rokstad.storage.catalog import Catalog, derive_directory_name
 from rokstad.storage.coverage import HOUR_SECONDS, Coverage, pack_coverage, unpack_coverage
 from rokstad.storage.errors import DamagedDataError, translate_os_errors
 from rokstad.storage.files import ARCHIVE_DIRECTORY, STAGING_DIRECTORY, create_directory
-from rokstad.storage.rollups import ROLLUP_SECONDS, RollupQuery
+from rokstad.storage.rollups import RollupQuery
 from rokstad.storage.segment import (
     Segment,
     Tile,
@@ -95,7 +95,7 @@ class Archive:
     def fill_rollups(self, link: str, query: RollupQuery) -> None:
         """Add stored rollups to `query`. The seconds of unreadable rollups stay remaining."""
         catalog = self._catalogs.get(link)
-        if catalog is None or query.step < ROLLUP_SECONDS:
+        if catalog is None or not query.can_use_rollups:
             return
         for segment in catalog.find_segments(query.start, query.end):
             if segment.is_damaged:

@@ -3,18 +3,23 @@
 The archive stores a rollup for each aligned interval of `ROLLUP_SECONDS` that a segment covers in
 full. A query uses those that lie within one of its steps and reads the symbols of the other
 seconds, so that its result is the same for any alignment.
+
+Stored rollups include invalid values, because a sensor's valid range can be edited. A query reads
+the symbols of a rollup whose extremes show that it may mix valid and invalid values.
 """
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from operator import itemgetter
 
 import numpy as np
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
-from rokstad.codec.quantizer import INDEX_LIMIT, STEP, reconstruct_values
+from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, reconstruct_runs
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import subtract_ranges
+from rokstad.protocol.validity import find_invalid_values, get_validity
 from rokstad.storage.coverage import (
     Coverage,
     SensorRange,
@@ -33,24 +38,35 @@ _SUM_SCALE = 2.0**-42
 
 @dataclass(frozen=True)
 class Rollups:
-    """Arrays of one shape. `count` excludes missing samples. Where it is 0, the others are NaN."""
+    """Arrays of one shape. Where `count` is 0, the statistics are NaN.
+
+    Neither `count` nor the statistics include missing samples or those of `invalid_count`.
+    """
 
     count: IntArray
     minimum: FloatArray
     mean: FloatArray
     maximum: FloatArray
+    invalid_count: IntArray
 
     def __getitem__(self, index: slice | BoolArray | IntArray) -> "Rollups":
-        """Index all four arrays."""
+        """Index all the arrays."""
         return Rollups(
-            self.count[index], self.minimum[index], self.mean[index], self.maximum[index]
+            self.count[index],
+            self.minimum[index],
+            self.mean[index],
+            self.maximum[index],
+            self.invalid_count[index],
         )
 
 
 def compute_rollups(
-    runs: Sequence[SensorRange], symbols: IntArray
+    runs: Sequence[SensorRange], symbols: IntArray, error_bounds: Sequence[float]
 ) -> tuple[IntArray, IntArray, Rollups]:
-    """Return the address, first second and rollup of each interval that lies within a run."""
+    """Return the address, first second and rollup of each interval that lies within a run.
+
+    `error_bounds` is indexed by address.
+    """
     addresses: list[int] = []
     starts: list[int] = []
     parts = []
@@ -60,7 +76,10 @@ def compute_rollups(
         addresses += [address] * len(intervals)
         starts += intervals
         parts.append(run_symbols[skipped_count:][: len(intervals) * ROLLUP_SECONDS])
-    rollups = _summarize_rows(np.concatenate(parts).reshape(-1, ROLLUP_SECONDS))
+    rollups = _summarize_rows(
+        np.concatenate(parts).reshape(-1, ROLLUP_SECONDS),
+        [error_bounds[address] for address in addresses],
+    )
     return np.array(addresses, np.int64), np.array(starts, np.int64), rollups
 
 
@@ -68,25 +87,22 @@ class RollupQuery:
     """Accumulates each of the `covered` seconds exactly once, from a rollup or from its symbol."""
 
     def __init__(
-        self,
-        addresses: Sequence[int],
-        start: int,
-        end: int,
-        step: int,
-        covered: Iterable[SensorRange],
+        self, sensors: Sequence[SensorInfo], edges: IntArray, covered: Iterable[SensorRange]
     ) -> None:
-        if step < 1:
-            raise ValueError(f"step must be at least 1, got {step}")
-        shape = (len(addresses), len(range(start, end, step)))
+        """`edges` has the first second of each interval, and the end of the last, in order."""
+        shape = (len(sensors), edges.size - 1)
         if shape[0] * shape[1] > MAX_ROLLUP_CELLS:
             raise ValueError(f"result must have at most {MAX_ROLLUP_CELLS} cells, got {shape=}")
-        self.start, self.end, self.step = start, end, step
+        self._sensors, self._edges = sensors, edges
+        self.start, self.end = int(edges[0]), int(edges[-1])
+        self.can_use_rollups = bool((np.diff(edges) >= ROLLUP_SECONDS).any())
         self.remaining: Coverage = {}
         for address, range_start, range_end in covered:
             self.remaining.setdefault(address, []).append((range_start, range_end))
-        self._rows = {address: row for row, address in enumerate(addresses)}
-        self._result_rows = np.array([self._rows[address] for address in addresses], np.int64)
+        self._rows = {sensor.address: row for row, sensor in enumerate(sensors)}
+        self._result_rows = np.array([self._rows[sensor.address] for sensor in sensors], np.int64)
         self._count = np.zeros(shape, np.int64)
+        self._invalid_count = np.zeros(shape, np.int64)
         self._scaled_sum = np.zeros(shape)
         self._minimum = np.full(shape, np.nan)
         self._maximum = np.full(shape, np.nan)
@@ -103,14 +119,21 @@ class RollupQuery:
         edges = np.array(remaining[nearby], np.int64).ravel()
         last_seconds = starts + (ROLLUP_SECONDS - 1)
         edge_counts = edges.searchsorted(starts, "right")
+        row, columns = self._rows[address], self._find_columns(starts)
+        validity = get_validity(self._sensors[row])
+        is_mixed = validity.may_contain_invalid(rollups.minimum, rollups.maximum)
+        if is_mixed.any():
+            is_invalid = validity.is_wholly_invalid(rollups.minimum, rollups.maximum)
+            rollups, is_mixed = _mark_invalid(rollups, is_invalid), is_mixed & ~is_invalid
         is_usable = (
             (edge_counts % 2 == 1)
             & (edge_counts == edges.searchsorted(last_seconds, "right"))
-            & ((starts - self.start) // self.step == (last_seconds - self.start) // self.step)
+            & (columns == self._find_columns(last_seconds))
+            & ~is_mixed
         )
         starts = starts[is_usable]
         if starts.size:
-            self._accumulate(self._rows[address], starts, rollups[is_usable])
+            self._accumulate(row, columns[is_usable], rollups[is_usable])
             is_edge = np.concatenate(([True], np.diff(starts) != ROLLUP_SECONDS, [True]))
             ends = starts[is_edge[1:]] + ROLLUP_SECONDS
             used = list(zip(starts[is_edge[:-1]].tolist(), ends.tolist(), strict=True))
@@ -135,23 +158,32 @@ class RollupQuery:
     def add_symbols(self, runs: Sequence[SensorRange], symbols: IntArray) -> None:
         """Accumulate the concatenated `symbols` of remaining `runs`."""
         rows, starts, ends = np.array([(self._rows[run[0]], *run[1:]) for run in runs]).T.copy()
-        values = reconstruct_values(symbols)
-        parts = Rollups((~np.isnan(values)).astype(np.int64), values, values, values)
-        self._accumulate(rows.repeat(ends - starts), expand_runs(starts, ends - starts, 1), parts)
+        sensors, lengths = [self._sensors[row] for row in rows.tolist()], ends - starts
+        values = reconstruct_runs(symbols, [sensor.error_bound for sensor in sensors], lengths)
+        counts = (~np.isnan(values)).astype(np.int64)
+        parts = Rollups(counts, values, values, values, np.zeros(counts.size, np.int64))
+        if (is_invalid := find_invalid_values(values, sensors, lengths.tolist())).any():
+            parts = _mark_invalid(parts, is_invalid)
+        columns = self._find_columns(expand_runs(starts, lengths, 1))
+        self._accumulate(rows.repeat(lengths), columns, parts)
 
     def compute_result(self) -> Rollups:
-        """Return arrays of shape [addresses, steps]."""
+        """Return arrays of shape [sensors, intervals]."""
         rollups = _build_rollups(self._count, self._minimum, self._scaled_sum, self._maximum)
-        return rollups[self._result_rows]
+        return replace(rollups, invalid_count=self._invalid_count)[self._result_rows]
 
-    def _accumulate(self, rows: IntArray | int, starts: IntArray, parts: Rollups) -> None:
-        indices = rows * self._count.shape[1] + (starts - self.start) // self.step
+    def _find_columns(self, seconds: IntArray) -> IntArray:
+        return self._edges[1:].searchsorted(seconds, "right")
+
+    def _accumulate(self, rows: IntArray | int, columns: IntArray, parts: Rollups) -> None:
+        indices = rows * self._count.shape[1] + columns
         offsets = np.flatnonzero(np.concatenate(([True], indices[1:] != indices[:-1])))
         cells = indices[offsets]
         sums = np.where(parts.count > 0, parts.mean, 0.0) * _SUM_SCALE * parts.count
         with np.errstate(invalid="ignore"):
             for function, totals, values in (
                 (np.add, self._count, parts.count),
+                (np.add, self._invalid_count, parts.invalid_count),
                 (np.fmin, self._minimum, parts.minimum),
                 (np.fmax, self._maximum, parts.maximum),
                 (np.add, self._scaled_sum, sums),
@@ -159,14 +191,29 @@ class RollupQuery:
                 function.at(totals.ravel(), cells, function.reduceat(values, offsets))
 
 
-def _summarize_rows(symbols: IntArray) -> Rollups:
+def _mark_invalid(rollups: Rollups, is_invalid: BoolArray) -> Rollups:
+    """Return `rollups` with all the samples of the selected elements counted as invalid."""
+    minimum, mean, maximum = (
+        np.where(is_invalid, np.nan, statistic)
+        for statistic in (rollups.minimum, rollups.mean, rollups.maximum)
+    )
+    return Rollups(rollups.count * ~is_invalid, minimum, mean, maximum, rollups.count * is_invalid)
+
+
+def _summarize_rows(symbols: IntArray, error_bounds: Sequence[float]) -> Rollups:
     # Values are proportional to quantizer indices, so most rows need no conversion.
     lowest, highest = symbols.min(axis=1), symbols.max(axis=1)
     count = np.full(len(symbols), symbols.shape[1])
-    minimum, maximum = reconstruct_values(lowest), reconstruct_values(highest)
-    scaled_sum = symbols.sum(axis=1) * (STEP * _SUM_SCALE)
+    minimum, maximum = (
+        reconstruct_runs(extremes, error_bounds, np.ones_like(count))
+        for extremes in (lowest, highest)
+    )
+    steps = np.array([compute_step(error_bound) for error_bound in error_bounds])
+    scaled_sum = symbols.sum(axis=1) * (steps * _SUM_SCALE)
     rows = np.flatnonzero((lowest <= -INDEX_LIMIT) | (highest >= INDEX_LIMIT))
-    values = reconstruct_values(symbols[rows])
+    row_bounds = [error_bounds[row] for row in rows.tolist()]
+    values = reconstruct_runs(symbols[rows].ravel(), row_bounds, count[rows])
+    values = values.reshape(-1, symbols.shape[1])
     count[rows] -= np.isnan(values).sum(axis=1)
     minimum[rows], maximum[rows] = np.fmin.reduce(values, axis=1), np.fmax.reduce(values, axis=1)
     with np.errstate(invalid="ignore"):
@@ -180,4 +227,4 @@ def _build_rollups(
     with np.errstate(invalid="ignore", over="ignore"):
         # Rounding could otherwise put the mean of equal values outside their range.
         mean = np.clip(scaled_sum / count / _SUM_SCALE, minimum, maximum)
-    return Rollups(count, minimum, mean, maximum)
+    return Rollups(count, minimum, mean, maximum, np.zeros_like(count))

@@ -23,7 +23,10 @@ from rokstad.storage.coverage import (
     list_periods,
 )
 
+# The version of a segment's index and of a link's manifest.
 ARCHIVE_VERSION = 1
+# The version of the Parquet files. Version 1 lacks `error_bound`, which only other tools read.
+PARQUET_VERSION = 2
 TILE_ADDRESSES = 32
 PAGE_ROWS = 4 * HOUR_SECONDS
 OFFSET_TYPE = "<i8"
@@ -42,7 +45,7 @@ def _build_schema(**column_types: pa.DataType) -> pa.Schema:
     return pa.schema(pa.field(*item, nullable=False) for item in (key_types | column_types).items())
 
 
-READINGS_SCHEMA = _build_schema(symbol=pa.int64())
+READINGS_SCHEMA = _build_schema(symbol=pa.int64(), error_bound=pa.float64())
 ROLLUPS_SCHEMA = _build_schema(
     address=pa.int64(),
     count=pa.int64(),

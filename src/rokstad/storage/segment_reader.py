@@ -103,10 +103,11 @@ class SegmentReader:
             [batch] = table.combine_chunks().to_batches()
             starts = _view_array(batch["timestamp"], np.int64) // MILLISECONDS
             row_addresses = _view_array(batch["address"], np.int64)
-            rollups = Rollups(
-                _view_array(batch["count"], np.int64),
-                *(_view_array(batch[name], np.float64) for name in ("minimum", "mean", "maximum")),
+            counts = _view_array(batch["count"], np.int64)
+            minimum, mean, maximum = (
+                _view_array(batch[name], np.float64) for name in ("minimum", "mean", "maximum")
             )
+            rollups = Rollups(counts, minimum, mean, maximum, np.zeros_like(counts))
             for address in selected:
                 rows = slice(*row_addresses.searchsorted([address, address + 1]))
                 yield address, starts[rows], rollups[rows]

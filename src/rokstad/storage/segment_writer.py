@@ -27,6 +27,7 @@ from rokstad.storage.segment import (
     MILLISECONDS,
     OFFSET_TYPE,
     PAGE_ROWS,
+    PARQUET_VERSION,
     READINGS_SCHEMA,
     READINGS_SUFFIX,
     ROLLUPS_SCHEMA,
@@ -60,6 +61,7 @@ def write_segment(directory: Path, plan: SegmentPlan, read_tile: TileSource, now
     """Write, sync and read back the files of a segment."""
     link, sensors, (start, end), coverage = plan
     sensor_ids = [sensor.sensor_id for sensor in sensors]
+    error_bounds = [sensor.error_bound for sensor in sensors]
     if (address := max(coverage)) >= len(sensor_ids):
         raise StorageError(f"the inventory has no sensor for {link=}, {address=}")
     first_hour = np.datetime64(start // HOUR_SECONDS, "h")
@@ -72,7 +74,7 @@ def write_segment(directory: Path, plan: SegmentPlan, read_tile: TileSource, now
         _open_writer(rollups_path, ROLLUPS_SCHEMA, link) as rollups_writer,
     ):
         for first_address, tiles in itertools.groupby(list_tiles(coverage), key=itemgetter(0)):
-            builder = _TableBuilder(first_address, sensor_ids)
+            builder = _TableBuilder(first_address, sensor_ids, error_bounds)
             for tile in tiles:
                 runs = list_tile_runs(coverage, tile)
                 symbols = read_tile(tile, runs)
@@ -103,7 +105,10 @@ def write_segment(directory: Path, plan: SegmentPlan, read_tile: TileSource, now
 class _TableBuilder:
     """Builds the row groups of the tiles that begin at one address."""
 
-    def __init__(self, first_address: int, sensor_ids: Sequence[str]) -> None:
+    def __init__(
+        self, first_address: int, sensor_ids: Sequence[str], error_bounds: Sequence[float]
+    ) -> None:
+        self._error_bounds = error_bounds
         self._first_address = first_address
         self._dictionary = pa.array(
             sensor_ids[first_address : first_address + TILE_ADDRESSES], pa.string()
@@ -112,7 +117,7 @@ class _TableBuilder:
 
     def add_tile(self, runs: Sequence[SensorRange], symbols: IntArray) -> pa.Table:
         """Keep the tile's rollups, and return its readings."""
-        addresses, starts, rollups = compute_rollups(runs, symbols)
+        addresses, starts, rollups = compute_rollups(runs, symbols, self._error_bounds)
         self._rollup_columns.append(
             [starts, addresses, rollups.count, rollups.minimum, rollups.mean, rollups.maximum]
         )
@@ -124,7 +129,9 @@ class _TableBuilder:
             ]
         )
         sensor_ids = self._encode_sensor_ids(run_addresses, run_ends - run_starts)
-        return pa.Table.from_arrays([sensor_ids, timestamps, symbols], schema=READINGS_SCHEMA)
+        run_bounds = np.array([self._error_bounds[run[0]] for run in runs], np.float64)
+        columns = [sensor_ids, timestamps, symbols, run_bounds.repeat(run_ends - run_starts)]
+        return pa.Table.from_arrays(columns, schema=READINGS_SCHEMA)
 
     def write_rollups(self, writer: pq.ParquetWriter, period_seconds: int) -> list[Range]:
         """Write the kept rollups by address, and return the address range of each row group."""
@@ -163,7 +170,7 @@ def _open_writer(path: Path, schema: pa.Schema, link: str) -> pq.ParquetWriter:
         path,
         schema,
         compression="zstd",
-        use_dictionary=["sensor_id", "minimum", "maximum"],
+        use_dictionary=["sensor_id", "error_bound", "minimum", "maximum"],
         column_encoding=dict.fromkeys(integer_columns, "DELTA_BINARY_PACKED"),
         write_statistics=["sensor_id", "timestamp"],
         write_page_checksum=True,
@@ -172,5 +179,5 @@ def _open_writer(path: Path, schema: pa.Schema, link: str) -> pq.ParquetWriter:
         write_batch_size=PAGE_ROWS,
         max_rows_per_page=PAGE_ROWS,
     )
-    writer.add_key_value_metadata({"rokstad.version": str(ARCHIVE_VERSION), "rokstad.link": link})
+    writer.add_key_value_metadata({"rokstad.version": str(PARQUET_VERSION), "rokstad.link": link})
     return writer

@@ -10,6 +10,7 @@ import structlog
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import Block, LinkSummary, Record, StateRecord
 from rokstad.storage.archive import Archive
@@ -173,21 +174,20 @@ class Store:
     def read_rollups(
         self,
         link: str,
-        addresses: Sequence[int],
-        start: int,
-        end: int,
-        step: int,
+        sensors: Sequence[SensorInfo],
+        edges: IntArray,
         excluded: Coverage | None = None,
     ) -> Rollups:
-        """Return statistics of the stored readings per `step` seconds from `start` to `end`.
+        """Return statistics of the stored, valid readings between adjacent seconds of `edges`.
 
         The seconds of `excluded` are not counted.
         """
-        requested = subtract_coverage({item: [(start, end)] for item in addresses}, excluded or {})
+        period = int(edges[0]), int(edges[-1])
+        requested = subtract_coverage({each.address: [period] for each in sensors}, excluded or {})
         covered = self._clip_to_coverage(
             link, [(address, *part) for address, parts in requested.items() for part in parts]
         )
-        query = RollupQuery(addresses, start, end, step, covered)
+        query = RollupQuery(sensors, edges, covered)
         with self.handle_damage(link):
             self.archive.fill_rollups(link, query)
         for runs in query.iterate_remaining_runs():

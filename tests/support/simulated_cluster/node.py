@@ -192,7 +192,7 @@ class SimulatedNode(Process):
     def _handle_event(self, event: events.Event) -> None:
         match event:
             case events.OwnershipStarted():
-                self.sources[event.link] = LinkSource(event.owned.summary)
+                self.sources[event.link] = LinkSource(event.owned.summary, event.owned.sensors)
             case events.OwnershipEnded():
                 del self.sources[event.link]
             case events.RecordsCommitted(records=[]):

@@ -16,6 +16,7 @@ from rokstad.server.api.authentication import AuthenticationMiddleware
 from rokstad.server.api.limits import MAX_BODY_BYTES
 from rokstad.server.api.overview import create_overview_router, create_probe_router
 from rokstad.server.api.readings import create_readings_router
+from rokstad.server.api.request_shape import RequestShapeMiddleware
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
 
@@ -50,6 +51,7 @@ def create_app(
     """Return the application, with `routers` behind the same authentication and limits."""
     # The interactive documentation pages would load scripts from the internet.
     app = FastAPI(title="Rokstad", version="1", docs_url=None, redoc_url=None)
+    app.add_middleware(RequestShapeMiddleware)
     app.add_middleware(RequestBodyLimitMiddleware, max_body_size=MAX_BODY_BYTES)
     app.add_middleware(AuthenticationMiddleware, context=context)
     app.add_middleware(CancellationMiddleware)

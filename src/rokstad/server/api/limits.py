@@ -15,12 +15,15 @@ LARGE_RESULT_ROWS = 100_000
 PREFETCH_BYTES, EXCLUSIVE_PREFETCH_BYTES = 3 << 20, 12 << 20
 # The sum over running queries of the sensors that each selects, which their memory follows.
 MAX_QUERIED_SENSORS = 250_000
-MAX_SELECTOR_VALUES = 10_000
 MAX_STEP_SECONDS = 366 * 86_400
 # A Parquet footer is built in the node's memory, and reaches about 15 MiB at this size.
 MAX_PARQUET_ROWS = 500_000_000
 MAX_HEADER_BYTES = 64 << 10
 MAX_BODY_BYTES = 4 << 20
+# The number of values in a JSON body. Parsing takes about 100 bytes for each.
+MAX_BODY_VALUES = 100_000
+# The number of names in a query string, or of keys in one object of a JSON body.
+MAX_FIELD_COUNT = 256
 # A consumer that accepts no data for this long is disconnected.
 SEND_TIMEOUT_SECONDS = 60.0
 

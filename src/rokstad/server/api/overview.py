@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Annotated, TypeVar
 
 from fastapi import APIRouter, Query, Response
@@ -48,7 +49,8 @@ def create_overview_router(
         """The inventory, with each sensor's mode, rate version and age."""
         sensors = await admission.admit_query(reservations, parameters)
         request = SurveyRequest(group_addresses(sensors), is_partial=True)
-        return await answer_survey(calls.SENSORS, request, sensors, overview.build_sensor_list)
+        build_body = partial(overview.build_sensor_list, max_age=context.configuration.max_age)
+        return await answer_survey(calls.SENSORS, request, sensors, build_body)
 
     @router.get("/latest", response_model=views.LatestList)
     async def get_latest(
@@ -57,13 +59,18 @@ def create_overview_router(
         """Each sensor's newest verified reading, even while older ones are being backfilled."""
         sensors = await admission.admit_query(reservations, parameters)
         request = SurveyRequest(group_addresses(sensors), is_partial=parameters.partial)
-        return await answer_survey(calls.LATEST, request, sensors, overview.build_latest_list)
+        build_body = partial(
+            overview.build_latest_list,
+            max_age=context.configuration.max_age,
+            annotations=delivery.get_annotations(),
+        )
+        return await answer_survey(calls.LATEST, request, sensors, build_body)
 
     @router.get("/gaps", response_model=views.GapList)
     async def get_gaps(
         parameters: Annotated[GapParameters, Query()], reservations: Reservations
     ) -> Response:
-        """The undecoded and lost ranges before each sensor's newest reading."""
+        """The undecoded and lost ranges before each sensor's newest reading or its retirement."""
         start, end = parse_time_range(parameters.start, parameters.end)
         sensors = await admission.admit_query(reservations, parameters)
         request = SurveyRequest(group_addresses(sensors), start, end, parameters.partial)

@@ -3,7 +3,7 @@
 An unknown parameter is refused: a misspelled selector would otherwise select the whole fleet.
 """
 
-from typing import Annotated, Literal, Self
+from typing import Annotated, Literal, Self, get_origin
 
 from fastapi.datastructures import QueryParams
 from fastapi.exceptions import RequestValidationError
@@ -11,13 +11,18 @@ from pydantic import BaseModel, ConfigDict, Field, ValidationError
 
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor
 from rokstad.delivery.formats import ResultFormat
-from rokstad.delivery.selection import Selection
+from rokstad.delivery.grids import CalendarGrid, CalendarUnit, FixedGrid, Grid
+from rokstad.delivery.schemas import OptionalColumn, State
+from rokstad.delivery.selection import MAX_SELECTOR_VALUES, Selection
 from rokstad.delivery.text import CsvDialect
 from rokstad.delivery.times import parse_time, parse_time_range
 from rokstad.errors import InvalidInputError
-from rokstad.server.api.limits import MAX_SELECTOR_VALUES, MAX_STEP_SECONDS
+from rokstad.server.api.limits import MAX_STEP_SECONDS
 
-_Selector = Annotated[list[str], Field(max_length=MAX_SELECTOR_VALUES, fail_fast=True)]
+_LIST_FIELD = Field(max_length=MAX_SELECTOR_VALUES, fail_fast=True)
+_Selector = Annotated[list[str], _LIST_FIELD]
+_Columns = Annotated[list[OptionalColumn], _LIST_FIELD, Field(description="Columns to add.")]
+_StepSeconds = Annotated[int, Field(ge=1, le=MAX_STEP_SECONDS)]
 
 
 class SelectionParameters(BaseModel):
@@ -28,20 +33,27 @@ class SelectionParameters(BaseModel):
     sensor: _Selector = []
     link: _Selector = []
     dam: _Selector = []
+    kind: _Selector = []
 
     def merge_query(self, query: QueryParams) -> Self:
         """Return these parameters of a POST body, completed by those of the query string."""
-        values = {
-            name: query.getlist(name) if name in SelectionParameters.model_fields else value
-            for name, value in query.items()
-        }
+        values: dict[str, object] = dict(query)
+        for name, field in type(self).model_fields.items():
+            if name in query and get_origin(field.annotation) is list:
+                values[name] = query.getlist(name)
+        for name, value in self.model_dump(exclude_unset=True).items():
+            if value == []:  # It would otherwise equal an omitted selector, and select everything.
+                raise InvalidInputError(f"{name} must be omitted or have a value, got []")
+            values[name] = value
         try:
-            return self.model_validate(values | self.model_dump(exclude_unset=True))
+            return self.model_validate(values)
         except ValidationError as error:
             raise RequestValidationError(error.errors()) from error
 
     def build_selection(self) -> Selection:
-        return Selection(tuple(self.sensor), tuple(self.link), tuple(self.dam))
+        return Selection(
+            tuple(self.sensor), tuple(self.link), tuple(self.dam), kinds=tuple(self.kind)
+        )
 
 
 class RangeParameters(SelectionParameters):
@@ -67,9 +79,24 @@ class ReadingParameters(RangeParameters):
     format: ResultFormat = ResultFormat.JSON
     dialect: CsvDialect = CsvDialect.STANDARD
     compression: Literal["zstd"] | None = Field(None, description="Of the buffers of `arrow`.")
-    step: int | None = Field(None, ge=1, le=MAX_STEP_SECONDS, description="Seconds per interval.")
+    step: _StepSeconds | CalendarUnit | None = Field(
+        None, description="Seconds per interval, or a calendar unit."
+    )
+    timezone: str | None = Field(None, description="Of a calendar `step`. Default: UTC.")
+    state: Annotated[list[State], _LIST_FIELD] = []
+    column: _Columns = []
     after_sensor: str | None = Field(None, description="The sensor of the last row received.")
     after_time: str | None = Field(None, description="The timestamp of the last row received.")
+
+    def build_grid(self) -> Grid | None:
+        """Return the intervals of `step`, or None for a row per reading."""
+        if self.step is not None and (self.state or self.column):
+            raise InvalidInputError("state and column must be omitted if step is given")
+        if isinstance(self.step, str):
+            return CalendarGrid(self.step, "UTC" if self.timezone is None else self.timezone)
+        if self.timezone is not None:
+            raise InvalidInputError(f"timezone needs step 'day' or 'month', got {self.step}")
+        return None if self.step is None else FixedGrid(self.step)
 
     def parse_last_row(self) -> tuple[str, int] | None:
         """Return the sensor id and second of the row after which the result continues."""
@@ -86,6 +113,7 @@ class StreamParameters(SelectionParameters):
     start: str | None = Field(None, description="RFC 3339 or 'latest'. Default: the series start.")
     cursor: str | None = Field(None, description="Resumes a stream, with its selection.")
     format: Literal["ndjson", "arrow"] = "ndjson"
+    column: _Columns = []
 
     def build_cursor(self) -> Cursor:
         selection = self.build_selection()
@@ -94,5 +122,5 @@ class StreamParameters(SelectionParameters):
             return Cursor(selection, start)
         cursor = decode_cursor(self.cursor)
         if selection not in (Selection(), cursor.selection):
-            raise InvalidInputError("sensor, link and dam must be omitted or equal the cursor's")
+            raise InvalidInputError("the selectors must be omitted or equal the cursor's")
         return cursor

@@ -8,7 +8,7 @@ from fastapi import APIRouter, Query, Request, Response
 
 from rokstad.delivery import formats
 from rokstad.delivery.query import QueryPlan
-from rokstad.delivery.schemas import READING_SCHEMA, ROW_COUNT_HEADER, get_result_schema
+from rokstad.delivery.schemas import ROW_COUNT_HEADER, get_result_schema, get_stream_schema
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
 from rokstad.server.api.admission import Admission, Reservations
@@ -73,9 +73,10 @@ async def _answer_query(
     reservations: ExitStack,
 ) -> Response:
     start, end = parse_time_range(parameters.start, parameters.end)
-    last_row = parameters.parse_last_row()
+    last_row, grid = parameters.parse_last_row(), parameters.build_grid()
+    schema = get_result_schema(grid, parameters.column)
     sensors = await admission.admit_query(reservations, parameters)
-    plan = await delivery.plan_query(sensors, start, end, parameters.step)
+    plan = await delivery.plan_query(sensors, start, end, grid, schema, parameters.state)
     workers = delivery.query_workers
     if last_row is not None:
         await workers.run_function(plan.skip_rows, await delivery.get_catalog(), *last_row)
@@ -91,12 +92,12 @@ async def _answer_query(
     )
     encoder = formats.create_encoder(
         parameters.format,
-        get_result_schema(parameters.step),
+        schema,
         parameters.dialect,
         is_ascii=is_ascii,
         arrow_compression=parameters.compression,
     )
-    headers = {ROW_COUNT_HEADER: str(row_count)}
+    headers = {} if parameters.state else {ROW_COUNT_HEADER: str(row_count)}
     if parameters.format is not formats.ResultFormat.JSON:
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
     chunks = prefetch_chunks(_encode_result(delivery, plan, encoder), prefetch_bytes)
@@ -110,11 +111,12 @@ async def _answer_stream(
     reservations: ExitStack,
 ) -> Response:
     admission.admit_stream(reservations)
-    batches = delivery.follow_stream(parameters.build_cursor())
+    schema = get_stream_schema(parameters.column)
+    batches = delivery.follow_stream(parameters.build_cursor(), schema)
     # An invalid cursor or selection raises here, before the status line is sent.
     first_batch = await anext(batches)
     is_arrow = parameters.format == "arrow"
-    encoder = formats.ArrowEncoder(READING_SCHEMA) if is_arrow else formats.NdjsonEncoder()
+    encoder = formats.ArrowEncoder(schema) if is_arrow else formats.NdjsonEncoder()
     chunks = _encode_stream(delivery.stream_workers, first_batch, batches, encoder)
     return ChunkedResponse(chunks, encoder.media_type, {"X-Accel-Buffering": "no"})
 

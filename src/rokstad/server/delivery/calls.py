@@ -22,17 +22,17 @@ SURVEY_TIMEOUT_SECONDS = 3.0
 _RETRY_DELAY_SECONDS = 0.25
 
 
-POLL = Call("delivery/1/poll", messages.PollRequest, dict[str, messages.LinkDelta])
-READ = Call("delivery/1/read", messages.ReadRequest, bytes)
-EXTENTS = Call("delivery/1/extents", messages.SurveyRequest, dict[str, dict[int, Range]])
-GAPS = Call("delivery/1/gaps", messages.SurveyRequest, dict[str, list[messages.GapReport]])
+POLL = Call("delivery/2/poll", messages.PollRequest, dict[str, messages.LinkDelta])
+READ = Call("delivery/2/read", messages.ReadRequest, bytes)
+EXTENTS = Call("delivery/2/extents", messages.SurveyRequest, dict[str, dict[int, Range]])
+GAPS = Call("delivery/2/gaps", messages.SurveyRequest, dict[str, list[messages.GapReport]])
 LATEST = Call(
-    "delivery/1/latest", messages.SurveyRequest, dict[str, dict[int, messages.LatestReport]]
+    "delivery/2/latest", messages.SurveyRequest, dict[str, dict[int, messages.LatestReport]]
 )
 SENSORS = Call(
-    "delivery/1/sensors", messages.SurveyRequest, dict[str, dict[int, messages.SensorReport]]
+    "delivery/2/sensors", messages.SurveyRequest, dict[str, dict[int, messages.SensorReport]]
 )
-NODE = Call("delivery/1/node", type(None), messages.NodeReport)
+NODE = Call("delivery/2/node", type(None), messages.NodeReport)
 
 
 def group_by_owner(links: Iterable[str], owners: Mapping[str, str]) -> dict[str, list[str]]:

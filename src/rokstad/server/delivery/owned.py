@@ -13,13 +13,14 @@ from rokstad.cluster.events import (
     OwnershipStarted,
     RecordsCommitted,
 )
+from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
 
-# How long a stream waits for the last readings of a moved or replaced sensor, in units of max_age.
-_SUPERSEDED_WAIT_FACTOR = 10
+# How long a query waits for a silent sensor to report its first sample, in units of max_age.
+_SILENCE_FACTOR = 10
 
 
 @dataclass
@@ -28,9 +29,15 @@ class ServedLink:
 
     owned: OwnedLink
     source: LinkSource
+    latest: LatestSamples
     has_quorum: bool = True
     _sampled_second: int | None = None
     _sampled_at: float = field(default_factory=time.monotonic)
+
+    @property
+    def is_vouched(self) -> bool:
+        """Whether the summary is known to have everything that was acknowledged until recently."""
+        return self.owned.is_vouched and self.has_quorum
 
     def sample_idle_seconds(self) -> float:
         """Return the time since a call first saw the current link time."""
@@ -45,12 +52,12 @@ class ServedLink:
             return int(time.time())
         return self.owned.second + int(self.sample_idle_seconds())
 
-    def compute_closing_second(self, max_age: int) -> int:
-        """Return the second before which a superseded installation is no longer waited for."""
-        if not (self.owned.is_vouched and self.has_quorum):
+    def compute_silence_threshold(self, max_age: int) -> int:
+        """Return the second before which a series must end for its sensor to count as silent."""
+        if not self.is_vouched:
             return MIN_SECOND
         second = self.source.get_link_end() if self.owned.second is None else self.owned.second
-        return second + int(self.sample_idle_seconds()) - _SUPERSEDED_WAIT_FACTOR * max_age
+        return second + int(self.sample_idle_seconds()) - _SILENCE_FACTOR * max_age
 
 
 class ServedLinks:
@@ -80,7 +87,8 @@ class ServedLinks:
                 else:
                     source.scan_summary()
             case OwnershipStarted():
-                self.links[event.link] = ServedLink(event.owned, LinkSource(event.owned.summary))
+                source = LinkSource(event.owned.summary, event.owned.sensors)
+                self.links[event.link] = ServedLink(event.owned, source, LatestSamples(source))
             case OwnershipEnded():
                 self.links.pop(event.link, None)
             case _:

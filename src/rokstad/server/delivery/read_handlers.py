@@ -5,7 +5,7 @@ import time
 
 from rokstad.delivery import reader
 from rokstad.delivery.messages import LinkDelta, PollRequest, ReadRequest
-from rokstad.delivery.source import SpanPlan
+from rokstad.delivery.series import SpanPlan
 from rokstad.errors import UnavailableError
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
@@ -34,7 +34,7 @@ class ReadHandlers:
     async def _answer_poll(self, request: PollRequest) -> dict[str, LinkDelta]:
         deadline = time.monotonic() + request.wait_seconds
         deltas, reads = self._plan_poll(request)
-        while not reads and not any(delta.blocks for delta in deltas.values()):
+        while not reads and not any(each.blocks or each.completed for each in deltas.values()):
             if not await self._served.wait_for_change(request.links, deadline - time.monotonic()):
                 break
             deltas, reads = self._plan_poll(request)
@@ -55,17 +55,15 @@ class ReadHandlers:
         deltas, reads, remaining_rows = {}, {}, request.max_rows
         for link in links:
             served = self._served.links[link]
-            closed_before = served.compute_closing_second(self._context.configuration.max_age)
             deltas[link], plans, row_count = served.source.plan_poll(
-                request.links[link], remaining_rows, closed_before
+                request.links[link], remaining_rows, is_vouched=served.is_vouched
             )
             remaining_rows -= row_count
             if plans:
                 reads[link] = plans
             elif not served.has_quorum and not deltas[link].blocks:
-                del deltas[
-                    link
-                ]  # "Nothing new" may be false: another node may own the link by now.
+                # "Nothing new" may be false: another node may own the link by now.
+                del deltas[link]
         return deltas, reads
 
     async def _answer_read(self, request: ReadRequest) -> bytes:

@@ -9,9 +9,13 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
+from rokstad.delivery.annotations import Annotation, AnnotationIndex
+from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.grids import Grid
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.query import Page, QueryPlan
+from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, group_addresses
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.views import Checkpoint
@@ -24,6 +28,7 @@ from rokstad.server.delivery.polling import OwnerPoller
 from rokstad.server.delivery.read_handlers import ReadHandlers
 from rokstad.server.delivery.survey_handlers import SurveyHandlers
 from rokstad.server.delivery.workers import WorkerPool
+from rokstad.server.documents import Document, DocumentHandle
 
 # Slightly longer than the tick of a link, so that a live stream needs no empty batches.
 _HEARTBEAT_SECONDS = 1.1
@@ -38,6 +43,12 @@ class CheckpointedBatch:
     checkpoint: Checkpoint
 
 
+class AnnotationLog(Document, frozen=True):
+    """All flags and notes, including undone ones, in the order of their creation."""
+
+    annotations: tuple[Annotation, ...] = ()
+
+
 class DeliveryService:
     """Answers other nodes for the links owned here, and local consumers for all links."""
 
@@ -48,6 +59,8 @@ class DeliveryService:
         self._context = context
         self.served = ServedLinks(context, collection)
         self._catalog = Catalog({}, 0)
+        self.annotation_log = DocumentHandle(context, "annotations", AnnotationLog)
+        self._indexed_log, self._annotation_index = AnnotationLog(), AnnotationIndex()
         self._stream_count = 0
         self._catalog_lock = asyncio.Lock()
         ReadHandlers(context, self.served, self.stream_workers, self.query_workers)
@@ -70,7 +83,15 @@ class DeliveryService:
                 )
             return self._catalog
 
-    async def follow_stream(self, cursor: Cursor) -> AsyncGenerator[CheckpointedBatch, None]:
+    def get_annotations(self) -> AnnotationIndex:
+        """Return the flags and notes that are in effect."""
+        if (log := self.annotation_log.get_value()) is not self._indexed_log:
+            self._indexed_log, self._annotation_index = log, AnnotationIndex(log.annotations)
+        return self._annotation_index
+
+    async def follow_stream(
+        self, cursor: Cursor, schema: pa.Schema = READING_SCHEMA
+    ) -> AsyncGenerator[CheckpointedBatch, None]:
         """Yield the readings after `cursor` indefinitely.
 
         The first batch is empty and comes at once. An idle stream has an empty batch per second.
@@ -78,12 +99,14 @@ class DeliveryService:
         while True:
             catalog = await self.get_catalog()
             stream = await self.stream_workers.run_function(OrderedStream, cursor, catalog)
-            yield CheckpointedBatch(stream.apply_deltas({}), stream.build_checkpoint())
+            readings = stream.apply_deltas({}, RowOptions(schema))
+            yield CheckpointedBatch(readings, stream.build_checkpoint())
             with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
                 heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
                 while catalog is await self.get_catalog():
                     deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
-                    readings = stream.apply_deltas(deltas)
+                    options = RowOptions(schema, annotations=self.get_annotations())
+                    readings = stream.apply_deltas(deltas, options)
                     if readings.num_rows or time.monotonic() >= heartbeat_at:
                         heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
                         checkpoint = stream.build_checkpoint(poller.unavailable_links)
@@ -91,13 +114,25 @@ class DeliveryService:
             cursor = stream.get_cursor()
 
     async def plan_query(
-        self, sensors: Sequence[SensorInfo], start: int, end: int, step: int | None
+        self,
+        sensors: Sequence[SensorInfo],
+        start: int,
+        end: int,
+        grid: Grid | None,
+        schema: pa.Schema = READING_SCHEMA,
+        states: Sequence[State] = (),
     ) -> QueryPlan:
-        """Return the plan of a query, or raise UnavailableError if it has no full answer."""
+        """Return the plan of a query, or raise UnavailableError if it has no full answer.
+
+        With `grid`, the rows have `INTERVAL_SCHEMA`. Otherwise `schema` and `states` apply.
+        """
         addresses = await self.query_workers.run_function(group_addresses, sensors)
         request = SurveyRequest(addresses, start, end)
         extents = await calls.survey_owners(self._context, calls.EXTENTS, request)
-        return await self.query_workers.run_function(QueryPlan, sensors, extents, step)
+        options = RowOptions(schema, states, self.get_annotations())
+        return await self.query_workers.run_function(
+            QueryPlan, sensors, extents, (start, end), grid, options
+        )
 
     async def execute_query(self, plan: QueryPlan) -> AsyncGenerator[pa.RecordBatch, None]:
         """Yield the rows of `plan`, or raise UnavailableError at the first unreadable page."""

@@ -4,8 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Iterable
 
-from rokstad.codec.packing import unpack_symbols
-from rokstad.codec.quantizer import reconstruct_values
+from rokstad.cluster.events import OwnedLink
 from rokstad.delivery import reader
 from rokstad.delivery.messages import (
     GapReport,
@@ -15,6 +14,7 @@ from rokstad.delivery.messages import (
     SensorReport,
     SurveyRequest,
 )
+from rokstad.delivery.overview import compute_delay
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import Range
 from rokstad.server.collection import CollectionService
@@ -52,26 +52,21 @@ class SurveyHandlers:
         calls.NODE.register_handler(context.transport, self._answer_node)
 
     async def _answer_extents(self, request: SurveyRequest) -> dict[str, dict[int, Range]]:
-        configuration, extents = self._context.configuration, {}
+        max_age, extents = self._context.configuration.max_age, {}
         async for link, served in self._iterate_answerable(request):
-            sensors, addresses = configuration.links.get(link, ()), request.addresses[link]
-            closed_before = served.compute_closing_second(configuration.max_age)
-            # The sender can have a newer inventory. It then repeats the request.
-            if max(addresses, default=0) < len(sensors):
-                extents[link] = {
-                    address: served.source.find_extent(
-                        sensors[address], request.start, request.end, closed_before
-                    )
-                    for address in addresses
-                }
+            silent_before = served.compute_silence_threshold(max_age)
+            extents[link] = {
+                series.sensor.address: series.find_extent(request.start, request.end, silent_before)
+                for series in map(served.source.get_series, request.addresses[link])
+            }
         return extents
 
     async def _answer_gaps(self, request: SurveyRequest) -> dict[str, list[GapReport]]:
         return {
             link: [
                 gap
-                for address in request.addresses[link]
-                for gap in served.source.list_gaps(address, request.start, request.end)
+                for series in map(served.source.get_series, request.addresses[link])
+                for gap in series.list_gaps(request.start, request.end, served.estimate_second())
             ]
             async for link, served in self._iterate_answerable(request)
         }
@@ -109,10 +104,14 @@ class SurveyHandlers:
             yield item
 
     async def _confirm_link(self, link: str, request: SurveyRequest) -> ServedLink | None:
-        served = self._served.links.get(link)
-        if served is None or request.is_partial:
-            return served
-        if served.source.is_fully_covered(request.addresses[link], request.start, request.end):
+        served, addresses = self._served.links.get(link), request.addresses[link]
+        # The sender can have a newer inventory. It then repeats the request.
+        if served is None or max(addresses, default=0) >= len(served.source.sensors):
+            return None
+        if request.is_partial or all(
+            series.is_fully_covered(request.start, request.end)
+            for series in map(served.source.get_series, addresses)
+        ):
             return served
         try:
             async with asyncio.timeout(_BARRIER_TIMEOUT_SECONDS):
@@ -124,40 +123,30 @@ class SurveyHandlers:
     async def _read_latest(
         self, served: ServedLink, addresses: list[int]
     ) -> dict[int, LatestReport]:
-        blocks, plans = [], []
-        for address in addresses:
-            if block := served.source.find_newest_block(address):
-                blocks.append(block)
-            elif (second := served.source.get_newest_second(address)) is not None:
-                plans.append(served.source.plan_span((address, second, second + 1)))
-        if plans:
-            blocks += await self._workers.run_function(
+        reports: dict[int, LatestReport] = {}
+        while True:
+            ready, plans = served.latest.plan_reads(addresses, served.estimate_second())
+            reports |= ready
+            if not plans:
+                return reports
+            blocks = await self._workers.run_function(
                 reader.read_blocks, self._context.store, served.owned.link, plans
             )
-        values = reconstruct_values(unpack_symbols([block.payload for block in blocks]))
-        now, reports, index = served.estimate_second(), {}, -1
-        for block in blocks:
-            index += block.end - block.start
-            second = block.end - 1
-            reports[block.address] = LatestReport(
-                second, float(values[index]), max(0, now - second)
-            )
-        return reports
+            for plan, block in zip(plans, blocks, strict=True):
+                served.latest.examine_block(block, plan.list_covered())
+            addresses = [address for address in addresses if address not in reports]
 
     def _report_link(self, served: ServedLink) -> LinkReport:
-        owned = served.owned
-        sensors = self._context.configuration.links.get(owned.link, ())
-        addresses = [sensor.address for sensor in sensors if sensor.valid_until is None]
-        seconds = [
-            each for each in map(served.source.get_newest_second, addresses) if each is not None
-        ]
+        owned, now = served.owned, served.estimate_second()
+        addresses = [sensor.address for sensor in owned.sensors if sensor.valid_until is None]
+        delays = (_measure_delay(owned, address, now) for address in addresses)
         drifting = owned.collector.state.drifting if owned.collector else set()
         return LinkReport(
             epoch=owned.epoch.number,
             is_recovered=owned.is_vouched,
             status=owned.collector.get_status() if owned.collector else None,
             gateway_idle_seconds=served.sample_idle_seconds(),
-            age=max(0, served.estimate_second() - min(seconds)) if seconds else None,
+            age=max((delay for delay in delays if delay is not None), default=None),
             drifting_count=len(drifting.intersection(addresses)),
         )
 
@@ -175,10 +164,14 @@ def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, Senso
     owned, now, reports = served.owned, served.estimate_second(), {}
     statuses = owned.collector.get_sensor_statuses() if owned.collector else []
     for address in addresses:
-        newest_second = served.source.get_newest_second(address)
         reports[address] = SensorReport(
             statuses[address] if address < len(statuses) else None,
             owned.summary.series_starts.get(address),
-            None if newest_second is None else max(0, now - newest_second),
+            _measure_delay(owned, address, now),
         )
     return reports
+
+
+def _measure_delay(owned: OwnedLink, address: int, now: int) -> int | None:
+    covered = owned.summary.covered.get(address)
+    return compute_delay(owned.sensors[address], now - covered[-1][1] + 1) if covered else None

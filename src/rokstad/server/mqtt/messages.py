@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from rokstad.delivery.schemas import get_stream_schema
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
@@ -17,9 +18,11 @@ from rokstad.protocol.link import MICROSECONDS
 
 PAYLOAD_VERSION = 1
 MAX_MESSAGE_READINGS = 600
+# The columns that `PayloadEncoder` reads.
+FEED_SCHEMA = get_stream_schema(["is_invalid"])
 
 # Upper bounds for a value with its comma, and for a payload without its id, unit and values.
-_MAX_VALUE_BYTES, _MAX_FIXED_BYTES = 25, 100
+_MAX_VALUE_BYTES, _MAX_FIXED_BYTES = 25, 120
 _SAFE_PUNCTUATION = "".join(set(string.punctuation) - set("/+#%"))
 
 
@@ -30,14 +33,15 @@ def format_topic(prefix: str, sensor: SensorInfo) -> str:
 
 
 class PayloadEncoder:
-    """Splits a batch of the stream into runs of consecutive seconds of one sensor and state."""
+    """Splits a batch into runs of consecutive seconds of one sensor, state and validity."""
 
     def __init__(self, readings: pa.RecordBatch) -> None:
         sensor_ids, self._states = readings["sensor_id"], readings["state"]
         self._seconds = readings["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS
         self._values = readings["value"].to_numpy(zero_copy_only=False)
+        self._is_invalid = readings["is_invalid"].to_numpy(zero_copy_only=False)
         is_boundary = np.ones(readings.num_rows + 1, np.bool_)
-        is_boundary[1:-1] = np.diff(self._seconds) != 1
+        is_boundary[1:-1] = (np.diff(self._seconds) != 1) | np.diff(self._is_invalid)
         for column in (sensor_ids, self._states):
             is_boundary[1:-1] |= np.diff(column.indices.to_numpy()) != 0
         self.row_ranges: dict[str, list[tuple[int, int]]] = defaultdict(list)
@@ -61,6 +65,7 @@ class PayloadEncoder:
                         "unit": sensor.unit,
                         "start": convert_to_datetime(int(self._seconds[index])),
                         "state": self._states[index].as_py(),
+                        "is_invalid": bool(self._is_invalid[index]),
                         "values": elements,
                     }
                 )

@@ -19,7 +19,7 @@ from rokstad.cluster.events import OwnedLink
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor, encode_cursor
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.selection import Selection, group_addresses
-from rokstad.delivery.times import MIN_SECOND
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import RokstadError, UnavailableError
 from rokstad.protocol.records import LinkSummary
 from rokstad.server.collection import CollectionService
@@ -29,6 +29,7 @@ from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.documents import DocumentHandle
 from rokstad.server.link_tasks import LinkTasks, write_owned_state
 from rokstad.server.mqtt.connection import BrokerConnection
+from rokstad.server.mqtt.messages import FEED_SCHEMA
 from rokstad.server.mqtt.settings import BrokerSettings, FeedSettings
 from rokstad.server.outbound import compute_retry_delay
 
@@ -118,12 +119,17 @@ class MqttService:
             return Cursor(selection, start)
         # Resolved now, since LATEST would move with each failover or failed connection.
         catalog = await self._delivery.get_catalog()
-        request = SurveyRequest(group_addresses(catalog.select_installations(selection)))
+        sensors = catalog.select_installations(selection)
+        request = SurveyRequest(group_addresses(sensors))
         latest = await calls.survey_owners(self._context, calls.LATEST, request)
         positions = {name: np.full(len(catalog.links[name]), MIN_SECOND) for name in latest}
-        for name, reports in latest.items():
-            for address, report in reports.items():
-                positions[name][address] = report.second + 1
+        resolved_ids: set[str] = set()
+        for sensor in reversed(sensors):
+            if sensor.sensor_id in resolved_ids:
+                positions[sensor.link][sensor.address] = MAX_SECOND
+            elif report := latest[sensor.link].get(sensor.address):
+                positions[sensor.link][sensor.address] = report.second + 1
+                resolved_ids.add(sensor.sensor_id)
         return Cursor(selection, MIN_SECOND, catalog.generation, positions)
 
     async def _publish_stream(
@@ -135,7 +141,7 @@ class MqttService:
         async with contextlib.AsyncExitStack() as stack:
             async with self._connect_lock:
                 connection = await stack.enter_async_context(BrokerConnection(broker, client_id))
-            batches = self._delivery.follow_stream(decode_cursor(position.cursor))
+            batches = self._delivery.follow_stream(decode_cursor(position.cursor), FEED_SCHEMA)
             stack.push_async_callback(batches.aclose)
             stored_cursor, deadline = position.cursor, time.monotonic()
             async for batch in batches:

@@ -1,0 +1,95 @@
+"""Divisions of time into numbered intervals: of a fixed length, or days and months of a zone."""
+
+from datetime import datetime
+from typing import Annotated, Literal
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import msgspec
+import numpy as np
+
+from rokstad.arrays import IntArray
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_to_datetime
+from rokstad.errors import InvalidInputError
+from rokstad.storage.coverage import DAY_SECONDS, expand_runs
+
+CalendarUnit = Literal["day", "month"]
+
+# `datetime` cannot represent a query's window around the first or the last second.
+_CALENDAR_MARGIN_SECONDS = 1000 * DAY_SECONDS
+
+
+class FixedGrid(msgspec.Struct, frozen=True, array_like=True, tag=0):
+    """Intervals of `step` seconds, of which interval 0 begins at the Unix second `origin`."""
+
+    step: Annotated[int, msgspec.Meta(ge=1)]
+    origin: int = 0
+
+    def find_index(self, second: int) -> int:
+        """Return the interval that contains `second`."""
+        return (second - self.origin) // self.step
+
+    def get_start(self, index: int) -> int:
+        """Return the first second of an interval."""
+        return self.origin + index * self.step
+
+    def list_starts(self, first_indices: IntArray, counts: IntArray) -> IntArray:
+        """Return the concatenated first seconds of runs of consecutive intervals."""
+        return expand_runs(self.origin + first_indices * self.step, counts, self.step)
+
+
+class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    """The days or months of the IANA time zone `zone`, whose lengths follow its clock changes."""
+
+    unit: CalendarUnit
+    zone: str
+
+    def __post_init__(self) -> None:
+        try:
+            ZoneInfo(self.zone)
+        except (ZoneInfoNotFoundError, ValueError, OSError):
+            raise InvalidInputError(
+                f"timezone must be an IANA name such as Europe/Oslo, got {self.zone[:80]!r}"
+            ) from None
+
+    @property
+    def step(self) -> int:
+        """The typical length of an interval in seconds."""
+        return DAY_SECONDS if self.unit == "day" else 30 * DAY_SECONDS
+
+    def find_index(self, second: int) -> int:
+        """Return the interval that contains `second`."""
+        second = max(second, MIN_SECOND + _CALENDAR_MARGIN_SECONDS)
+        second = min(second, MAX_SECOND - _CALENDAR_MARGIN_SECONDS)
+        local = convert_to_datetime(second).astimezone(ZoneInfo(self.zone))
+        index = local.toordinal() if self.unit == "day" else 12 * local.year + local.month - 1
+        # A clock that is set back across midnight shows the previous date again.
+        return index + (second >= self.get_start(index + 1))
+
+    def get_start(self, index: int) -> int:
+        """Return the first second of an interval."""
+        if self.unit == "day":
+            midnight = datetime.fromordinal(index)
+        else:
+            midnight = datetime(index // 12, index % 12 + 1, 1)
+        return int(midnight.replace(tzinfo=ZoneInfo(self.zone)).timestamp())
+
+    def list_starts(self, first_indices: IntArray, counts: IntArray) -> IntArray:
+        """Return the concatenated first seconds of runs of consecutive intervals."""
+        indices, inverse = np.unique(expand_runs(first_indices, counts, 1), return_inverse=True)
+        return np.array([self.get_start(index) for index in indices.tolist()], np.int64)[inverse]
+
+
+Grid = FixedGrid | CalendarGrid
+
+# The grid of results that have a row per reading.
+SECONDS = FixedGrid(1)
+
+
+def find_indices(grid: Grid, start: int, end: int) -> range:
+    """Return the intervals that the non-empty range `[start, end)` overlaps."""
+    return range(grid.find_index(start), grid.find_index(end - 1) + 1)
+
+
+def list_edges(grid: Grid, indices: range) -> IntArray:
+    """Return the first second of each interval of `indices`, and the end of the last."""
+    return grid.list_starts(np.array([indices.start]), np.array([len(indices) + 1]))

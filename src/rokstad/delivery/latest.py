@@ -1,0 +1,106 @@
+"""The search for each sensor's newest sample, which for a slow sensor precedes its newest second.
+
+No I/O: the caller reads the planned spans. Results are kept, so each second is examined once.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from rokstad.codec.packing import unpack_symbols
+from rokstad.codec.quantizer import MISSING, reconstruct_runs
+from rokstad.delivery.batches import LOST
+from rokstad.delivery.messages import LatestReport
+from rokstad.delivery.series import SpanPlan, StoredSeries
+from rokstad.delivery.source import LinkSource
+from rokstad.delivery.times import MIN_SECOND
+from rokstad.protocol.ranges import Range, add_range, subtract_ranges
+from rokstad.protocol.records import Block
+from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
+
+# A slow sensor's sample is reported until it is overdue by this long.
+_MAX_OVERDUE_SECONDS = DAY_SECONDS
+# The number of seconds, summed over all spans, at which one read takes no further span.
+_MAX_READ_SECONDS = 1 << 20
+
+
+@dataclass(slots=True)
+class _Search:
+    """The newest sample in the `examined` seconds of one sensor."""
+
+    second: int = MIN_SECOND
+    symbol: int = MISSING
+    examined: list[Range] = field(default_factory=list)
+
+
+class LatestSamples:
+    """The newest samples of one owned link."""
+
+    def __init__(self, source: LinkSource) -> None:
+        self._source = source
+        self._searches: dict[int, _Search] = defaultdict(_Search)
+
+    def plan_reads(
+        self, addresses: Iterable[int], now: int
+    ) -> tuple[dict[int, LatestReport], list[SpanPlan]]:
+        """Return the reports that are ready at link time `now`, and spans to read for the others.
+
+        An address without a verified second has neither.
+        """
+        found, plans, second_count = [], [], 0
+        for series in map(self._source.get_series, addresses):
+            if not series.covered:
+                continue
+            for block in reversed(self._source.get_recent_blocks(series.sensor.address)):
+                if block.end > self._searches[block.address].second + 1:
+                    self.examine_block(block, [(block.start, block.end)])
+            if (plan := self._plan_read(series)) is None:
+                found.append(series)
+            elif second_count < _MAX_READ_SECONDS:
+                plans.append(plan)
+                second_count += plan.end - plan.start
+        return self._build_reports(found, now), plans
+
+    def examine_block(self, block: Block, covered: Iterable[Range]) -> None:
+        """Take the symbols of a span, of which `covered` are verified."""
+        search, symbols = self._searches[block.address], unpack_symbols([block.payload])
+        indices = np.flatnonzero((symbols < MISSING) | (symbols > LOST))
+        if indices.size and (second := block.start + int(indices[-1])) > search.second:
+            search.second, search.symbol = second, int(symbols[indices[-1]])
+        for start, end in covered:
+            add_range(search.examined, start, end)
+        add_range(search.examined, MIN_SECOND, search.second)
+
+    def _plan_read(self, series: StoredSeries) -> SpanPlan | None:
+        start, end = _get_search_range(series)
+        examined = self._searches[series.sensor.address].examined
+        pending = subtract_ranges(clip_ranges(series.covered, start, end), examined)
+        if not pending:
+            return None
+        # Each read doubles the distance from the newest second.
+        read_end = pending[-1][1]
+        length = max(series.sensor.interval_seconds, end - read_end)
+        return series.plan_span(max(pending[0][0], read_end - length), read_end)
+
+    def _build_reports(self, found: list[StoredSeries], now: int) -> dict[int, LatestReport]:
+        seconds, symbols = [], []
+        for series in found:
+            search, (start, end) = self._searches[series.sensor.address], _get_search_range(series)
+            has_sample = start <= search.second < end
+            seconds.append(search.second if has_sample else end - 1)
+            symbols.append(search.symbol if has_sample else MISSING)
+        error_bounds = [series.sensor.error_bound for series in found]
+        values = reconstruct_runs(np.array(symbols, np.int64), error_bounds, [1] * len(found))
+        return {
+            series.sensor.address: LatestReport(second, value, max(0, now - second))
+            for series, second, value in zip(found, seconds, values.tolist(), strict=True)
+        }
+
+
+def _get_search_range(series: StoredSeries) -> Range:
+    """A sensor that samples every second reports its newest second, even if that has no sample."""
+    interval, end = series.sensor.interval_seconds, series.covered[-1][1]
+    length = 1 if interval == 1 else interval + _MAX_OVERDUE_SECONDS
+    return max(end - length, series.covered[0][0]), end

@@ -1,0 +1,133 @@
+"""The state of every second of an installation, from the inventory and the durable summary.
+
+An installation's series begins at `valid_from`, or without one at the device's first sample. It
+includes every stored reading, also those after `valid_until` that were acknowledged before the
+owner learned of that end. The seconds from `valid_from` to the first sample have no reading.
+"""
+
+from dataclasses import dataclass
+
+from rokstad.delivery.messages import GapReport
+from rokstad.delivery.selection import get_installed_range
+from rokstad.delivery.times import MIN_SECOND, convert_to_datetime
+from rokstad.errors import UnavailableError
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
+from rokstad.protocol.records import LinkSummary
+from rokstad.storage.summary import get_horizon
+
+
+@dataclass(frozen=True, slots=True)
+class SpanPlan:
+    """A snapshot of the durable state of a span, for a reader on another thread.
+
+    `uncovered` has no majority-durable block. It consists of `undecoded`, `lost`, and the seconds
+    before the device's first sample.
+    """
+
+    sensor: SensorInfo
+    start: int
+    end: int
+    uncovered: list[Range]
+    undecoded: list[Range]
+    lost: list[Range]
+
+    @property
+    def address(self) -> int:
+        return self.sensor.address
+
+    def list_covered(self) -> list[Range]:
+        """Return the seconds of the span that have a majority-durable block."""
+        return find_gaps(self.uncovered, self.start, self.end)
+
+
+class StoredSeries:
+    """A view of one installation in `summary`. It is valid until the summary changes."""
+
+    def __init__(self, sensor: SensorInfo, summary: LinkSummary) -> None:
+        self.sensor = sensor
+        self.covered = summary.covered.get(sensor.address, [])
+        self._lost = summary.lost.get(sensor.address, [])
+        self._first_sample = summary.series_starts.get(sensor.address)
+        self._horizon = max(MIN_SECOND, get_horizon(summary))
+
+    def get_start(self) -> int | None:
+        """Return the first second, or None until the device has reported its first sample."""
+        if self.sensor.valid_from is not None:
+            return max(self.sensor.valid_from, self._horizon)
+        if self._first_sample is None and self.sensor.is_abandoned:
+            return self._estimate_start()
+        return self._first_sample
+
+    def get_stored_end(self) -> int:
+        """Return the end of the last covered or lost range, or MIN_SECOND."""
+        ends = (ranges[-1][1] for ranges in (self.covered, self._lost) if ranges)
+        return max(ends, default=MIN_SECOND)
+
+    def plan_span(self, start: int, end: int) -> SpanPlan:
+        """Return the state of the seconds `[start, end)`, which are within the series."""
+        if start < self._horizon:
+            raise UnavailableError("the readings expired while the request was running")
+        sampled = uncovered = find_gaps(self.covered, start, end)
+        if self._first_sample is not None and start < self._first_sample:
+            sampled = find_gaps(self.covered, self._first_sample, end)
+        undecoded = [] if self.sensor.is_abandoned else subtract_ranges(sampled, self._lost)
+        if (valid_until := self.sensor.valid_until) is not None and valid_until < end:
+            # No collector requests a second after the end of the installation.
+            undecoded = subtract_ranges(undecoded, [(valid_until, end)])
+        lost = subtract_ranges(sampled, undecoded)
+        return SpanPlan(self.sensor, start, end, uncovered, undecoded, lost)
+
+    def find_extent(self, start: int, end: int, silent_before: int = MIN_SECOND) -> Range:
+        """Return the first second and the end of the whole series, for a query of `[start, end)`.
+
+        Raises UnavailableError if that query depends on a first sample that the device has yet to
+        report. A device with no reading since `silent_before` is not expected to report it, and one
+        second stands for the unknown prefix. The extent is empty if its end is not after its start.
+        """
+        first, last = self.get_start(), self.get_stored_end()
+        if first is None:
+            first = self._estimate_start()
+            known_start = self._find_known_start()
+            is_reporting = last > MIN_SECOND and last >= silent_before
+            if is_reporting and max(start, self._horizon) < min(known_start, end):
+                raise UnavailableError(
+                    f"sensor {self.sensor.sensor_id!r} has not yet reported whether it has "
+                    f"readings before {convert_to_datetime(known_start).isoformat()}; retry, or "
+                    "use that as start"
+                )
+        if self.sensor.is_abandoned:
+            last = max(last, get_installed_range(self.sensor)[1])
+        return first, last
+
+    def is_fully_covered(self, start: int, end: int) -> bool:
+        """Return whether the answer for `[start, end)` is independent of any further record."""
+        if self._first_sample is not None:
+            start = max(start, self._first_sample)
+        return not find_gaps(self.covered, start, end)
+
+    def list_gaps(self, start: int, end: int, now: int = MIN_SECOND) -> list[GapReport]:
+        """Return the undecoded and lost ranges of the series within `[start, end)`, in order.
+
+        They reach the newest reading, or the end of an installation that has ended by the link
+        time `now`. While the first second is unknown, the first gap begins at `start`.
+        """
+        first, last = self.get_start(), self.get_stored_end()
+        valid_until = get_installed_range(self.sensor)[1]
+        if valid_until <= now or self.sensor.is_abandoned:
+            last = max(last, valid_until)
+        start, end = max(start, self._horizon if first is None else first), min(end, last)
+        if start >= end:
+            return []
+        plan = self.plan_span(start, end)
+        gaps = [GapReport(plan.address, *gap, is_lost=False) for gap in plan.undecoded]
+        gaps += [GapReport(plan.address, *gap, is_lost=True) for gap in plan.lost]
+        return sorted(gaps, key=lambda gap: gap.start)
+
+    def _find_known_start(self) -> int:
+        starts = [ranges[0][0] for ranges in (self.covered, self._lost) if ranges]
+        return min([*starts, get_installed_range(self.sensor)[1]])
+
+    def _estimate_start(self) -> int:
+        """Return the second that stands for a prefix of unknown length."""
+        return max(self._find_known_start() - 1, self._horizon)
