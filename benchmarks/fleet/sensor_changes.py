@@ -10,6 +10,7 @@ import msgspec
 
 from rokstad.cluster import sensor_changes
 from rokstad.cluster.configuration import Configuration
+from rokstad.cluster.register import SensorFields
 from rokstad.processes import interrupt_on_signals
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 from rokstad.server.admin.administrator import Administrator
@@ -35,7 +36,9 @@ class SensorChanges(msgspec.Struct):
         """Return the configuration after the `change-sensors` event."""
         configuration = sensor_changes.add_sensors(configuration, self.added)
         for ids, link in (self.replaced_ids, None), (self.moved_ids, self.destination_link):
-            configuration = sensor_changes.reinstall_sensors(configuration, ids, self.second, link)
+            configuration = sensor_changes.reinstall_sensors(
+                configuration, ids, self.second, SensorFields(link=link) if link else None
+            )
         return sensor_changes.retire_sensors(configuration, self.retired_ids, self.second)
 
 

@@ -1,16 +1,19 @@
 import pytest
 
 from rokstad.cluster import sensor_changes
+from rokstad.cluster.configuration_validation import validate_successor
+from rokstad.cluster.register import Author, SensorFields
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, Change, FieldChange, SensorInfo
 from rokstad.protocol.link import RadioBudget
 from tests.support.configurations import build_configuration
 
 BASE = build_configuration(3, link_count=3)
+AUTHOR = Author("kari", 5, "why")
 
 
 def test_moved_sensor_has_adjacent_installations_and_a_new_address():
-    moved = sensor_changes.reinstall_sensors(BASE, ["0/1"], 1000, "link-1")
+    moved = sensor_changes.reinstall_sensors(BASE, ["0/1"], 1000, SensorFields(link="link-1"))
     old, new = moved.links["link-0"][1], moved.links["link-1"][-1]
     assert (old.sensor_id, old.valid_from, old.valid_until) == ("0/1", None, 1000)
     assert (new.sensor_id, new.valid_from, new.valid_until) == ("0/1", 1000, None)
@@ -33,10 +36,58 @@ def test_invalid_changes_name_the_value():
     with pytest.raises(InvalidInputError, match="'007' is unknown"):
         sensor_changes.retire_sensors(BASE, ["007"], 0)
     with pytest.raises(InvalidInputError, match="'absent' is not in the inventory"):
-        sensor_changes.reinstall_sensors(BASE, ["0/0"], 0, "absent")
+        sensor_changes.reinstall_sensors(BASE, ["0/0"], 0, SensorFields(link="absent"))
     sensors = [SensorInfo(str(index), "dam", "link-0", "") for index in range(MAX_LINK_ADDRESSES)]
     with pytest.raises(InvalidInputError, match="at most 4096 addresses"):
         sensor_changes.add_sensors(BASE, sensors)
+
+
+def list_installations(configuration):
+    return sensor_changes.index_installations(configuration, ["0/0"])["0/0"]
+
+
+def test_edit_corrects_the_unit_of_every_installation_and_other_fields_of_the_newest():
+    gauge = SensorFields(error_bound=0.001, attributes={"serial": "B", "make": "X"})
+    replaced = sensor_changes.reinstall_sensors(BASE, ["0/0"], 100, gauge)
+    fields = SensorFields(unit="mm", valid_max=9, attributes={"make": None})
+    edited = sensor_changes.edit_sensors(replaced, ["0/0"], fields, AUTHOR)
+    old, new = list_installations(edited)
+    assert (old.unit, old.valid_max, old.error_bound, old.attributes) == ("mm", None, 0.05, ())
+    assert (new.unit, new.valid_max, new.error_bound) == ("mm", 9, 0.001)
+    assert new.attributes == (("serial", "B"),)
+    assert old.changes == (Change("edited", "kari", 5, "why", (FieldChange("unit", "", "mm"),)),)
+    assert FieldChange("make", "X", None) in new.changes[-1].fields
+    assert sensor_changes.edit_sensors(edited, ["0/0"], fields, AUTHOR) is edited
+
+
+def test_bound_of_an_installation_never_changes():
+    edited = sensor_changes.edit_sensors(BASE, ["0/0"], SensorFields(error_bound=1), AUTHOR)
+    with pytest.raises(InvalidInputError, match="must keep its error_bound"):
+        validate_successor(BASE, edited)
+
+
+@pytest.mark.parametrize(
+    ("is_provisional", "second", "expected"),
+    [
+        (True, 150, (100, 150)),
+        (True, 50, (50, 50)),
+        (True, 300, (100, 200)),
+        (False, 50, (100, 200)),
+    ],
+)
+def test_provisional_start_moves_back_with_its_predecessors(is_provisional, second, expected):
+    replaced = sensor_changes.reinstall_sensors(BASE, ["0/0"], 100)
+    replaced = sensor_changes.reinstall_sensors(
+        replaced, ["0/0"], 200, is_provisional=is_provisional
+    )
+    newest = list_installations(replaced)[-1]
+    redated = sensor_changes.redate_installation(
+        replaced, newest.link, newest.address, second, AUTHOR
+    )
+    installations = list_installations(redated)
+    actual = [(each.valid_from, each.valid_until) for each in installations]
+    assert actual == [(None, expected[0]), expected, (expected[1], None)]
+    assert not installations[-1].is_start_provisional
 
 
 def test_key_rotation_affects_one_link():

@@ -67,7 +67,14 @@ def start_preloaded_cluster(
     ]
     if lost_seconds:
         records["special"].append(LostRange(1, START, START + lost_seconds))
-    create_cluster(directory, SENSORS, base_port=find_base_port(node_count), node_count=node_count)
+    with start_cluster_with_records(directory, SENSORS, records, node_count) as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def start_cluster_with_records(directory, sensors, records, node_count) -> Iterator[ProcessCluster]:
+    """Yield a healthy cluster in which every node has stored `records`, which are keyed by link."""
+    create_cluster(directory, sensors, base_port=find_base_port(node_count), node_count=node_count)
     with ProcessCluster(directory) as cluster:
         for name in cluster.list_nodes():
             with contextlib.closing(Store(cluster.get_data_directory(name) / "store")) as store:

@@ -1,19 +1,31 @@
 """The commands that add, replace, move and retire sensors."""
 
+import getpass
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec import UNSET
 
 from rokstad.cli.cluster_options import DirectoryArgument
-from rokstad.delivery.times import parse_time
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.cli.options import AttributeOption, ReasonOption, SensorsArgument, parse_attributes
+from rokstad.cluster.register import Author, SensorFields
+from rokstad.delivery.times import format_time, parse_time
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, ChangeAction, SensorInfo
 
 if TYPE_CHECKING:
     from rokstad.cluster.configuration_requests import AnyCommand
 
-SensorsArgument = Annotated[list[str], typer.Argument(metavar="SENSOR_ID...")]
+_BoundOption = Annotated[float | None, typer.Option(help="In the sensor's unit.")]
+_IntervalOption = Annotated[
+    int | None, typer.Option(min=1, max=MAX_INTERVAL_SECONDS, help="The time between samples.")
+]
+_AbandonOption = Annotated[
+    bool,
+    typer.Option("--abandon-backlog", help="What the old devices have not sent is lost for good."),
+]
 TimeOption = Annotated[
     str | None, typer.Option(metavar="TIME", help="When it takes effect.", show_default="now")
 ]
@@ -40,22 +52,43 @@ def read_checked_inventory(path: Path) -> list[SensorInfo]:
 def add_sensors(
     directory: DirectoryArgument,
     sensors: Annotated[Path, typer.Option(metavar="CSV", help="The new sensors, as sensors.csv.")],
+    reason: ReasonOption = "",
 ) -> None:
     """Add sensors, on existing or new links."""
     from rokstad.cluster.sensor_commands import AddSensors
 
     added = read_checked_inventory(sensors)
-    commit_command(directory, AddSensors(tuple(added)))
+    commit_command(directory, AddSensors(tuple(added), _create_author(reason)))
 
 
 def replace_sensors(
-    directory: DirectoryArgument, sensor_ids: SensorsArgument, at: TimeOption = None
+    directory: DirectoryArgument,
+    sensor_ids: SensorsArgument,
+    at: TimeOption = None,
+    reason: ReasonOption = "",
+    attribute: AttributeOption = None,
+    error_bound: _BoundOption = None,
+    interval_seconds: _IntervalOption = None,
+    abandon_backlog: _AbandonOption = False,
 ) -> None:
     """Continue the sensors' series with new devices, which get new addresses and keys."""
-    from rokstad.cluster.sensor_commands import ReinstallSensors
+    fields = _build_device_fields(error_bound, interval_seconds, attribute)
+    _end_installations(directory, "replaced", sensor_ids, at, reason, fields, abandon_backlog)
 
-    second = _parse_second(at)
-    commit_command(directory, ReinstallSensors(tuple(sensor_ids), second))
+
+def reconfigure_sensors(
+    directory: DirectoryArgument,
+    sensor_ids: SensorsArgument,
+    error_bound: _BoundOption = None,
+    interval_seconds: _IntervalOption = None,
+    at: TimeOption = None,
+    reason: ReasonOption = "",
+) -> None:
+    """Continue the sensors' series with another bound or interval, and new addresses and keys."""
+    if error_bound is None and interval_seconds is None:
+        raise InvalidInputError("give --error-bound, --interval-seconds or both")
+    fields = _build_device_fields(error_bound, interval_seconds)
+    _end_installations(directory, "reconfigured", sensor_ids, at, reason, fields)
 
 
 def move_sensors(
@@ -63,23 +96,59 @@ def move_sensors(
     sensor_ids: SensorsArgument,
     link: Annotated[str, typer.Option(help="The new link, which must exist.")],
     at: TimeOption = None,
+    reason: ReasonOption = "",
+    abandon_backlog: _AbandonOption = False,
 ) -> None:
     """Continue the sensors' series on another link."""
-    from rokstad.cluster.sensor_commands import ReinstallSensors
-
-    second = _parse_second(at)
-    commit_command(directory, ReinstallSensors(tuple(sensor_ids), second, link))
+    fields = SensorFields(link=link)
+    _end_installations(directory, "moved", sensor_ids, at, reason, fields, abandon_backlog)
 
 
 def retire_sensors(
-    directory: DirectoryArgument, sensor_ids: SensorsArgument, at: TimeOption = None
+    directory: DirectoryArgument,
+    sensor_ids: SensorsArgument,
+    at: TimeOption = None,
+    reason: ReasonOption = "",
+    abandon_backlog: _AbandonOption = False,
 ) -> None:
     """End the sensors' series. Their readings stay."""
-    from rokstad.cluster.sensor_commands import RetireSensors
-
-    second = _parse_second(at)
-    commit_command(directory, RetireSensors(tuple(sensor_ids), second))
+    _end_installations(directory, "retired", sensor_ids, at, reason, None, abandon_backlog)
 
 
-def _parse_second(text: str | None) -> int:
-    return int(time.time()) if text is None else parse_time("--at", text)
+def _create_author(reason: str) -> Author:
+    """All administrators share a certificate, so the local account tells them apart."""
+    return Author(f"admin:{getpass.getuser()}", int(time.time()), reason)
+
+
+def _build_device_fields(
+    error_bound: float | None, interval_seconds: int | None, attributes: list[str] | None = None
+) -> SensorFields:
+    return SensorFields(
+        error_bound=UNSET if error_bound is None else error_bound,
+        interval_seconds=UNSET if interval_seconds is None else interval_seconds,
+        attributes=parse_attributes(attributes),
+    )
+
+
+def _end_installations(
+    directory: Path,
+    action: ChangeAction,
+    sensor_ids: list[str],
+    at: str | None,
+    reason: str,
+    fields: SensorFields | None,
+    abandons_backlog: bool = False,
+) -> None:
+    from rokstad.cluster.sensor_commands import EndInstallations
+    from rokstad.server.admin.administrator import Administrator
+    from rokstad.server.admin.calls import EndRequest
+
+    ids, author = tuple(sensor_ids), _create_author(reason)
+    request = EndRequest(ids, None if at is None else parse_time("--at", at), abandons_backlog)
+    with Administrator(directory) as administrator:
+        second = administrator.resolve_end(request)
+    command = EndInstallations(action, ids, second, author, fields, at is None, abandons_backlog)
+    commit_command(directory, command)
+    typer.echo(f"The sensors are {action} from {format_time(second)}.")
+    if not abandons_backlog:
+        typer.echo("Keep the old devices on the air until they have sent their earlier readings.")

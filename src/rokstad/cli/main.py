@@ -7,12 +7,14 @@ from typing import Annotated
 import typer
 
 from rokstad.cli.alarms import alarm_app
+from rokstad.cli.annotations import annotation_app
 from rokstad.cli.backup import back_up_node, restore_node
 from rokstad.cli.cluster import cluster_app
 from rokstad.cli.demo import run_demo
 from rokstad.cli.devices import provision_link, start_gateway, start_sensor
 from rokstad.cli.generate import generate_field
 from rokstad.cli.import_files import import_files
+from rokstad.cli.instruments import instrument_app
 from rokstad.cli.live import start_field, start_replay
 from rokstad.cli.mqtt import mqtt_app
 from rokstad.cli.node import start_node
@@ -41,6 +43,8 @@ _COMMANDS_BY_TOPIC: dict[str, dict[str, Callable[..., None] | typer.Typer]] = {
         "export": export_readings,
         "tail": follow_readings,
         "alarm": alarm_app,
+        "instrument": instrument_app,
+        "annotation": annotation_app,
         "mqtt": mqtt_app,
     },
     "Running a cluster": {

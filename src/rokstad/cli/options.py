@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from rokstad.errors import InvalidInputError
+
 ClusterOption = Annotated[
     Path,
     typer.Option(
@@ -20,3 +22,20 @@ CaFileOption = Annotated[
 ]
 PasswordFileOption = Annotated[Path | None, typer.Option(help="A file that holds the password.")]
 SelectorOption = Annotated[list[str] | None, typer.Option(metavar="ID", help="Repeatable.")]
+SensorsArgument = Annotated[list[str], typer.Argument(metavar="SENSOR_ID...")]
+ReasonOption = Annotated[str, typer.Option(help="Logged with the change.", show_default=False)]
+AttributeOption = Annotated[
+    list[str] | None,
+    typer.Option(metavar="NAME=VALUE", help="Repeatable. An empty value removes the attribute."),
+]
+
+
+def parse_attributes(assignments: list[str] | None) -> dict[str, str | None]:
+    """Return the values of an `AttributeOption` by name."""
+    attributes: dict[str, str | None] = {}
+    for assignment in assignments or ():
+        name, separator, value = assignment.partition("=")
+        if not separator:
+            raise InvalidInputError(f"--attribute must be NAME=VALUE, got {assignment[:60]!r}")
+        attributes[name.strip()] = value.strip()
+    return attributes

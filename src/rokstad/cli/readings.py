@@ -67,7 +67,9 @@ def export_readings(
         is_ascii = True
         if file_format is ResultFormat.CSV:
             sensor_ids = client.get_sensors(**selectors)["sensor_id"]
-            is_ascii = "".join(sensor_ids.to_pylist()).isascii()
+            annotations = [] if step else client.get_annotations(start=start, end=end, **selectors)
+            texts = [*sensor_ids.to_pylist(), *(annotation.text for annotation in annotations)]
+            is_ascii = "".join(texts).isascii()
         row_count = write_result(
             output,
             client.iterate_readings(

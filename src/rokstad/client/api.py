@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Self, TypedDict, TypeVar, Unpack
+from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -15,7 +16,14 @@ from rokstad.client.failover import NodePool, ResponseFile
 from rokstad.client.settings import load_client_settings
 from rokstad.client.tables import GAP_SCHEMA, LATEST_SCHEMA, SENSOR_SCHEMA, build_table
 from rokstad.delivery import views
+from rokstad.delivery.annotations import AnnotationType
 from rokstad.delivery.grids import CalendarUnit
+from rokstad.delivery.register_views import (
+    AnnotationList,
+    AnnotationView,
+    InstallationList,
+    InstallationView,
+)
 from rokstad.delivery.schemas import (
     CHECKPOINT_KEY,
     ROW_COUNT_HEADER,
@@ -56,6 +64,16 @@ class QueryOptions(Selectors, total=False):
     state: State | Sequence[State] | None
     column: OptionalColumn | Sequence[OptionalColumn] | None
     timezone: str | None
+
+
+class SensorEdit(TypedDict, total=False):
+    """New values of a sensor's fields. None removes a limit or an attribute."""
+
+    unit: str
+    description: str
+    valid_min: float | None
+    valid_max: float | None
+    attributes: dict[str, str | None]
 
 
 @dataclass(frozen=True)
@@ -219,6 +237,55 @@ class Client:
         body = self._get_json("gaps", views.GapList, _build_parameters(selectors, start, end))
         return build_table(body.gaps, GAP_SCHEMA)
 
+    def get_installations(self, **selectors: Unpack[Selectors]) -> list[InstallationView]:
+        """Return each sensor's installations in time order, with the log of their changes."""
+        parameters = _build_parameters(selectors)
+        return self._get_json("installations", InstallationList, parameters).installations
+
+    def edit_sensors(
+        self, sensor: Names, *, reason: str = "", **fields: Unpack[SensorEdit]
+    ) -> list[InstallationView]:
+        """Correct fields of sensors, and return their installations."""
+        body = {**_build_parameters({"sensor": sensor}), "reason": reason, **fields}
+        return self._send_change("PATCH", "sensors", body, InstallationList).installations
+
+    def abandon_backlogs(self, sensor: Names, *, reason: str = "") -> list[InstallationView]:
+        """Give up what the sensors' ended installations have not delivered, and return those."""
+        body = {**_build_parameters({"sensor": sensor}), "reason": reason}
+        resource = "installations/abandonments"
+        return self._send_change("POST", resource, body, InstallationList).installations
+
+    def get_annotations(
+        self,
+        *,
+        start: Time = None,
+        end: Time = None,
+        undone: bool = False,
+        **selectors: Unpack[Selectors],
+    ) -> list[AnnotationView]:
+        """Return the flags and notes that overlap `[start, end)`; with `undone`, those too."""
+        parameters = _build_parameters(selectors, start, end) | {"undone": undone}
+        return self._get_json("annotations", AnnotationList, parameters).annotations
+
+    def add_annotation(
+        self,
+        annotation_type: AnnotationType,
+        text: str,
+        *,
+        start: Time,
+        end: Time,
+        sensor: str | None = None,
+        dam: str | None = None,
+    ) -> AnnotationView:
+        """Flag `[start, end)` of a sensor as invalid, or add a note on a sensor or a dam."""
+        body = {"type": annotation_type, "text": text, "sensor": sensor, "dam": dam}
+        body |= _build_parameters({}, start, end)
+        return self._send_change("POST", "annotations", body, AnnotationView)
+
+    def undo_annotation(self, annotation_id: str) -> None:
+        """Undo a flag or a note."""
+        self.send_request("DELETE", f"/api/v1/annotations/{quote(annotation_id, safe='')}")
+
     def get_links(self) -> list[views.LinkView]:
         """Return the placement and health of every link."""
         return self._get_json("links", views.LinkList, {}, _STATUS_TIMEOUT_SECONDS).links
@@ -252,6 +319,14 @@ class Client:
             json=json,
         )
         return response
+
+    def _send_change(
+        self, method: str, resource: str, body: object, body_type: type[_Body]
+    ) -> _Body:
+        # A failed POST is not repeated, so a read first selects a node that can execute it.
+        self.send_request("GET", "/readyz")
+        response = self.send_request(method, f"/api/v1/{resource}", json=body)
+        return msgspec.json.decode(response.content, type=body_type)
 
     def _get_json(
         self,

@@ -16,6 +16,12 @@ SENSOR_SCHEMA = pa.schema(
         "unit": pa.string(),
         "description": pa.string(),
         "retired_at": TIMESTAMP_TYPE,
+        "error_bound": pa.float64(),
+        "interval_seconds": pa.int64(),
+        "valid_min": pa.float64(),
+        "valid_max": pa.float64(),
+        "attributes": pa.map_(pa.string(), pa.string()),
+        "is_stale": pa.bool_(),
         "mode": pa.string(),
         "rate_version": pa.string(),
         "series_start": TIMESTAMP_TYPE,
@@ -31,6 +37,9 @@ LATEST_SCHEMA = pa.schema(
         "value": pa.float64(),
         "state": pa.string(),
         "age": pa.int64(),
+        "is_stale": pa.bool_(),
+        "is_invalid": pa.bool_(),
+        "error_bound": pa.float64(),
     }
 )
 GAP_SCHEMA = pa.schema(

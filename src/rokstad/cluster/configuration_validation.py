@@ -56,7 +56,7 @@ def _check_placements(base: Configuration, edited: Configuration) -> Iterator[st
 
 
 def _check_inventory(base: Configuration, edited: Configuration) -> Iterator[str]:
-    """Records are keyed by link and address, so an address keeps its sensor."""
+    """Records are keyed by link and address, so an address keeps its sensor and its bound."""
     for link in base.links.keys() | edited.links.keys():
         previous, sensors = base.links.get(link, ()), edited.links.get(link, ())
         if sensors is previous:
@@ -66,6 +66,8 @@ def _check_inventory(base: Configuration, edited: Configuration) -> Iterator[str
         for old, new in zip(previous, sensors, strict=False):
             if old.sensor_id != new.sensor_id:
                 yield f"address {old.address} of link {link!r} must keep sensor {old.sensor_id!r}"
+            if old.error_bound != new.error_bound:
+                yield f"address {old.address} of link {link!r} must keep its error_bound"
         for address, sensor in enumerate(sensors):
             if (sensor.link, sensor.address) != (link, address):
                 yield f"sensor {sensor.sensor_id!r} must have address {address} of link {link!r}"

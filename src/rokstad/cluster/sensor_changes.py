@@ -1,74 +1,127 @@
-"""Pure edits of a configuration's inventory. `second` is Unix seconds of link time."""
+"""Pure edits of the installations in a configuration. `second` is Unix seconds of link time."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
 from rokstad.cluster.configuration import Configuration
 from rokstad.cluster.placement import place_new_links
+from rokstad.cluster.register import Author, SensorFields, compare_fields, log_change
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import (
     MAX_LINK_ADDRESSES,
+    ChangeAction,
     SensorInfo,
     assign_addresses,
     group_by_link,
 )
+from rokstad.storage.coverage import MAX_SECOND
 
 
 def add_sensors(
-    configuration: Configuration, sensors: Sequence[SensorInfo], second: int | None = None
+    configuration: Configuration, sensors: Sequence[SensorInfo], author: Author | None = None
 ) -> Configuration:
-    """Install sensors at new addresses. A retired id continues its series, from `second`."""
-    latest = _index_installations(configuration)
+    """Install sensors at new addresses. A retired id continues its series where it ended."""
+    installations = index_installations(configuration, {sensor.sensor_id for sensor in sensors})
     added = []
     for sensor in sensors:
-        previous, valid_from = latest.get(sensor.sensor_id), second
-        if previous is not None:
-            if previous.valid_until is None:
+        valid_from = None
+        if chain := installations[sensor.sensor_id]:
+            valid_from = chain[-1].valid_until
+            if valid_from is None:
                 raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
-            valid_from = max(previous.valid_until, second or previous.valid_until)
-        added.append(replace(sensor, valid_from=valid_from, valid_until=None))
-    links = dict(configuration.links)
-    last_sensors = [members[-1] for members in links.values()]
-    for link, members in group_by_link(assign_addresses(added, last_sensors)).items():
-        links[link] = (*links.get(link, ()), *members)
-        if len(links[link]) > MAX_LINK_ADDRESSES:
-            raise InvalidInputError(
-                f"link {link!r} has at most {MAX_LINK_ADDRESSES} addresses, including those of "
-                f"retired sensors, got {len(links[link])}"
-            )
-    return place_new_links(replace(configuration, links=links))
+        sensor = _begin_installation(sensor, valid_from, is_provisional=valid_from is not None)
+        added.append(log_change(sensor, "added", author))
+    return _append_installations(configuration, added)
 
 
 def retire_sensors(
-    configuration: Configuration, sensor_ids: Collection[str], second: int
+    configuration: Configuration,
+    sensor_ids: Collection[str],
+    second: int,
+    author: Author | None = None,
 ) -> Configuration:
-    """End the sensors' series at `second`, exclusive. Their readings stay."""
-    links = dict(configuration.links)
-    for link, retired in group_by_link(_find_installed(configuration, sensor_ids)).items():
-        members = list(links[link])
-        for sensor in retired:
-            if sensor.valid_from is not None and second < sensor.valid_from:
-                raise InvalidInputError(
-                    f"--at must not precede the installation of {sensor.sensor_id!r} at Unix "
-                    f"second {sensor.valid_from}, got {second}"
-                )
-            members[sensor.address] = replace(sensor, valid_until=second)
-        links[link] = tuple(members)
-    return replace(configuration, links=links)
+    """Collect no reading of the sensors from `second` on. Their stored readings stay."""
+    retired = []
+    for sensor in find_installed(configuration, sensor_ids):
+        if sensor.valid_from is not None and second < sensor.valid_from:
+            raise InvalidInputError(
+                f"--at must not precede the installation of {sensor.sensor_id!r} at Unix "
+                f"second {sensor.valid_from}, got {second}"
+            )
+        retired.append(log_change(replace(sensor, valid_until=second), "retired", author))
+    return _update_installations(configuration, retired)
 
 
 def reinstall_sensors(
-    configuration: Configuration, sensor_ids: Collection[str], second: int, link: str | None = None
+    configuration: Configuration,
+    sensor_ids: Collection[str],
+    second: int,
+    fields: SensorFields | None = None,
+    *,
+    action: ChangeAction = "replaced",
+    author: Author | None = None,
+    is_provisional: bool = False,
 ) -> Configuration:
-    """Continue the sensors' series from `second` with new addresses and keys, on `link` if set."""
-    if link is not None:
-        _validate_link(configuration, link)
-    sensors = [
-        replace(sensor, link=sensor.link if link is None else link)
-        for sensor in _find_installed(configuration, sensor_ids)
-    ]
-    return add_sensors(retire_sensors(configuration, sensor_ids, second), sensors, second)
+    """Continue the sensors' series from `second` with new addresses and keys, and with `fields`."""
+    added = []
+    for old in find_installed(configuration, sensor_ids):
+        new = fields.apply_to(old) if fields else old
+        _validate_link(configuration, new.link)
+        new = _begin_installation(new, second, is_provisional=is_provisional)
+        added.append(log_change(new, action, author, compare_fields(old, new)))
+    return _append_installations(retire_sensors(configuration, sensor_ids, second), added)
+
+
+def redate_installation(
+    configuration: Configuration, link: str, address: int, second: int, author: Author
+) -> Configuration:
+    """Fix a provisional start, at `second` if that is earlier. The predecessors end by then."""
+    sensor = configuration.links[link][address]
+    if not sensor.is_start_provisional or sensor.valid_from is None:
+        return configuration
+    updated = [replace(sensor, is_start_provisional=False)]
+    if second < sensor.valid_from:
+        updated[0] = log_change(replace(updated[0], valid_from=second), "redated", author)
+        chain = index_installations(configuration, [sensor.sensor_id])[sensor.sensor_id]
+        for earlier in chain[: chain.index(sensor)]:
+            valid_from, valid_until = (
+                None if bound is None else min(bound, second)
+                for bound in (earlier.valid_from, earlier.valid_until)
+            )
+            updated.append(replace(earlier, valid_from=valid_from, valid_until=valid_until))
+    return _update_installations(configuration, updated)
+
+
+def abandon_backlogs(
+    configuration: Configuration, installations: Iterable[SensorInfo], author: Author | None
+) -> Configuration:
+    """Make the seconds lost that the ended `installations` have not delivered."""
+    current = (configuration.links[sensor.link][sensor.address] for sensor in installations)
+    return _update_installations(
+        configuration,
+        [
+            log_change(replace(sensor, is_abandoned=True), "abandoned", author)
+            for sensor in current
+            if not sensor.is_abandoned
+        ],
+    )
+
+
+def edit_sensors(
+    configuration: Configuration, sensor_ids: Collection[str], fields: SensorFields, author: Author
+) -> Configuration:
+    """Correct each sensor's newest installation, and the unit and description of all of them."""
+    shared_fields = SensorFields(unit=fields.unit, description=fields.description)
+    updated = []
+    for sensor_id, chain in index_installations(configuration, sensor_ids).items():
+        if not chain:
+            raise InvalidInputError(f"sensor {sensor_id!r} is not in the inventory")
+        for old in chain:
+            new = (fields if old is chain[-1] else shared_fields).apply_to(old)
+            if changes := compare_fields(old, new):
+                updated.append(log_change(new, "edited", author, changes))
+    return _update_installations(configuration, updated)
 
 
 def rotate_link_key(
@@ -84,23 +137,78 @@ def rotate_link_key(
     )
 
 
+def find_installed(configuration: Configuration, sensor_ids: Collection[str]) -> list[SensorInfo]:
+    """Return the installation that has no end, for each of `sensor_ids`."""
+    installations = index_installations(configuration, sensor_ids)
+    for sensor_id, chain in installations.items():
+        if not chain or chain[-1].valid_until is not None:
+            raise InvalidInputError(f"sensor_id {sensor_id!r} is unknown or already retired")
+    return [chain[-1] for chain in installations.values()]
+
+
+def index_installations(
+    configuration: Configuration, sensor_ids: Iterable[str]
+) -> dict[str, list[SensorInfo]]:
+    """Return the installations of each of `sensor_ids` in time order, or none for an unknown id."""
+    installations: dict[str, list[SensorInfo]] = {sensor_id: [] for sensor_id in sensor_ids}
+    for link in sorted(configuration.links):
+        for sensor in configuration.links[link]:
+            if sensor.sensor_id in installations:
+                installations[sensor.sensor_id].append(sensor)
+    for chain in installations.values():
+        chain.sort(key=_get_time_order)
+    return installations
+
+
+def _get_time_order(sensor: SensorInfo) -> tuple[int, int]:
+    return (
+        -MAX_SECOND if sensor.valid_from is None else sensor.valid_from,
+        MAX_SECOND if sensor.valid_until is None else sensor.valid_until,
+    )
+
+
 def _validate_link(configuration: Configuration, link: str) -> None:
     if link not in configuration.links:
         raise InvalidInputError(f"link {link!r} is not in the inventory")
 
 
-def _find_installed(configuration: Configuration, sensor_ids: Collection[str]) -> list[SensorInfo]:
-    latest = _index_installations(configuration)
-    for sensor_id in sensor_ids:
-        if sensor_id not in latest or latest[sensor_id].valid_until is not None:
-            raise InvalidInputError(f"sensor_id {sensor_id!r} is unknown or already retired")
-    return [latest[sensor_id] for sensor_id in dict.fromkeys(sensor_ids)]
-
-
-def _index_installations(configuration: Configuration) -> dict[str, SensorInfo]:
-    """Return the latest installation of each sensor."""
-    sensors = sorted(
-        (sensor for members in configuration.links.values() for sensor in members),
-        key=lambda sensor: (sensor.valid_until is None, sensor.valid_until or 0),
+def _begin_installation(
+    sensor: SensorInfo, valid_from: int | None, *, is_provisional: bool
+) -> SensorInfo:
+    return replace(
+        sensor,
+        valid_from=valid_from,
+        valid_until=None,
+        is_abandoned=False,
+        is_start_provisional=is_provisional,
+        changes=(),
     )
-    return {sensor.sensor_id: sensor for sensor in sensors}
+
+
+def _append_installations(
+    configuration: Configuration, sensors: Sequence[SensorInfo]
+) -> Configuration:
+    links = dict(configuration.links)
+    last_sensors = [members[-1] for members in links.values()]
+    for link, members in group_by_link(assign_addresses(sensors, last_sensors)).items():
+        links[link] = (*links.get(link, ()), *members)
+        if len(links[link]) > MAX_LINK_ADDRESSES:
+            raise InvalidInputError(
+                f"link {link!r} has at most {MAX_LINK_ADDRESSES} addresses, including those of "
+                f"retired sensors, got {len(links[link])}"
+            )
+    return place_new_links(replace(configuration, links=links))
+
+
+def _update_installations(
+    configuration: Configuration, sensors: Sequence[SensorInfo]
+) -> Configuration:
+    if not sensors:
+        return configuration
+    links = dict(configuration.links)
+    for link, updated in group_by_link(sensors).items():
+        members = list(links[link])
+        for sensor in updated:
+            members[sensor.address] = sensor
+        links[link] = tuple(members)
+    return replace(configuration, links=links)

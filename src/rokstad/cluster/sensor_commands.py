@@ -3,33 +3,47 @@
 from rokstad.cluster import sensor_changes
 from rokstad.cluster.command import Command
 from rokstad.cluster.configuration import Configuration
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.cluster.register import Author, SensorFields
+from rokstad.protocol.inventory import ChangeAction, SensorInfo
 
 
 class AddSensors(Command, frozen=True):
     sensors: tuple[SensorInfo, ...]
+    author: Author | None = None
 
     def apply_to(self, configuration: Configuration) -> Configuration:
-        return sensor_changes.add_sensors(configuration, self.sensors)
+        return sensor_changes.add_sensors(configuration, self.sensors, self.author)
 
 
-class RetireSensors(Command, frozen=True):
+class EndInstallations(Command, frozen=True):
+    """Retires sensors, or for another `action` continues them in installations with `fields`."""
+
+    action: ChangeAction
     sensor_ids: tuple[str, ...]
     second: int
+    author: Author
+    fields: SensorFields | None = None
+    is_provisional: bool = False
+    abandons_backlog: bool = False
 
     def apply_to(self, configuration: Configuration) -> Configuration:
-        return sensor_changes.retire_sensors(configuration, self.sensor_ids, self.second)
-
-
-class ReinstallSensors(Command, frozen=True):
-    sensor_ids: tuple[str, ...]
-    second: int
-    link: str | None = None
-
-    def apply_to(self, configuration: Configuration) -> Configuration:
-        return sensor_changes.reinstall_sensors(
-            configuration, self.sensor_ids, self.second, self.link
-        )
+        ended = sensor_changes.find_installed(configuration, self.sensor_ids)
+        if self.action == "retired":
+            configuration = sensor_changes.retire_sensors(
+                configuration, self.sensor_ids, self.second, self.author
+            )
+        else:
+            configuration = sensor_changes.reinstall_sensors(
+                configuration,
+                self.sensor_ids,
+                self.second,
+                self.fields,
+                action=self.action,
+                author=self.author,
+                is_provisional=self.is_provisional,
+            )
+        abandoned = ended if self.abandons_backlog else []
+        return sensor_changes.abandon_backlogs(configuration, abandoned, self.author)
 
 
 class RotateLinkKey(Command, frozen=True):
@@ -40,4 +54,4 @@ class RotateLinkKey(Command, frozen=True):
         return sensor_changes.rotate_link_key(configuration, self.link, self.radio_key_index)
 
 
-SensorCommand = AddSensors | RetireSensors | ReinstallSensors | RotateLinkKey
+SensorCommand = AddSensors | EndInstallations | RotateLinkKey

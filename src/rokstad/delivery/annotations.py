@@ -6,8 +6,15 @@ from typing import Literal
 
 import msgspec
 
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.delivery.times import format_time
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import SensorInfo, validate_text
 from rokstad.protocol.ranges import Range, add_range
+
+# The limit of an annotation's text, in characters.
+MAX_TEXT_LENGTH = 1000
+# The encoded size of all annotations, which every change of the configuration sends to each node.
+MAX_LOG_BYTES = 2 << 20
 
 # A flag marks a sensor's readings as invalid. A note only comments.
 AnnotationType = Literal["flag", "note"]
@@ -30,6 +37,33 @@ class Annotation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     created_at: int
     undone_by: str | None = None
     undone_at: int | None = None
+
+
+def append_annotation(log: tuple[Annotation, ...], added: Annotation) -> tuple[Annotation, ...]:
+    """Return `log` followed by `added`, or raise `InvalidInputError`."""
+    validate_text("text", added.text, MAX_TEXT_LENGTH, is_required=True)
+    if added.end <= added.start:
+        raise InvalidInputError(f"end must be after start, got {format_time(added.end)}")
+    if len(msgspec.msgpack.encode(extended := (*log, added))) > MAX_LOG_BYTES:
+        raise InvalidInputError(
+            f"the cluster's {len(log):,} flags and notes have reached the limit of "
+            f"{MAX_LOG_BYTES} bytes"
+        )
+    return extended
+
+
+def undo_annotation(
+    log: tuple[Annotation, ...], annotation_id: str, user: str, now: int
+) -> tuple[Annotation, ...]:
+    """Return `log` with an annotation marked as undone, unless it already is."""
+    if not any(annotation.id == annotation_id for annotation in log):
+        raise InvalidInputError(f"no flag or note has the id {annotation_id[:60]!r}")
+    return tuple(
+        msgspec.structs.replace(annotation, undone_by=user, undone_at=now)
+        if annotation.id == annotation_id and annotation.undone_at is None
+        else annotation
+        for annotation in log
+    )
 
 
 class AnnotationIndex:

@@ -91,6 +91,14 @@ class LatestReport(_Message):
     age: int
 
 
+class EndReport(_Message):
+    """The end of an installation's stored readings, at the link time `now`."""
+
+    stored_end: int
+    now: int
+    has_backlog: bool
+
+
 class GapReport(_Message):
     """An undecoded or lost range of one installation."""
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from rokstad.delivery.messages import GapReport
 from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.times import MIN_SECOND, convert_to_datetime
+from rokstad.delivery.times import MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
@@ -93,7 +93,7 @@ class StoredSeries:
             if is_reporting and max(start, self._horizon) < min(known_start, end):
                 raise UnavailableError(
                     f"sensor {self.sensor.sensor_id!r} has not yet reported whether it has "
-                    f"readings before {convert_to_datetime(known_start).isoformat()}; retry, or "
+                    f"readings before {format_time(known_start)}; retry, or "
                     "use that as start"
                 )
         if self.sensor.is_abandoned:
@@ -123,6 +123,13 @@ class StoredSeries:
         gaps = [GapReport(plan.address, *gap, is_lost=False) for gap in plan.undecoded]
         gaps += [GapReport(plan.address, *gap, is_lost=True) for gap in plan.lost]
         return sorted(gaps, key=lambda gap: gap.start)
+
+    def has_backlog(self, now: int) -> bool:
+        """Return whether the installation has ended by link time `now` with undecoded seconds."""
+        valid_until = get_installed_range(self.sensor)[1]
+        return valid_until <= now and not all(
+            gap.is_lost for gap in self.list_gaps(MIN_SECOND, valid_until, now)
+        )
 
     def _find_known_start(self) -> int:
         starts = [ranges[0][0] for ranges in (self.covered, self._lost) if ranges]

@@ -21,6 +21,11 @@ def convert_optional_second(second: int | None) -> datetime | None:
     return None if second is None else convert_to_datetime(second)
 
 
+def format_time(second: int) -> str:
+    """Return a Unix second as RFC 3339 text in UTC."""
+    return convert_to_datetime(second).isoformat().replace("+00:00", "Z")
+
+
 def parse_time(name: str, text: str) -> int:
     """Return the first Unix second at or after `text`. A time with no offset is UTC."""
     try:

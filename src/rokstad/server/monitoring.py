@@ -11,6 +11,7 @@ from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.dashboard.routes import create_lookup_router, create_page_router
 from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.installations import InstallationService
 from rokstad.server.key_service import KeyService
 from rokstad.server.metrics import create_metrics_router
 from rokstad.server.mqtt.service import MqttService
@@ -24,6 +25,8 @@ def create_monitoring(
     alarms.add_condition_source("clock_disagreement", ClockVoter(context).get_findings)
     mqtt = MqttService(context, collection, delivery)
     keys = KeyService(context)
+    installations = InstallationService(context, delivery)
+    alarms.add_condition_source("backlog_wait", installations.list_overdue_backlogs)
     routers = [
         create_alarm_router(context, delivery),
         create_rule_router(alarms.settings, delivery),
@@ -34,4 +37,4 @@ def create_monitoring(
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]
-    return [alarms, mqtt, keys], routers
+    return [alarms, mqtt, keys, installations], routers

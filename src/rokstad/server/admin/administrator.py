@@ -16,6 +16,7 @@ from rokstad.cluster.node_commands import AddNodes, DrainNode, RemoveNode
 from rokstad.cluster.sensor_commands import RotateLinkKey
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.link import MASTER_KEY_BYTES
+from rokstad.server.admin.calls import RESOLVE_END, EndRequest
 from rokstad.server.admin.creation import list_hosts
 from rokstad.server.admin.directory import ClusterDirectory, plan_nodes
 from rokstad.server.admin.session import ClusterSession
@@ -47,6 +48,10 @@ class Administrator:
 
     def execute_command(self, command: AnyCommand, *, is_forced: bool = False) -> Configuration:
         return self._runner.run(self._session.execute_command(command, is_forced=is_forced))
+
+    def resolve_end(self, request: EndRequest) -> int:
+        """Return the second at which installations can end without preceding a stored reading."""
+        return self._runner.run(self._session.send_query(RESOLVE_END, request))
 
     def add_nodes(
         self,

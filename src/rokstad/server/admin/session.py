@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from rokstad.cluster.configuration import Configuration, Inventory
 from rokstad.cluster.configuration_protocol import TRANSFER_TIMEOUT_SECONDS
 from rokstad.cluster.configuration_requests import AnyCommand, CommandRequest
 from rokstad.errors import UnavailableError
+from rokstad.server.calls import Call
 from rokstad.server.control.configuration_encoding import (
     decode_inventory,
 )
@@ -25,6 +27,9 @@ from rokstad.server.settings import Credentials, read_addresses
 from rokstad.server.transport import PeerKind, Transport
 
 _RETRY_SECONDS = 0.25
+
+_Request = TypeVar("_Request")
+_Reply = TypeVar("_Reply")
 
 
 class ClusterSession:
@@ -80,6 +85,21 @@ class ClusterSession:
             await asyncio.sleep(_RETRY_SECONDS)
             with suppress(UnavailableError):
                 await self._fetch_newest()
+
+    async def send_query(self, call: Call[_Request, _Reply], request: _Request) -> _Reply:
+        """Return the reply of a node with the newest configuration to a read-only request."""
+        deadline = time.monotonic() + self._timeout_seconds
+        while True:
+            await self.fetch_configuration(has_inventory=False)
+            try:
+                return await call.send_request(
+                    self.transport, self._source, request, self._timeout_seconds
+                )
+            except UnavailableError:
+                self._failure_counts[self._source] += 1
+                if time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(_RETRY_SECONDS)
 
     async def _fetch_newest(self) -> Configuration:
         copies = await GET_CONFIGURATION.gather_replies(

@@ -12,10 +12,12 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.server.api.admission import Admission
+from rokstad.server.api.annotations import create_annotation_router
 from rokstad.server.api.authentication import AuthenticationMiddleware
 from rokstad.server.api.limits import MAX_BODY_BYTES
 from rokstad.server.api.overview import create_overview_router, create_probe_router
 from rokstad.server.api.readings import create_readings_router
+from rokstad.server.api.register import create_register_router
 from rokstad.server.api.request_shape import RequestShapeMiddleware
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
@@ -63,6 +65,8 @@ def create_app(
     for router in (
         create_readings_router(delivery, admission),
         create_overview_router(context, delivery, admission),
+        create_register_router(context, delivery, admission),
+        create_annotation_router(delivery, admission),
         *routers,
     ):
         # The dependency only declares the scheme in the OpenAPI document.

@@ -15,6 +15,8 @@ LARGE_RESULT_ROWS = 100_000
 PREFETCH_BYTES, EXCLUSIVE_PREFETCH_BYTES = 3 << 20, 12 << 20
 # The sum over running queries of the sensors that each selects, which their memory follows.
 MAX_QUERIED_SENSORS = 250_000
+# The number of sensors in one edit of the register, each of which gets a log entry.
+MAX_EDITED_SENSORS = 1000
 MAX_STEP_SECONDS = 366 * 86_400
 # A Parquet footer is built in the node's memory, and reaches about 15 MiB at this size.
 MAX_PARQUET_ROWS = 500_000_000

@@ -1,16 +1,18 @@
 """The routes /api/v1/readings and /api/v1/stream."""
 
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
 from contextlib import ExitStack, aclosing
-from typing import Annotated, Any
+from typing import Annotated, Any, get_args
 
 from fastapi import APIRouter, Query, Request, Response
 
 from rokstad.delivery import formats
+from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.schemas import ROW_COUNT_HEADER, get_result_schema, get_stream_schema
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api.admission import Admission, Reservations
 from rokstad.server.api.limits import MAX_PARQUET_ROWS
 from rokstad.server.api.parameters import ReadingParameters, StreamParameters
@@ -87,8 +89,9 @@ async def _answer_query(
             "use format 'arrow' or 'csv', or `rokstad export`"
         )
     prefetch_bytes = admission.admit_result(reservations, row_count)
+    texts = _iterate_texts(sensors, delivery.get_annotations(), parameters.column, start, end)
     is_ascii = parameters.format is not formats.ResultFormat.CSV or await workers.run_function(
-        all, (sensor.sensor_id.isascii() for sensor in sensors)
+        all, map(str.isascii, texts)
     )
     encoder = formats.create_encoder(
         parameters.format,
@@ -102,6 +105,22 @@ async def _answer_query(
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
     chunks = prefetch_chunks(_encode_result(delivery, plan, encoder), prefetch_bytes)
     return ChunkedResponse(chunks, encoder.media_type, headers)
+
+
+def _iterate_texts(
+    sensors: Sequence[SensorInfo],
+    annotations: AnnotationIndex,
+    columns: Sequence[str],
+    start: int,
+    end: int,
+) -> Iterator[str]:
+    """Yield the users' texts that a result can contain."""
+    annotation_types = [name for name in get_args(AnnotationType) if name in columns]
+    for sensor in sensors:
+        yield sensor.sensor_id
+        for annotation_type in annotation_types:
+            for annotation in annotations.find_annotations(annotation_type, sensor, start, end):
+                yield annotation.text
 
 
 async def _answer_stream(

@@ -1,0 +1,18 @@
+"""An administrator's requests about stored readings, which any node answers."""
+
+import msgspec
+
+from rokstad.server.calls import Call
+from rokstad.server.transport import PeerKind
+
+
+class EndRequest(msgspec.Struct, array_like=True):
+    """Asks whether the sensors' installations can end at `second`, or if None at link time."""
+
+    sensor_ids: tuple[str, ...]
+    second: int | None
+    abandons_backlog: bool
+
+
+# The reply is the second at which the installations end.
+RESOLVE_END = Call("inventory/1/resolve_end", EndRequest, int, senders=(PeerKind.ADMIN,))

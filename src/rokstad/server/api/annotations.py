@@ -1,0 +1,116 @@
+"""The routes of flags and notes."""
+
+import secrets
+import time
+from typing import Annotated
+
+import msgspec
+from fastapi import APIRouter, Query, Request, Response, status
+from pydantic import Field
+
+from rokstad.delivery import register_views
+from rokstad.delivery.annotations import (
+    Annotation,
+    AnnotationType,
+    append_annotation,
+    undo_annotation,
+)
+from rokstad.delivery.times import parse_time_range
+from rokstad.errors import InvalidInputError
+from rokstad.server.api.admission import Admission, Reservations
+from rokstad.server.api.authentication import Operator
+from rokstad.server.api.bodies import JsonBody
+from rokstad.server.api.parameters import RangeParameters, SelectionParameters
+from rokstad.server.api.responses import encode_json_response
+from rokstad.server.delivery.service import AnnotationLog, DeliveryService
+
+
+class AnnotationParameters(RangeParameters):
+    """Parameters of /annotations."""
+
+    undone: bool = Field(False, description="Also list the annotations that were undone.")
+
+
+class NewAnnotation(msgspec.Struct, forbid_unknown_fields=True):
+    """A flag on a sensor, or a note on a sensor or a dam. `start` and `end` are RFC 3339."""
+
+    type: AnnotationType
+    start: str
+    end: str
+    text: str
+    sensor: str | None = None
+    dam: str | None = None
+
+    def build_selectors(self) -> SelectionParameters:
+        """Return the selector of the sensor or the dam."""
+        if self.sensor is not None and self.dam is None:
+            return SelectionParameters(sensor=[self.sensor])
+        if self.type == "note" and self.sensor is None and self.dam is not None:
+            return SelectionParameters(dam=[self.dam])
+        raise InvalidInputError("a flag needs sensor alone, and a note either sensor or dam")
+
+
+_BODY = JsonBody[NewAnnotation](NewAnnotation)
+
+
+def create_annotation_router(delivery: DeliveryService, admission: Admission) -> APIRouter:
+    """Return the routes that list, add and undo flags and notes."""
+    router = APIRouter(prefix="/api/v1/annotations", tags=["annotations"])
+    log = delivery.annotation_log
+
+    @router.get("", response_model=register_views.AnnotationList)
+    async def list_annotations(
+        parameters: Annotated[AnnotationParameters, Query()], reservations: Reservations
+    ) -> Response:
+        """The flags and notes on the selected sensors and their dams that overlap a range."""
+        start, end = parse_time_range(parameters.start, parameters.end)
+        sensors = await admission.admit_query(reservations, parameters)
+        body = await delivery.query_workers.run_function(
+            register_views.build_annotation_list,
+            log.get_value().annotations,
+            sensors,
+            start,
+            end,
+            parameters.undone,
+        )
+        return encode_json_response(body)
+
+    @router.post(
+        "",
+        status_code=status.HTTP_201_CREATED,
+        response_model=register_views.AnnotationView,
+        openapi_extra=_BODY.openapi,
+    )
+    async def add_annotation(
+        caller: Operator, request: Request, reservations: Reservations
+    ) -> Response:
+        """Flag a range of a sensor as invalid, or comment on a range of a sensor or a dam."""
+        body = await _BODY.read_value(request)
+        sensors = await admission.admit_query(reservations, body.build_selectors())
+        annotation = Annotation(
+            secrets.token_hex(6),
+            body.type,
+            body.sensor,
+            sensors[-1].dam,
+            *parse_time_range(body.start, body.end),
+            body.text,
+            caller.name,
+            int(time.time()),
+        )
+        await log.update_value(
+            lambda old: AnnotationLog(append_annotation(old.annotations, annotation))
+        )
+        view = register_views.build_annotation_view(annotation)
+        return encode_json_response(view, status.HTTP_201_CREATED)
+
+    @router.delete("/{annotation_id}", status_code=status.HTTP_204_NO_CONTENT)
+    async def delete_annotation(caller: Operator, annotation_id: str) -> None:
+        """Undo a flag or a note. It stays in the log. Repeating this changes nothing."""
+        now = int(time.time())
+        await log.update_value(
+            lambda old: AnnotationLog(
+                undo_annotation(old.annotations, annotation_id, caller.name, now)
+            )
+        )
+
+    return router
