@@ -14,12 +14,13 @@ from rokstad.cli.main import app
 from rokstad.errors import InvalidInputError
 from rokstad.importer.conversion import import_recordings
 from rokstad.importer.options import ConflictPolicy, DecimalSeparator, ImportOptions
-from rokstad.importer.text_table import read_text_table
+from rokstad.importer.text_table import read_text_tables
 from rokstad.simulation.scenario import load_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.settings import FieldSettings
 
 LOGGER_DIRECTORY = Path(__file__).parents[3] / "shared" / "data" / "logger-files"
+CASE_DIRECTORY = Path(__file__).with_name("cases")
 TOA5 = """"TOA5","Crest","CR1000","1","OS","CPU:a.CR1","2","Table1"
 "TIMESTAMP","RECORD","Status","level","flow"
 "TS","RN","","m","L/min"
@@ -74,6 +75,174 @@ def test_dialects_give_the_same_readings(tmp_path, text):
     assert (result.start, result.interval_seconds) == ("2024-03-13T23:45:00Z", 900)
 
 
+@pytest.mark.parametrize(
+    ("names", "start", "expected", "note"),
+    [
+        ("toaci1.dat", "10:00", {"Level": [412.5, 413.5, 414.5]}, "'RECNBR'"),
+        ("zone-in-header.csv", "13:00", {"Temp, C": [4.5, 5.5, 6.5]}, "zone UTC+01:00"),
+        ("zone-column.txt", "06:30", {"1_00065": [4.1, 4.7, 5.3, 5.9]}, "'tz_cd'"),
+        (
+            "plus-7999.dat header-only.dat",
+            "10:00",
+            {"Level": [412.5, 413.5, 414.5, 415.5], "Weir": [4.2, None, None, 5.1]},
+            "header-only.dat: skipped a table that has no data rows",
+        ),
+        (
+            "cut-last-line.dat",
+            "10:00",
+            {"Level": [412.5, 413.5], "Weir": [4.2, 4.9]},
+            "truncated row on line 7",
+        ),
+        (
+            "header-changes.csv",
+            "10:00",
+            {"Level": [412.5, 413.5, 414.5, 415.5], "Weir": [4.2, 4.9, 5.2, 5.9]},
+            "changed header on line 4",
+        ),
+        ("own-excel-export.csv", "00:00", {"007": [1, 2]}, "'state'"),
+        (
+            "well-a.csv well-b.csv",
+            "10:00",
+            {"PZ-1/LEVEL": [1810.5, 1811.5, 1812.5], "PZ-2/LEVEL": [320.5, 321.5, 322.5]},
+            "'ms' as the milliseconds",
+        ),
+        ("diver-footer.csv", "10:00", {"Pressure[cm]": [1042.25, 1043.25]}, "text on line 6"),
+        (
+            "same-name-twice.csv",
+            "08:00",
+            {"Temp, C": [7.5, 5.5], "Temp, C (2)": [3.5, 4.5]},
+            "another column named 'Temp, C'",
+        ),
+    ],
+)
+def test_instrument_exports(tmp_path, names, start, expected, note):
+    result, values = import_paths(tmp_path, [CASE_DIRECTORY / name for name in names.split()])
+    assert (values, result.start[11:]) == (expected, f"{start}:00Z")
+    assert note in "\n".join(result.notes)
+
+
+@pytest.mark.parametrize("timezone", [None, "+05:00"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Time (CET),a\n2024-03-13 10:00,1\n",
+        "Date,Time [UTC +1],a\n2024-03-13,10:00,1\n",
+        "time,a\nUTC+01:00,m\n2024-03-13 10:00,1\n",
+        "time,a\n# Times are in CET\n2024-03-13 10:00,1\n",
+        "time,UTC offset (h),a\n2024-03-13 10:00,+1,1\n",
+        "time,a,z\n2024-03-13 10:00,1,Europe/Oslo\n",
+        format_rows("10:00 CET,1"),
+        "Time zone,Europe/Oslo\n" + format_rows("10:00,1"),
+        "WEST abutment\nUTC offset:\n+1\n" + format_rows("10:00,1"),
+        "# All times are GMT+0100.\n" + format_rows("10:00,1"),
+        format_rows("10:00,1") + "Timezone: MEZ\n",
+    ],
+)
+def test_a_zone_is_read_wherever_the_file_states_it(tmp_path, text, timezone):
+    result, values = import_texts(tmp_path, text, timezone=timezone)
+    assert (result.start, values) == ("2024-03-13T09:00:00Z", {"a": [1]})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Time (CET/CEST),a\n2024-03-13 10:00,1\n",
+        "Time (UTC+5.5),a\n2024-03-13 10:00,1\n",
+        "time,tz_cd,a\n2024-03-13 10:00,CST,1\n",
+        "Time zone: W. Europe Standard Time\n" + format_rows("10:00,1"),
+        "UTC offset (minutes): -300\n" + format_rows("10:00,1"),
+        "Exported 2024-04-01 08:00 CEST\n" + format_rows("10:00,1"),
+    ],
+)
+def test_an_ambiguous_zone_needs_the_option(tmp_path, text):
+    with pytest.raises(InvalidInputError, match="pass --timezone"):
+        import_texts(tmp_path, text)
+    assert import_texts(tmp_path, text, timezone="Europe/Oslo")[0].start == "2024-03-13T09:00:00Z"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (
+            format_rows("10:00,1") + "b,c,d,a,time\n5,6,7,2,2024-03-13 10:01\n",
+            {"a": [1, 2], "b": [None, 5], "c": [None, 6], "d": [None, 7]},
+        ),
+        ("Zeit;a\n13.03.2024;1\nZeit;b\n14.03.2024;2\n", {"a": [1, None], "b": [None, 2]}),
+        ("time,1,2\n1710373500,5,6\ntime,2,1\n1710373501,7,8\n", {"1": [5, 8], "2": [6, 7]}),
+        (
+            TOA5 + TOA5.replace("Crest", "Toe"),
+            {f"{site}/{name}": EXPECTED[name] for site in ("Crest", "Toe") for name in EXPECTED},
+        ),
+        (TOA5[: TOA5.index('"2024')].replace("level", "old") + TOA5, EXPECTED),
+        (
+            "time,a\n,m\n2024-03-13,1\ntime,a\n,cm\n2024-03-14,100\n",
+            {"a (m)": [1, None], "a (cm)": [None, 100]},
+        ),
+        ("time CEST,a\n2024-10-27 02:00,1\ntime CET,a\n2024-10-27 02:00,2\n", {"a": [1, 2]}),
+    ],
+)
+def test_each_header_applies_to_the_rows_below_it(tmp_path, text, expected):
+    assert import_texts(tmp_path, text)[1] == expected
+
+
+@pytest.mark.parametrize("name", ["plus-7999.dat", "header-changes.csv", "well-a.csv"])
+def test_no_truncation_of_the_last_line_gives_a_wrong_reading(tmp_path, name):
+    text = (CASE_DIRECTORY / name).read_text().rstrip()
+    expected_result, expected = import_texts(tmp_path, text + "\n")
+    for length in range(text.rindex("\n") + 1, len(text)):
+        result, values = import_texts(tmp_path, text[:length])
+        assert result.start == expected_result.start
+        for sensor_id, series in expected.items():
+            assert values[sensor_id] in (series, series[:-1], [*series[:-1], None])
+
+
+def test_a_complete_last_line_needs_no_line_break(tmp_path):
+    assert import_texts(tmp_path, format_rows("10:00,1.5", "10:01,2.5")[:-1])[1] == {
+        "a": [1.5, 2.5]
+    }
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (format_rows("10:00,4.5", "10:01,9999"), [4.5, None]),
+        (format_rows("10:00,7998", "10:01,7999"), [7998, 7999]),
+        (TOA5.replace("1204.5", "7999").replace(",-2,", ",7990,"), [None, 7990]),
+        (TOA5.replace("1204.5", "7999").replace(",-2,", ",8001,"), [7999, 8001]),
+        (TOA5.replace("1204.5", '"INF"'), [None, -2]),
+    ],
+)
+def test_an_overflow_code_is_a_reading_only_within_the_range_of_its_column(
+    tmp_path, text, expected
+):
+    assert next(iter(import_texts(tmp_path, text)[1].values())) == expected
+
+
+@pytest.mark.parametrize(
+    ("texts", "expected_ids"),
+    [
+        ([TOA5, TOA5.replace('"1"', '"2"')], ["level (1)", "level (2)", "flow (1)", "flow (2)"]),
+        ([TOA5, TOA5.replace('"1"', '"2"').replace("03-13", "03-14")], ["level", "flow"]),
+        (["time,a,a,a (2)\n2024-03-13,1,2,3\n"], ["a", "a (3)", "a (2)"]),
+        (["time,site_no,a\n2024-03-13,01,1\n2024-03-14,02,2\n"], ["01/a", "02/a"]),
+        (
+            ["time,site,sensor,value\n2024-03-13,x,a,1\n2024-03-13,y,a,2\n2024-03-13,y,b,3\n"],
+            ["a (x)", "a (y)", "b"],
+        ),
+        (["time,sensor,value,unit\n2024-03-13,a,1,m\n2024-03-14,a,2,cm\n"], ["a (m)", "a (cm)"]),
+        (["time,sensor,value\n2024-03-13,'-a,1\n2024-03-13,'b,2\n"], ["-a", "'b"]),
+    ],
+)
+def test_different_instruments_get_different_ids(tmp_path, texts, expected_ids):
+    assert list(import_texts(tmp_path, *texts)[1]) == expected_ids
+
+
+def test_milliseconds_are_part_of_the_time(tmp_path):
+    text = "Date,Time,ms,a\n2024/03/13,10:00:00,0,1\n2024/03/13,10:00:00,500,2\n"
+    result, values = import_texts(tmp_path, text)
+    assert (result.interval_seconds, values) == (0.5, {"a": [1, 2]})
+
+
 def test_the_command_reports_what_it_skipped_and_assumed(tmp_path):
     (tmp_path / "crest.dat").write_text(TOA5.replace('"NAN"', "-7999"))
     arguments = ["import", str(tmp_path / "crest.dat"), "--output", str(tmp_path)]
@@ -81,6 +250,15 @@ def test_the_command_reports_what_it_skipped_and_assumed(tmp_path):
     for text in ("'RECORD'", "'Status'", "-7999", "as UTC", "every 900 s", "one row per second"):
         assert text in output
     assert [sensor.unit for sensor in load_scenario(tmp_path).sensors] == ["m", "L/min"]
+
+
+def test_field_stores_false_timestamps_only_with_consent(tmp_path):
+    import_texts(tmp_path, TOA5)
+    arguments = ["field", f"{tmp_path}/output", f"--cluster={tmp_path}", f"--output={tmp_path}/run"]
+    assert "900 s apart" in str(CliRunner().invoke(app, arguments).exception)
+    # With consent, the command proceeds to the cluster directory, which is empty.
+    error = CliRunner().invoke(app, [*arguments, "--allow-false-timestamps"]).exception
+    assert isinstance(error, InvalidInputError) and "900 s apart" not in str(error)
 
 
 def test_long_parquet_keeps_ids_and_zones(tmp_path):
@@ -183,7 +361,6 @@ def test_an_error_names_the_option_that_resolves_it(tmp_path, text, message, opt
         ("time,a\n", {}, "no data rows"),
         ("time,a\n2024010112,1\n", {}, "YYYYMMDDHH or Unix seconds"),
         ("time;a;b\n2024-01-01;1,5;1.234\n", {}, "'1.234' is ambiguous"),
-        ("time,a,a\n2024-03-13,1,2\n", {}, "2 columns are named 'a'"),
         (format_rows("00:00,1,5"), {}, "line 2: the header has 2 cells"),
         (format_rows("02:30,1", date="2024-03-31"), {"timezone": "Europe/Oslo"}, "does not exist"),
         (format_rows("02:30,1", date="2024-10-27"), {"timezone": "Europe/Oslo"}, "occurs twice"),
@@ -261,11 +438,11 @@ def test_regular_files_are_read_like_irregular_ones(tmp_path_factory, preamble, 
         rows = format_rows("10:00,1", "10:01," + "".join(pieces), "10:02,3")
         path.write_bytes((preamble + rows + ending).encode())
         try:
-            table = read_text_table(path, ImportOptions())
+            tables = read_text_tables(path, ImportOptions())
         except InvalidInputError as error:
             return str(error)
-        cells = [column.cells.to_pylist() for column in table.columns]
-        return cells, table.line_numbers.tolist(), table.notes
+        cells = [column.cells.to_pylist() for table in tables for column in table.columns]
+        return cells, [(table.line_numbers.tolist(), table.notes) for table in tables]
 
     # A last line of one space makes the file irregular, and changes nothing else.
     assert read_cells("") == read_cells(" ")

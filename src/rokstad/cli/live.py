@@ -45,13 +45,26 @@ def start_field(
     workers: Annotated[
         int | None, typer.Option(min=1, max=256, help="Processes.", show_default="by load")
     ] = None,
+    allow_false_timestamps: Annotated[
+        bool,
+        typer.Option(
+            "--allow-false-timestamps",
+            help="Store an imported recording at one row per second, whatever its interval.",
+        ),
+    ] = False,
 ) -> None:
     """Run a scenario's sensors, radios and gateways until a cluster has acknowledged them."""
     from rokstad.server.logs import configure_logging
     from rokstad.simulation.live.workers import FieldOptions, run_field
-    from rokstad.simulation.scenario import load_scenario
+    from rokstad.simulation.scenario import load_scenario, read_row_interval
 
     scenario = load_scenario(scenario_path)
+    if not allow_false_timestamps and (interval := read_row_interval(scenario)) != 1:
+        raise InvalidInputError(
+            f"{scenario.path}: the rows were recorded {interval:g} s apart, but the cluster would "
+            "store them permanently with timestamps 1 s apart; pass --allow-false-timestamps "
+            "for a test cluster"
+        )
     options = FieldOptions(cluster, output_directory, speed, split_list(links), start_now, workers)
     configure_logging()
     with create_progress() as progress:

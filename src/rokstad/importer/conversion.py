@@ -14,15 +14,21 @@ from rokstad.errors import InvalidInputError
 from rokstad.importer.grid import align_series, plan_grid
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.parquet_table import read_parquet_table
-from rokstad.importer.series import Series, extract_series, select_unit
+from rokstad.importer.sensor_ids import group_by_sensor
+from rokstad.importer.series import Series, extract_series
 from rokstad.importer.table import Table, format_names, validate_cell_count
-from rokstad.importer.text_table import read_text_table
+from rokstad.importer.text_table import read_text_tables
 from rokstad.importer.time_column import format_time
 from rokstad.protocol.inventory import SensorInfo, validate_sensor
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.simulation.inventory_file import read_inventory
 from rokstad.simulation.readings_file import allocate_series
-from rokstad.simulation.scenario import ScenarioSettings, claim_directory, write_scenario
+from rokstad.simulation.scenario import (
+    IMPORT_REPORT_NAME,
+    ScenarioSettings,
+    claim_directory,
+    write_scenario,
+)
 
 MAX_FILE_BYTES = 1 << 30
 
@@ -51,18 +57,24 @@ def import_recordings(
     for path in paths:
         _validate_input(path, output_directory, settings)
         is_parquet = path.suffix.lower() in (".parquet", ".parq", ".pq")
-        tables.append(read_parquet_table(path) if is_parquet else read_text_table(path, options))
-        file_series = extract_series(tables[-1], options)
-        value_count += sum(len(part.values) for part in file_series)
-        validate_cell_count(path, value_count)
-        series += file_series
+        for table in [read_parquet_table(path)] if is_parquet else read_text_tables(path, options):
+            tables.append(table)
+            if not len(table.line_numbers):
+                table.notes.append("skipped a table that has no data rows")
+                continue
+            table_series = extract_series(table, options)
+            value_count += sum(len(part.values) for part in table_series)
+            validate_cell_count(path, value_count)
+            series += table_series
+    if not series:
+        raise InvalidInputError(f"{tables[0].path}: the file has no data rows")
     if options.sensors is not None:
         _validate_input(options.sensors, output_directory, settings)
-    parts = _group_by_sensor(series)
     notes: list[str] = []
+    parts = group_by_sensor(series, notes)
     sensors = _create_inventory(parts, options, notes)
     grid = plan_grid(series, len(sensors), options, notes)
-    report_path = output_directory / "import.json"
+    report_path = output_directory / IMPORT_REPORT_NAME
     claim_directory(report_path)
     values = allocate_series(output_directory, len(sensors), grid.row_count)
     counts: Counter[str] = Counter()
@@ -118,16 +130,6 @@ def _validate_input(path: Path, output_directory: Path, settings: ScenarioSettin
             raise InvalidInputError(f"{path}: the import would overwrite it; change --output")
 
 
-def _group_by_sensor(series: list[Series]) -> dict[str, list[Series]]:
-    """Return each sensor's series. Ids get a station prefix if there are several stations."""
-    has_several_stations = len({part.table.station for part in series} - {""}) > 1
-    parts = defaultdict(list)
-    for part in series:
-        prefix = f"{part.table.station}/" if has_several_stations and part.table.station else ""
-        parts[prefix + part.sensor_id].append(part)
-    return parts
-
-
 def _create_inventory(
     parts: dict[str, list[Series]], options: ImportOptions, notes: list[str]
 ) -> list[SensorInfo]:
@@ -145,7 +147,7 @@ def _create_inventory(
     sensors = []
     for index, (sensor_id, series) in enumerate(parts.items()):
         table = series[-1].table
-        unit = select_unit(table, sensor_id, [part.unit for part in series])
+        unit = max(part.unit for part in series)
         link = f"link-{index // options.link_size:03d}"
         # Sensors with one unit measure one kind of quantity.
         sensors.append(SensorInfo(sensor_id, "dam-00", link, unit or "unknown", unit=unit))

@@ -13,7 +13,7 @@ from rokstad.importer.options import ConflictPolicy, ImportOptions
 from rokstad.importer.series import Series
 from rokstad.importer.table import MAX_CELLS
 from rokstad.importer.time_column import convert_time, format_time
-from rokstad.importer.time_text import parse_timezone
+from rokstad.importer.zones import parse_timezone
 from rokstad.protocol.link import MICROSECONDS
 
 # A grid with more rows than this, of which fewer than 1% have a sample, suggests a clock reset.
@@ -108,7 +108,7 @@ def _parse_bound(option: str, text: str, options: ImportOptions) -> int:
         time = datetime.fromisoformat(text)
     except ValueError as error:
         raise InvalidInputError(f"{option} must be an ISO 8601 time, got {text!r}") from error
-    return convert_time(time.replace(tzinfo=time.tzinfo or parse_timezone(options.timezone or "Z")))
+    return convert_time(time.replace(tzinfo=time.tzinfo or parse_timezone(options.timezone)))
 
 
 def _sort_distinct(times: IntArray) -> IntArray:

@@ -10,10 +10,13 @@ import pyarrow.compute as pc
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Column, Table
+from rokstad.protocol.validity import ERROR_CODES
 from rokstad.simulation.number_text import DecimalSeparator
 
+# Cells that mean no reading, in lower case.
 MISSING_MARKERS = ("", "nan", "-nan", "na", "n/a", "#n/a", "null", "none", "-", "--")
-SENTINELS = (-6999.0, -7999.0, -9999.0, -99999.0, -2147483648.0)
+# Values that loggers write above their range. Unlike `ERROR_CODES`, they can be measurements.
+OVERFLOW_CODES = (6999.0, 7999.0, 9999.0, 99999.0, 2147483647.0, 9.9e37, 9.91e37)
 
 
 def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalSeparator:
@@ -82,13 +85,25 @@ def parse_values(
     return np.array(cells.cast(pa.float64()))
 
 
-def list_sentinels(options: ImportOptions) -> list[float]:
-    """Return the numbers that denote a missing value."""
-    sentinels = [] if options.keep_sentinels else list(SENTINELS)
+def list_sentinels(table: Table, values: FloatArray, options: ImportOptions) -> list[float]:
+    """Return the numbers that denote a missing value in a column with `values`."""
+    sentinels = [] if options.keep_sentinels else [*ERROR_CODES, *_list_overflows(table, values)]
     for marker in options.missing:
         with suppress(ValueError):
             sentinels.append(float(marker.replace(",", ".")))
     return sentinels
+
+
+def _list_overflows(table: Table, values: FloatArray) -> list[float]:
+    """Return the overflow codes that are outside the range of the column's other values.
+
+    A Campbell logger saturates at its code. Elsewhere, a code must be twice every other value.
+    """
+    is_measurement = np.isfinite(values) & ~np.isin(values, OVERFLOW_CODES)
+    maximum = values.max(where=is_measurement, initial=0)
+    if table.logger.is_campbell:
+        return [-np.inf, np.inf, *(code for code in OVERFLOW_CODES if code > maximum)]
+    return [code for code in OVERFLOW_CODES if code / 2 > maximum]
 
 
 def _match_numbers(column: Column, separator: DecimalSeparator) -> BoolArray:

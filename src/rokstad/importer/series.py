@@ -10,15 +10,24 @@ from rokstad.arrays import FloatArray, IntArray
 from rokstad.errors import InvalidInputError
 from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, parse_values
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import Column, Table, format_names
+from rokstad.importer.table import Column, Logger, Table, format_names
 from rokstad.importer.time_column import extract_time_column
-from rokstad.simulation.delimited import normalize_column_name
+from rokstad.simulation.delimited import normalize_column_name, unescape_cell
 
+# The names of a long table's column of sensor ids.
 _SENSOR_COLUMNS = ("sensor_id", "sensor", "sensor_name", "instrument", "channel", "tag", "variable")
 # These name the sensor only beside a value column; otherwise they tend to name the row or logger.
 _GENERIC_SENSOR_COLUMNS = ("parameter", "name", "id")
+# The names of a column that identifies each row's station or logger.
+_STATION_COLUMNS = (
+    *("site_no", "site_id", "site", "station_no", "station_id", "station", "location"),
+    *("logger_id", "device_id", "serial_number", "serial_no", "serial"),
+)
+# The names of a long table's column of readings.
 _VALUE_COLUMNS = ("value", "reading", "measurement")
+# The names of columns that number the rows.
 _RECORD_COLUMNS = ("record", "recnbr", "record_number", "row", "index", "#", "__index_level_0__")
+# The unit at the end of a name such as "Level (m)".
 _UNIT_SUFFIX = re.compile(r"\s[(\[]([^()\[\]]*[^\d,()\[\]][\d,]*)[)\]]$")
 
 
@@ -28,6 +37,7 @@ class Series:
 
     sensor_id: str
     unit: str
+    logger: Logger
     times: IntArray
     values: FloatArray
     table: Table
@@ -36,8 +46,6 @@ class Series:
 
 def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     """Return the series of `table`, whose columns are consumed."""
-    if not len(table.line_numbers):
-        raise InvalidInputError(f"{table.path}: the file has no data rows")
     time_column = extract_time_column(table, options)
     valid_rows = time_column.get_valid_rows()
     _remove_ignored_columns(table, options)
@@ -46,38 +54,55 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
         options.sensor_column, _SENSOR_COLUMNS + (_GENERIC_SENSOR_COLUMNS if value_column else ())
     )
     unit_column = table.find_column(None, ("unit", "units")) if sensor_column else None
-    columns = [column for column in table.columns if column not in (sensor_column, unit_column)]
+    station_column = table.find_column(None, _STATION_COLUMNS)
+    if station_column in (sensor_column, value_column):
+        station_column = None
+    label_columns = (sensor_column, unit_column, station_column)
+    columns = [column for column in table.columns if column not in label_columns]
     if value_column and (sensor_column or options.value_column):
         if others := [column.name for column in columns if column is not value_column]:
             table.notes.append(f"skipped columns beside the value column: {format_names(others)}")
         columns = [value_column]
     values = _parse_columns(table, columns, valid_rows, options)
-    groups = _group_rows(table, sensor_column, valid_rows) if sensor_column else {"": valid_rows}
-    units = table.convert_to_text(unit_column).combine_chunks() if unit_column else None
+    names = _make_names_unique(table, list(values))
 
     series = []
-    for group_name, rows in groups.items():
+    for key, rows in _group_rows(table, [station_column, sensor_column], valid_rows).items():
+        station, group_name = map(unescape_cell, key)
+        if sensor_column and not group_name:
+            raise table.create_cell_error(sensor_column, rows[0], "is not a sensor id")
+        logger = table.logger
+        if station:
+            # The ids of a long table get the station only where they collide.
+            logger = Logger(logger.station, station) if sensor_column else Logger(station)
         times = time_column.resolve_times(rows)
-        group_units = [] if units is None else units.take(rows).unique().to_pylist()
-        for column, column_values in values.items():
-            sensor_id = group_name or column.name
-            if group_name and len(values) > 1:
-                sensor_id = f"{group_name}/{column.name}"
-            unit = select_unit(table, sensor_id, group_units) or _get_unit(column)
-            series.append(Series(sensor_id, unit, times, column_values[rows], table, rows))
+        for unit, unit_rows in _group_by_unit(table, unit_column, rows).items():
+            unit_times = times[rows.searchsorted(unit_rows)]
+            for (column, column_values), name in zip(values.items(), names, strict=True):
+                sensor_id = group_name or name
+                if group_name and len(values) > 1:
+                    sensor_id = f"{group_name}/{name}"
+                samples = (unit_times, column_values[unit_rows], table, unit_rows)
+                series.append(Series(sensor_id, unit or _get_unit(column), logger, *samples))
     table.columns.clear()
     return series
 
 
-def select_unit(table: Table, sensor_id: str, units: list[str]) -> str:
-    """Return the one unit that a sensor's readings state, or "" if they state none."""
-    distinct_units = sorted(set(units) - {""})
-    if len(distinct_units) > 1:
-        table.notes.append(
-            f"sensor {sensor_id!r} has the units {format_names(distinct_units)}; "
-            "its values were not converted"
-        )
-    return " or ".join(distinct_units)
+def _make_names_unique(table: Table, columns: list[Column]) -> list[str]:
+    """Return the names of `columns`, with a number after each repetition."""
+    original_names = {column.name for column in columns}
+    last_numbers: dict[str, int] = {}
+    names = []
+    for column in columns:
+        name = column.name
+        if name in last_numbers:
+            while name in original_names:
+                last_numbers[column.name] += 1
+                name = f"{column.name} ({last_numbers[column.name]})"
+            table.notes.append(f"read another column named {column.name!r} as {name!r}")
+        last_numbers.setdefault(column.name, 1)
+        names.append(name)
+    return names
 
 
 def _get_unit(column: Column) -> str:
@@ -104,13 +129,12 @@ def _parse_columns(
     separator = options.decimal or infer_decimal_separator(table, columns)
     is_used = np.zeros(len(table.line_numbers), bool)
     is_used[valid_rows] = True
-    sentinels = list_sentinels(options)
     sentinel_counts: Counter[float] = Counter()
     parsed = {}
     for column in columns:
         values = parse_values(table, column, is_used, separator, options)
         if values is not None:
-            is_sentinel = np.isin(values, sentinels)
+            is_sentinel = np.isin(values, list_sentinels(table, values, options))
             sentinel_counts.update(values[is_sentinel].tolist())
             parsed[column] = np.where(is_sentinel, np.nan, values)
     text_names = format_names([column.name for column in columns if column not in parsed])
@@ -120,18 +144,29 @@ def _parse_columns(
         table.notes.append(f"skipped columns that are not numeric: {text_names}")
     for sentinel, count in sentinel_counts.items():
         table.notes.append(f"read {sentinel:.12g} as a missing value in {count:,} cells")
-    name, count = Counter(column.name for column in parsed).most_common(1)[0]
-    if count > 1:
-        raise InvalidInputError(f"{table.path}: {count} columns are named {name!r}; rename them")
     return parsed
 
 
-def _group_rows(table: Table, column: Column, rows: IntArray) -> dict[str, IntArray]:
-    """Return `rows` by their text in `column`, in order of first occurrence."""
-    encoded = table.convert_to_text(column).take(rows).combine_chunks().dictionary_encode()
-    indices = encoded.indices.to_numpy()
-    parts = np.split(rows[np.argsort(indices, kind="stable")], np.bincount(indices).cumsum()[:-1])
-    groups = dict(zip(encoded.dictionary.to_pylist(), parts, strict=True))
-    if "" in groups:
-        raise table.create_cell_error(column, groups[""][0], "is not a sensor id")
-    return groups
+def _group_by_unit(table: Table, column: Column | None, rows: IntArray) -> dict[str, IntArray]:
+    """Return one sensor's `rows` by unit. If they state only one, it applies to all of them."""
+    groups = {unit: part for (unit,), part in _group_rows(table, [column], rows).items()}
+    return groups if len(groups.keys() - {""}) > 1 else {max(groups): rows}
+
+
+def _group_rows(
+    table: Table, columns: list[Column | None], rows: IntArray
+) -> dict[tuple[str, ...], IntArray]:
+    """Return `rows` by their texts in `columns`, in order of first occurrence. None gives ""."""
+    if not columns:
+        return {(): rows}
+    texts, parts = [""], [rows]
+    if columns[0]:
+        encoded = table.convert_to_text(columns[0], rows).combine_chunks().dictionary_encode()
+        texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
+        boundaries = np.bincount(indices).cumsum()[:-1]
+        parts = np.split(rows[np.argsort(indices, kind="stable")], boundaries)
+    return {
+        (text, *key): group
+        for text, part in zip(texts, parts, strict=True)
+        for key, group in _group_rows(table, columns[1:], part).items()
+    }

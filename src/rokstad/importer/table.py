@@ -11,8 +11,11 @@ from rokstad.errors import InvalidInputError
 from rokstad.simulation.delimited import normalize_column_name
 from rokstad.simulation.readings_file import translate_parquet_errors
 
+# The limit of the input, and of the resulting scenario.
 MAX_CELLS = 100_000_000
-
+# The number of cells from which a column's kind of content is inferred.
+SAMPLED_CELLS = 20
+# The number of names that a message lists.
 _MAX_LISTED_NAMES = 8
 
 
@@ -29,19 +32,33 @@ class Column:
         """Whether the cells are strings, as opposed to typed Parquet values."""
         return bool(pa.types.is_string(self.cells.type))
 
+    def sample_texts(self) -> list[str]:
+        """Return the first cells of a text column."""
+        return self.cells[:SAMPLED_CELLS].to_pylist() if self.is_text else []
+
+
+@dataclass(frozen=True)
+class Logger:
+    """The device that recorded a table, as far as the file identifies it."""
+
+    station: str = ""
+    serial_number: str = ""
+    is_campbell: bool = False
+
 
 @dataclass
 class Table:
     """`line_numbers` has each row's line, or its number in a Parquet file (no `delimiter`).
 
-    `notes` collects everything that was skipped or assumed.
+    `comments` has lines of text around the rows. `notes` has all that was skipped or assumed.
     """
 
     path: Path
     columns: list[Column]
     line_numbers: IntArray
     delimiter: str | None = None
-    station: str = ""
+    logger: Logger = field(default_factory=Logger)
+    comments: Sequence[str] = ()
     notes: list[str] = field(default_factory=list)
 
     def describe_row(self, row: int) -> str:
@@ -55,10 +72,11 @@ class Table:
             f"{self.describe_row(row)}: column {column.name!r}: {text!r} {problem}"
         )
 
-    def convert_to_text(self, column: Column) -> pa.ChunkedArray:
-        """Return the cells of `column` as strings."""
+    def convert_to_text(self, column: Column, rows: IntArray | None = None) -> pa.ChunkedArray:
+        """Return the cells of `column` in `rows`, by default all of them, as strings."""
         with translate_parquet_errors(self.path):
-            return column.cells.cast(pa.string()).fill_null("")
+            cells = column.cells if rows is None else column.cells.take(rows)
+            return cells.cast(pa.string()).fill_null("")
 
     def find_column(self, name: str | None, default_names: Sequence[str] = ()) -> Column | None:
         """Return the column `name`, which must exist, or else the first of `default_names`."""

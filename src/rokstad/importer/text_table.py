@@ -1,10 +1,10 @@
-"""Reading of TOA5 and CSV recordings: the delimiter, the header and the rows below it."""
+"""Reading of TOA5 and CSV recordings. A file has one table for each distinct header."""
 
 import re
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import islice
+from collections.abc import Iterator
+from itertools import chain, islice, takewhile
 from pathlib import Path
 
 import numpy as np
@@ -12,76 +12,249 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import csv
 
-from rokstad.arrays import IntArray
 from rokstad.errors import InvalidInputError
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import Column, Table, format_names, validate_cell_count
-from rokstad.importer.time_text import TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
+from rokstad.importer.table import SAMPLED_CELLS, Column, Table, format_names, validate_cell_count
+from rokstad.importer.text_header import (
+    NUMBER_PATTERN,
+    Header,
+    find_header,
+    has_data,
+    is_property,
+    is_signature,
+    is_time_name,
+    join_labels,
+    parse_header,
+)
+from rokstad.importer.time_text import TIMESTAMP_PATTERN
+from rokstad.importer.zones import ZONE_LABEL_PATTERN
 from rokstad.simulation.delimited import (
     DEFAULT_ENCODING,
-    DELIMITERS,
-    MAX_PREAMBLE_ROWS,
     Row,
+    UnclosedQuoteError,
+    UnterminatedRow,
     iterate_rows,
-    normalize_column_name,
-    read_first_rows,
 )
 
-# The line number of each row, and the stripped cells of each column.
-_Content = tuple[IntArray, list[pa.ChunkedArray]]
-
+# The number of cells that are converted to Arrow together.
 _BATCH_CELLS = 50_000
-_NUMBER_PATTERN = re.compile(r"[+-]?\d[\d.,]*")
+# The start of a time cell, as opposed to a name or a comment. For both `re` and Arrow.
+_TIME_START_PATTERN = re.compile(r"^([A-Za-z]{3,9} )?[0-9]")
+# The note for a line that a power failure or an interrupted copy left incomplete.
+_TRUNCATED_ROW_NOTE = "skipped a truncated row"
 
 
-def read_text_table(path: Path, options: ImportOptions) -> Table:
-    """Return the file's columns as text."""
-    delimiter, sample, header_index = _find_header(path, options)
-    names = sample[header_index].cells
-    # TOA5 has a row of units and a row of aggregations between the names and the data.
-    data_index = header_index + 1
-    while data_index < len(sample) and not _is_data(sample[data_index]):
-        data_index += 1
-    has_units = data_index > header_index + 1
-    units = dict(enumerate(sample[header_index + 1].cells if has_units else ()))
-    signature = sample[header_index - 1].cells
-    is_toa5 = header_index > 0 and signature[0] == "TOA5" and len(signature) > 1
+class _TableBuilder:
+    """Collects the rows below one header, and its repetitions, as columns."""
 
-    noted_lines: dict[str, list[int]] = defaultdict(list)
-    preamble = sample[: header_index - is_toa5] + sample[header_index + 2 + is_toa5 : data_index]
-    for row in preamble:
-        noted_lines["skipped text above the data"].append(row.line_number)
-    if has_units and not is_toa5:
-        noted_lines["read units"].append(sample[header_index + 1].line_number)
-    header_rows = {tuple(row.cells) for row in sample[:data_index]}
-    content = None
-    if data_index < len(sample) and options.encoding == DEFAULT_ENCODING:
-        line_number = sample[data_index].line_number
-        content = _read_regular_rows(path, delimiter, line_number, header_rows, len(names))
-    if content is None:
-        rows = islice(iterate_rows(path, delimiter, options.encoding), data_index, None)
-        data_rows = _iterate_data_rows(path, rows, header_rows, len(names), noted_lines)
-        content = _transpose_rows(path, data_rows, len(names))
-    line_numbers, cells = content
-    validate_cell_count(path, len(line_numbers) * len(names))
-    columns = [Column(name, cells[index], units.get(index, "")) for index, name in enumerate(names)]
-    notes = [f"{action} on line {format_names(lines)}" for action, lines in noted_lines.items()]
-    station = signature[1] if is_toa5 else ""
-    return Table(path, columns, line_numbers, delimiter, station, notes)
+    def __init__(self, path: Path, delimiter: str, header: Header, options: ImportOptions) -> None:
+        self.header = header
+        self._path, self._delimiter, self._options = path, delimiter, options
+        self._noted_lines: dict[str, list[int]] = defaultdict(list)
+        self._comments: list[Row] = []
+        self._line_numbers = array("q")
+        self._chunks: list[list[pa.Array]] = [[] for _ in header.names]
+        self._batch: list[list[str]] = []
+        for action, line_number in header.notes:
+            self.add_note(action, line_number)
+
+    def add_note(self, action: str, line_number: int) -> None:
+        self._noted_lines[action].append(line_number)
+
+    def add_record(self, row: Row) -> None:
+        column_count, cells = len(self.header.names), row.cells
+        if any(cells[column_count:]):
+            if not self._options.skip_invalid_rows:
+                raise InvalidInputError(
+                    f"{self._path}: line {row.line_number}: the header has {column_count} cells, "
+                    f"but this row has {len(cells)}; see --skip-invalid-rows"
+                )
+            return self.add_note("skipped a row with too many cells", row.line_number)
+        if len(cells) < column_count:
+            # Other programs omit empty cells at the end of a line.
+            if self.header.logger.is_campbell or isinstance(row, UnterminatedRow):
+                return self.add_note(_TRUNCATED_ROW_NOTE, row.line_number)
+            self.add_note("padded a short row with missing values", row.line_number)
+        elif isinstance(row, UnterminatedRow) and self._may_be_truncated(cells[-1]):
+            self.add_note(
+                f"skipped {cells[-1][:60]!r}, which may be truncated as no line break follows,",
+                row.line_number,
+            )
+            cells = cells[:-1]
+        self._line_numbers.append(row.line_number)
+        self._batch.append(cells[:column_count] + [""] * (column_count - len(cells)))
+        if len(self._batch) >= max(64, _BATCH_CELLS // column_count):
+            self._flush_batch()
+        return None
+
+    def add_rows_without_time(self, rows: list[Row]) -> None:
+        """Skip lines of text. Other rows may have readings, so their time is reported later."""
+        for row in rows:
+            first, *others = filter(None, row.cells)
+            is_text = not (others or NUMBER_PATTERN.match(first))
+            if is_text or first.startswith("#") or ZONE_LABEL_PATTERN.match(first):
+                self.add_note("skipped text", row.line_number)
+                self._comments.append(row)
+            else:
+                self.add_record(row)
+
+    def add_columns(self, first_line_number: int, columns: list[pa.ChunkedArray]) -> None:
+        """Add complete records from consecutive lines."""
+        self._flush_batch()
+        self._line_numbers.extend(range(first_line_number, first_line_number + len(columns[0])))
+        for chunks, column in zip(self._chunks, columns, strict=True):
+            chunks += column.chunks
+
+    def build_table(self) -> Table:
+        self._flush_batch()
+        cells = (pa.chunked_array(chunks, pa.string()) for chunks in self._chunks)
+        return Table(
+            self._path,
+            list(map(Column, self.header.names, cells, self.header.units)),
+            np.array(self._line_numbers, np.int64),
+            self._delimiter,
+            self.header.logger,
+            [*self.header.zone_lines, *join_labels(self._comments)],
+            [f"{note} on line {format_names(lines)}" for note, lines in self._noted_lines.items()],
+        )
+
+    def _flush_batch(self) -> None:
+        validate_cell_count(self._path, len(self._line_numbers) * len(self._chunks))
+        for index, cells in enumerate(zip(*self._batch, strict=True)):
+            self._chunks[index].append(pa.array(cells, pa.string()))
+        self._batch = []
+
+    def _may_be_truncated(self, cell: str) -> bool:
+        """Judge the last cell of a file that does not end with a line break.
+
+        A logger ends every line. Editors do not, so elsewhere the cell must also be shorter than
+        each of the numbers above it.
+        """
+        if not cell or self.header.logger.is_campbell:
+            return bool(cell)
+        self._flush_batch()
+        cells = pa.chunked_array(self._chunks[-1], pa.string())[-SAMPLED_CELLS:].to_pylist()
+        return len(cell) < min(map(len, filter(NUMBER_PATTERN.fullmatch, cells)), default=0)
+
+
+class _TextReader:
+    """Splits the rows of a file at its headers."""
+
+    def __init__(self, path: Path, options: ImportOptions) -> None:
+        self._path, self._options = path, options
+        self._delimiter, self._header_index = find_header(path, options)
+        self._rows = self._iterate_stripped_rows()
+        self._builders: dict[Header, _TableBuilder] = {}
+        self._header: Header | None = None
+        self._may_be_regular = options.encoding == DEFAULT_ENCODING
+        self._truncated_line_number: int | None = None
+
+    def read_tables(self) -> list[Table]:
+        header_rows = list(islice(self._rows, self._header_index + 1))
+        while header_rows:
+            builder, first_record = self._read_header(header_rows)
+            header_rows = self._read_records(builder, first_record) if first_record else []
+            if self._truncated_line_number:
+                builder.add_note(_TRUNCATED_ROW_NOTE, self._truncated_line_number)
+        return [builder.build_table() for builder in self._builders.values()]
+
+    def _iterate_stripped_rows(self) -> Iterator[Row]:
+        try:
+            for row in iterate_rows(self._path, self._delimiter, self._options.encoding):
+                yield row._replace(cells=list(map(str.strip, row.cells)))
+        except UnclosedQuoteError as error:
+            if not error.is_truncated_line:
+                raise
+            self._truncated_line_number = error.line_number
+
+    def _read_header(self, rows: list[Row]) -> tuple[_TableBuilder, Row | None]:
+        """Continue after `rows`, of which the last has the names. Also return the first record."""
+        name_index, first_record = len(rows) - 1, None
+        for row in self._rows:
+            if has_data(row):
+                first_record = row
+                break
+            if is_signature(rows[-1]):  # The preceding table is empty.
+                name_index = len(rows)
+            rows.append(row)
+        header = self._header = parse_header(
+            rows[:name_index], rows[name_index], rows[name_index + 1 :], self._header
+        )
+        if header in self._builders:
+            self._builders[header].add_note("skipped a repeated header", rows[0].line_number)
+        else:
+            self._builders[header] = _TableBuilder(
+                self._path, self._delimiter, header, self._options
+            )
+        return self._builders[header], first_record
+
+    def _read_records(self, builder: _TableBuilder, first_record: Row) -> list[Row]:
+        """Read up to the next header. Return its rows as far as the names, or none at the end."""
+        names = builder.header.names
+        time_index = self._find_time_index(names, first_record)
+        if self._may_be_regular:
+            self._may_be_regular = False
+            line_number = first_record.line_number
+            columns = _read_regular_rows(self._path, self._delimiter, line_number, len(names))
+            if columns and _has_only_times(columns[time_index]):
+                builder.add_columns(line_number, columns)
+                return []
+        rows_without_time: list[Row] = []
+        for row in chain([first_record], self._rows):
+            cells = row.cells
+            if len(cells) > max(1, time_index) and _TIME_START_PATTERN.match(cells[time_index]):
+                builder.add_rows_without_time(rows_without_time)
+                rows_without_time.clear()
+                builder.add_record(row)
+            elif row is not first_record and self._is_header(row, names[time_index]):
+                records, preamble = _split_preamble(rows_without_time, len(names))
+                builder.add_rows_without_time(records)
+                return [*preamble, row]
+            else:
+                rows_without_time.append(row)
+        builder.add_rows_without_time(rows_without_time)
+        return []
+
+    def _find_time_index(self, names: tuple[str, ...], record: Row) -> int:
+        ranks = [
+            (bool(TIMESTAMP_PATTERN.match(cell)), is_time_name(name, self._options))
+            for name, cell in zip(names, record.cells, strict=False)
+        ]
+        return ranks.index(max(ranks))
+
+    def _is_header(self, row: Row, time_name: str) -> bool:
+        names = list(filter(None, row.cells))
+        return (
+            len(names) > 1
+            and not is_signature(row)
+            and not any(map(TIMESTAMP_PATTERN.fullmatch, names))
+            and any(name == time_name or is_time_name(name, self._options) for name in names)
+        )
+
+
+def read_text_tables(path: Path, options: ImportOptions) -> list[Table]:
+    """Return the columns below each distinct header of the file, as text."""
+    return _TextReader(path, options).read_tables()
+
+
+def _split_preamble(rows: list[Row], column_count: int) -> tuple[list[Row], list[Row]]:
+    """Split the `rows` between two tables into invalid records and the second one's preamble."""
+
+    def is_record(row: Row) -> bool:
+        has_shape = len(row.cells) == column_count and not is_property(row)
+        return has_shape and has_data(row)
+
+    records = list(takewhile(is_record, rows))
+    return records, rows[len(records) :]
 
 
 def _read_regular_rows(
-    path: Path,
-    delimiter: str,
-    first_line_number: int,
-    header_rows: set[tuple[str, ...]],
-    column_count: int,
-) -> _Content | None:
-    """Read with Arrow, which is faster, if each line from the given one is a complete data row."""
+    path: Path, delimiter: str, first_line_number: int, column_count: int
+) -> list[pa.ChunkedArray] | None:
+    """Read with Arrow, which is faster, if each line from the given one is a complete row."""
     names = list(map(str, range(column_count)))
     skipped_count = first_line_number - 1
     with pa.OSFile(str(path)) as file:
-        # Arrow would accept an open quote on an unterminated last line.
         file.seek(file.size() - 1)
         if file.read(1) != b"\n":
             return None
@@ -104,91 +277,13 @@ def _read_regular_rows(
             return None
     if any(_has_line_break(chunk) for column in table.columns for chunk in column.chunks):
         return None
-    cells = [pc.utf8_trim_whitespace(column) for column in table.columns]
-    irregular_starts = pa.array(["", *(row[0] for row in header_rows)])
-    if pc.any(pc.is_in(cells[0], irregular_starts)).as_py():
-        return None
-    return first_line_number + np.arange(table.num_rows), cells
+    return [pc.utf8_trim_whitespace(column) for column in table.columns]
+
+
+def _has_only_times(cells: pa.ChunkedArray) -> bool:
+    return bool(pc.all(pc.match_substring_regex(cells, _TIME_START_PATTERN.pattern)).as_py())
 
 
 def _has_line_break(cells: pa.StringArray) -> bool:
     text = bytes(cells.buffers()[2] or b"")
     return b"\n" in text or b"\r" in text
-
-
-def _transpose_rows(path: Path, rows: Iterator[Row], column_count: int) -> _Content:
-    line_numbers = array("q")
-    chunks: list[list[pa.Array]] = [[] for _ in range(column_count)]
-    while batch := list(islice(rows, max(64, _BATCH_CELLS // column_count))):
-        line_numbers.extend(row.line_number for row in batch)
-        validate_cell_count(path, len(line_numbers) * column_count)
-        for index, cells in enumerate(zip(*(row.cells for row in batch), strict=True)):
-            chunks[index].append(pc.utf8_trim_whitespace(pa.array(cells, pa.string())))
-    columns = [pa.chunked_array(parts, pa.string()) for parts in chunks]
-    return np.array(line_numbers, np.int64), columns
-
-
-def _find_header(path: Path, options: ImportOptions) -> tuple[str, list[Row], int]:
-    """Return the delimiter, the first rows with stripped cells, and the header's index in them.
-
-    The header is a row without a timestamp that fills at least half of the columns. One that
-    names a time column is preferred, then the widest, then the first.
-    """
-    candidates = []
-    for delimiter in DELIMITERS:
-        rows = read_first_rows(path, delimiter, options.encoding)
-        sample = [Row(row.line_number, [cell.strip() for cell in row.cells]) for row in rows]
-        widths = [sum(map(bool, row.cells)) * (row.cells[0] != "TOA5") for row in sample]
-        has_timestamp = [any(map(TIMESTAMP_PATTERN.fullmatch, row.cells)) for row in sample]
-        # The median, because a line above the header can hold an export date.
-        data_index = np.median(np.flatnonzero(has_timestamp)) if any(has_timestamp) else 0
-        for index, row in enumerate(sample):
-            if has_timestamp[index] or len(row.cells) < 2 or 2 * widths[index] < max(2, *widths):
-                continue
-            has_time_name = any(_is_time_name(cell, options) for cell in row.cells)
-            if has_time_name or index < data_index:
-                score = (any(has_timestamp), has_time_name, widths[index], -index)
-                candidates.append((score, (delimiter, sample, index)))
-    if not candidates:
-        raise InvalidInputError(
-            f"{path}: the first {MAX_PREAMBLE_ROWS} rows have no header that names a time column "
-            "and a value column, separated by commas, semicolons, tabs or vertical bars; "
-            "add one, or name the time column with --time-column"
-        )
-    return max(candidates, key=lambda candidate: candidate[0])[1]
-
-
-def _is_time_name(cell: str, options: ImportOptions) -> bool:
-    if options.time_column is None:
-        return bool(TIME_COLUMN_PATTERN.match(cell))
-    return normalize_column_name(cell) == normalize_column_name(options.time_column)
-
-
-def _is_data(row: Row) -> bool:
-    return any(
-        TIMESTAMP_PATTERN.match(cell) or _NUMBER_PATTERN.fullmatch(cell) for cell in row.cells
-    ) and (row.cells[0] != "TS")
-
-
-def _iterate_data_rows(
-    path: Path,
-    rows: Iterable[Row],
-    header_rows: set[tuple[str, ...]],
-    column_count: int,
-    noted_lines: dict[str, list[int]],
-) -> Iterator[Row]:
-    """Yield rows of exactly `column_count` cells. Concatenated files repeat `header_rows`."""
-    first_cells = {cells[0] for cells in header_rows}
-    for line_number, cells in rows:
-        if cells[0].strip() in first_cells and tuple(map(str.strip, cells)) in header_rows:
-            noted_lines["skipped a repeated header"].append(line_number)
-            continue
-        if any(map(str.strip, cells[column_count:])):
-            raise InvalidInputError(
-                f"{path}: line {line_number}: the header has {column_count} cells, "
-                f"but this row has {len(cells)}"
-            )
-        if len(cells) < column_count:
-            noted_lines["padded a short row with missing values"].append(line_number)
-            cells += [""] * (column_count - len(cells))
-        yield Row(line_number, cells[:column_count])

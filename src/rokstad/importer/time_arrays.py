@@ -68,6 +68,13 @@ def parse_numeric_times(cells: pa.Array) -> tuple[IntArray, BoolArray]:
     return times, is_serial
 
 
+def parse_milliseconds(cells: pa.ChunkedArray) -> IntArray:
+    """Return the cells in microseconds, or `INVALID_TIME` unless they are in [0, 999]."""
+    is_valid = pc.match_substring_regex(cells, r"^\d{1,3}(\.0*)?$")
+    milliseconds = pc.if_else(is_valid, cells, "0").cast(pa.float64()).to_numpy()
+    return np.where(is_valid.to_numpy(), 1000 * milliseconds.astype(np.int64), INVALID_TIME)
+
+
 def convert_local_times(times: IntArray, zone: tzinfo) -> IntArray:
     """Return [rows, 2]: the UTC time of each of the local `times` with fold 0 and with fold 1."""
 

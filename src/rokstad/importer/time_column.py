@@ -1,5 +1,6 @@
 """The time of each row of a table, in Unix microseconds."""
 
+import re
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 
@@ -11,10 +12,12 @@ from rokstad.arrays import BoolArray, IntArray
 from rokstad.delivery.times import UNIX_EPOCH
 from rokstad.errors import InvalidInputError
 from rokstad.importer.options import ImportOptions
+from rokstad.importer.stated_zones import assign_zones, extract_zone_column
 from rokstad.importer.table import Column, Table, format_names
 from rokstad.importer.time_arrays import (
     INVALID_TIME,
     convert_local_times,
+    parse_milliseconds,
     parse_numeric_times,
     parse_timestamps,
     split_timestamps,
@@ -24,13 +27,14 @@ from rokstad.importer.time_text import (
     TIME_COLUMN_PATTERN,
     TIMESTAMP_PATTERN,
     infer_date_formats,
-    parse_timezone,
 )
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.simulation.readings_file import MAX_TIMESTAMP
 
+# YYYYMMDDHH, which has the magnitude of Unix seconds.
 _COMPACT_HOUR_PATTERN = r"^(19|20)\d\d[01]\d[0-3]\d[0-2]\d$"
-_SAMPLED_CELLS = 20
+# "mS" is a conductance.
+_MILLISECOND_NAME_PATTERN = re.compile(r"ms|(?i:msecs?|millis|milliseconds?)")
 
 
 @dataclass(frozen=True)
@@ -68,17 +72,25 @@ class TimeColumn:
 
 
 def extract_time_column(table: Table, options: ImportOptions) -> TimeColumn:
-    """Remove the time column, or the date and clock columns, from `table` and parse them."""
-    column = _extract_text(table, options)
-    zone = parse_timezone(options.timezone or "UTC")
+    """Remove the columns that form the time from `table`, and parse them."""
+    zone_column = extract_zone_column(table)
+    column, millisecond_column = _extract_columns(table, options)
     encoded = column.cells.combine_chunks().dictionary_encode()
     times, is_local = _parse_texts(table, column, encoded.dictionary, options)
     is_local &= (times >= 0) & (times < MAX_TIMESTAMP * MICROSECONDS)
+    times, is_local = times[encoded.indices.to_numpy()], is_local[encoded.indices.to_numpy()]
+    if millisecond_column:
+        times += parse_milliseconds(table.convert_to_text(millisecond_column))
     candidates = np.column_stack([times, times])
-    candidates[is_local] = convert_local_times(times[is_local], zone)
-    candidates = candidates[encoded.indices.to_numpy()]
-    if is_local.any() and options.timezone is None:
-        table.notes.append("read times without a zone as UTC; --timezone selects another zone")
+    for zone, has_zone in assign_zones(table, column, zone_column, is_local, options):
+        candidates[has_zone] = convert_local_times(times[has_zone], zone)
+        for row in np.flatnonzero(candidates[:, 0] > candidates[:, 1])[:1]:
+            raise table.create_cell_error(
+                column,
+                row,
+                f"does not exist in {zone}; if the logger ignores summer time, "
+                "pass a fixed offset such as --timezone +01:00",
+            )
 
     is_invalid = (candidates[:, 0] < 0) | (candidates[:, 0] >= MAX_TIMESTAMP * MICROSECONDS)
     if is_invalid.all() or (is_invalid.any() and not options.skip_invalid_rows):
@@ -92,13 +104,6 @@ def extract_time_column(table: Table, options: ImportOptions) -> TimeColumn:
         candidates[is_invalid] = INVALID_TIME
         lines = format_names(table.line_numbers[is_invalid].tolist())
         table.notes.append(f"skipped a row without a valid time on line {lines}")
-    for row in np.flatnonzero(candidates[:, 0] > candidates[:, 1])[:1]:
-        raise table.create_cell_error(
-            column,
-            row,
-            f"does not exist in {zone}; if the logger ignores summer time, "
-            "pass a fixed offset such as --timezone +01:00",
-        )
     return TimeColumn(table, column, candidates)
 
 
@@ -112,27 +117,34 @@ def format_time(time_us: int) -> str:
     return (UNIX_EPOCH + timedelta(microseconds=int(time_us))).isoformat().replace("+00:00", "Z")
 
 
-def _extract_text(table: Table, options: ImportOptions) -> Column:
+def _extract_columns(table: Table, options: ImportOptions) -> tuple[Column, Column | None]:
+    """Remove and return the date and clock time as one text column, and any milliseconds."""
+
     def rank_column(column: Column) -> tuple[bool, bool]:
         is_timestamp = pa.types.is_timestamp(column.cells.type)
-        has_times = is_timestamp or any(map(TIMESTAMP_PATTERN.fullmatch, _sample_cells(column)))
+        has_times = is_timestamp or any(map(TIMESTAMP_PATTERN.fullmatch, column.sample_texts()))
         return has_times, bool(TIME_COLUMN_PATTERN.match(column.name))
 
     column = table.find_column(options.time_column)
     if column is None:
-        column = max(table.columns, key=rank_column)
-        if not any(rank_column(column)):
+        column = max(table.columns, key=rank_column, default=None)
+        if column is None or not any(rank_column(column)):
             raise InvalidInputError(f"{table.path}: found no time column; pass --time-column")
-    table.columns.remove(column)
-    cells = table.convert_to_text(column)
-    matches = list(filter(None, map(TIMESTAMP_PATTERN.fullmatch, _sample_cells(column))))
-    if matches and not any(match["clock"] for match in matches):
-        for clock in table.columns:
-            if _is_clock_column(clock):
-                table.columns.remove(clock)
-                cells = pc.binary_join_element_wise(cells, clock.cells, " ")
-                return Column(f"{column.name} {clock.name}", cells)
-    return Column(column.name, cells)
+    next_index = table.columns.index(column)
+    del table.columns[next_index]
+    matches = list(filter(None, map(TIMESTAMP_PATTERN.fullmatch, column.sample_texts())))
+    column = Column(column.name, table.convert_to_text(column), column.unit)
+    has_only_dates = matches and not any(match["clock"] for match in matches)
+    if has_only_dates and (clock := next(filter(_is_clock_column, table.columns), None)):
+        next_index = table.columns.index(clock)
+        del table.columns[next_index]
+        cells = pc.binary_join_element_wise(column.cells, clock.cells, " ")
+        column = Column(f"{column.name} {clock.name}", cells, f"{column.unit} {clock.unit}")
+    for following in table.columns[next_index : next_index + 1]:
+        if _MILLISECOND_NAME_PATTERN.fullmatch(following.name):
+            table.notes.append(f"read {following.name!r} as the milliseconds of the time")
+            return column, table.columns.pop(next_index)
+    return column, None
 
 
 def _is_clock_column(column: Column) -> bool:
@@ -140,12 +152,8 @@ def _is_clock_column(column: Column) -> bool:
     has_time_name = TIME_COLUMN_PATTERN.fullmatch(column.name)
     return any(
         CLOCK_PATTERN.fullmatch(text) and (":" in text or has_time_name)
-        for text in _sample_cells(column)
+        for text in column.sample_texts()
     )
-
-
-def _sample_cells(column: Column) -> list[str]:
-    return column.cells[:_SAMPLED_CELLS].to_pylist() if column.is_text else []
 
 
 def _parse_texts(

@@ -2,17 +2,15 @@
 
 import re
 from collections.abc import Collection
-from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from datetime import datetime, timedelta
 from functools import lru_cache
 from itertools import islice
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
-from rokstad.errors import InvalidInputError
+from rokstad.importer.zones import ZONE_SUFFIX, parse_timezone
 
-_OFFSET = r"(?:UTC|GMT)?(?P<sign>[+-])(?P<hours>[01]?\d)(?::?(?P<minutes>[0-5]\d))?"
 _CLOCK = (
     r"(?P<hour>\d\d?)[:.](?P<minute>[0-5]\d)(?:[:.](?P<second>[0-5]\d(?:[.,]\d{1,9})?))?"
-    rf"\s?(?P<meridiem>[AP]M)?\s?(?P<zone>{_OFFSET}|Z|UTC|GMT)?"
+    rf"\s?(?P<meridiem>[AP]M)?\s?(?P<zone>{ZONE_SUFFIX})?"
 )
 _DATE = (
     r"\d{1,4}[-/]\d\d?[-/]\d{1,4}|\d{1,4}\.\d\d?\.\d{1,4}"
@@ -25,7 +23,7 @@ TIMESTAMP_PATTERN = re.compile(
 # For Arrow, whose \s matches only ASCII. `parse_clock` validates the clock time.
 DATE_AND_CLOCK_PATTERN = rf"(?i)^(?P<date>{_DATE})(?:(?:T|,?[\s\p{{Zs}}]{{1,3}})(?P<clock>.+))?$"
 TIME_COLUMN_PATTERN = re.compile(
-    r"(timestamp|datetime|date|time|dato|tid|tidspunkt)(?![a-z])", re.IGNORECASE
+    r"(timestamp|tmstamp|datetime|date|time|dato|tid|tidspunkt)(?![a-z])", re.IGNORECASE
 )
 
 _FOUR_DIGIT_FORMATS = (
@@ -38,22 +36,6 @@ _DATE_FORMATS = (
     *(date_format.replace("%Y", "%y") for date_format in _FOUR_DIGIT_FORMATS),
 )
 _MAX_SAMPLED_DATES = 1000
-
-
-def parse_timezone(name: str) -> tzinfo:
-    """Return the zone for an IANA name, "UTC", "Z" or an offset such as "+01:00"."""
-    if name.upper() in ("Z", "UTC", "GMT"):
-        return UTC
-    if match := re.fullmatch(_OFFSET, name, re.IGNORECASE):
-        offset = timedelta(hours=int(match["hours"]), minutes=int(match["minutes"] or 0))
-        return timezone(-offset if match["sign"] == "-" else offset)
-    try:
-        return ZoneInfo(name)
-    except (ZoneInfoNotFoundError, ValueError, OSError) as error:
-        raise InvalidInputError(
-            f"--timezone must be a name such as Europe/Oslo or an offset such as +01:00, "
-            f"got {name!r}"
-        ) from error
 
 
 def infer_date_formats(dates: Collection[str]) -> list[str]:

@@ -1,9 +1,10 @@
 """Rows of delimited text files, with errors that name the file and line."""
 
 import csv
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import chain, compress, islice
+from itertools import compress, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ MAX_CELL_LENGTH = 1 << 24
 
 # A lone surrogate, which no decoded text contains.
 _END_MARKER = "\ud800"
+# Text that an export protects from a spreadsheet: ="007", or an apostrophe before a formula.
+_ESCAPED_PATTERN = re.compile(r"""="([^"]*)"|'(\s*[=+\-@].*)""", re.DOTALL)
 
 
 class TextEncodingError(InvalidInputError):
@@ -25,7 +28,15 @@ class TextEncodingError(InvalidInputError):
 
 
 class UnclosedQuoteError(InvalidInputError):
-    """A quoted cell extends to the end of the file."""
+    """A quoted cell extends to the end of the file.
+
+    `is_truncated_line` tells whether its row is the last line, and has no line break.
+    """
+
+    def __init__(self, path: Path, line_number: int, *, is_truncated_line: bool) -> None:
+        super().__init__(f"{path}: line {line_number}: a quote is not closed")
+        self.line_number = line_number
+        self.is_truncated_line = is_truncated_line
 
 
 class Row(NamedTuple):
@@ -35,21 +46,35 @@ class Row(NamedTuple):
     cells: list[str]
 
 
+class UnterminatedRow(Row):
+    """The last row of a file that does not end with a line break."""
+
+
 def iterate_rows(path: Path, delimiter: str, encoding: str = DEFAULT_ENCODING) -> Iterator[Row]:
     """Yield each row that has a non-blank cell."""
     csv.field_size_limit(MAX_CELL_LENGTH)
     line_number = 1
+    is_terminated = True
+
+    def iterate_lines(file: Iterable[str]) -> Iterator[str]:
+        nonlocal is_terminated
+        for line in file:
+            is_terminated = line.endswith(("\n", "\r"))
+            yield line
+        # The lenient parser would take the rest of the file as the content of an open quote.
+        yield _END_MARKER
+
     try:
         with path.open(encoding=encoding, newline="") as file:
-            # The lenient parser would take the rest of the file as the content of an open quote.
-            reader = csv.reader(chain(file, [_END_MARKER]), delimiter=delimiter)
+            reader = csv.reader(iterate_lines(file), delimiter=delimiter)
             for cells in reader:
                 if cells == [_END_MARKER]:
                     return
                 if cells and cells[-1].endswith(_END_MARKER):
-                    raise UnclosedQuoteError(f"{path}: line {line_number}: a quote is not closed")
+                    is_truncated = not is_terminated and reader.line_num == line_number + 1
+                    raise UnclosedQuoteError(path, line_number, is_truncated_line=is_truncated)
                 if any(map(str.strip, cells)):
-                    yield Row(line_number, cells)
+                    yield (Row if is_terminated else UnterminatedRow)(line_number, cells)
                 line_number = reader.line_num + 1
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot read the file: {error.strerror}") from error
@@ -87,6 +112,12 @@ def select_cells(header: Row, rows: Iterable[Row], column_names: Sequence[str]) 
     is_selected = [normalize_column_name(cell) in column_names for cell in header.cells]
     for row in rows:
         yield from compress(row.cells, is_selected)
+
+
+def unescape_cell(cell: str) -> str:
+    """Return the text that a spreadsheet shows for a name that was escaped for it."""
+    match = _ESCAPED_PATTERN.fullmatch(cell)
+    return match[1] or match[2] or "" if match else cell
 
 
 def normalize_column_name(name: str) -> str:

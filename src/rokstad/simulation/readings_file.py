@@ -32,9 +32,9 @@ class ReadingsFile:
     """An open file whose iterators share one parsed footer."""
 
     def __init__(self, path: Path, sensor_ids: Sequence[str]) -> None:
-        self._path = path
+        self.path = path
         self._window_rows = max(CHUNK_ROWS, _BUFFERED_VALUES // len(sensor_ids))
-        with translate_parquet_errors(self._path):
+        with translate_parquet_errors(self.path):
             self._file = pq.ParquetFile(
                 path,
                 pre_buffer=False,
@@ -63,7 +63,7 @@ class ReadingsFile:
     ) -> FloatArray:
         # An open batch reader holds a page of every column, which can be the whole file.
         # Each window therefore has its own reader, which skips the earlier windows.
-        with translate_parquet_errors(self._path):
+        with translate_parquet_errors(self.path):
             batches = self._file.iter_batches(
                 window_rows, [row_group], list(sensor_ids), use_threads=False
             )
@@ -124,7 +124,7 @@ class ReadingsFile:
         return start
 
     def _create_error(self, message: str) -> InvalidInputError:
-        return InvalidInputError(f"{self._path}: {message}")
+        return InvalidInputError(f"{self.path}: {message}")
 
 
 @contextmanager

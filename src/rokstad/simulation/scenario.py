@@ -12,15 +12,19 @@ import msgspec
 import tomli_w
 
 from rokstad.arrays import FloatArray
-from rokstad.errors import InvalidInputError
+from rokstad.errors import DECODE_ERRORS, InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MAX_BYTES_PER_SECOND, RadioBudget
 from rokstad.protocol.radio_limits import validate_budget
 from rokstad.simulation.inventory_file import read_inventory, write_inventory
 from rokstad.simulation.readings_file import ReadingsFile, write_readings
 
+# The size limit of `scenario.toml`.
 MAX_SCENARIO_BYTES = 4 << 20
+# The limit of an event's start and duration.
 MAX_EVENT_SECONDS = 366 * 86_400
+# The file in which `rokstad import` describes the scenario beside it.
+IMPORT_REPORT_NAME = "import.json"
 
 _Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
 # At 1, no packet would arrive intact in its slot, and a run would never end.
@@ -147,6 +151,21 @@ def _validate_events(path: Path, settings: ScenarioSettings, sensors: list[Senso
                     f"{path}: events[{index}].sensors: {sensor_id!r} is not on link "
                     f"{event.link!r} in {settings.sensors}"
                 )
+
+
+class _ImportReport(msgspec.Struct):
+    interval_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_EVENT_SECONDS)]
+
+
+def read_row_interval(scenario: Scenario) -> float:
+    """Return the seconds between the recorded times of consecutive rows: 1, unless imported."""
+    path = scenario.readings.path.with_name(IMPORT_REPORT_NAME)
+    if not path.exists():
+        return 1.0
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_ImportReport).interval_seconds
+    except DECODE_ERRORS as error:
+        raise InvalidInputError(f"{path}: not a report of `rokstad import`: {error}") from error
 
 
 def read_settings(path: Path) -> ScenarioSettings:

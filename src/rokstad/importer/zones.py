@@ -1,0 +1,92 @@
+"""Time zones as options, cells and the text around a table state them."""
+
+import re
+from collections.abc import Iterable
+from datetime import UTC, timedelta, timezone, tzinfo
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+from rokstad.errors import InvalidInputError
+
+# The UTC offset in hours of each abbreviation that has one meaning.
+_OFFSET_HOURS = {
+    **{"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "WEST": 1, "CET": 1, "CEST": 2, "MEZ": 1, "MESZ": 2},
+    **{"EET": 2, "EEST": 3, "AWST": 8, "JST": 9, "ACST": 9.5, "ACDT": 10.5, "AEST": 10},
+    **{"AEDT": 11, "NZST": 12, "NZDT": 13, "HST": -10, "AKST": -9, "AKDT": -8, "PST": -8},
+    **{"PDT": -7, "MST": -7, "MDT": -6, "CDT": -5, "EST": -5, "EDT": -4},
+}
+# Abbreviations that name different zones in different countries.
+_AMBIGUOUS_NAMES = ("AST", "BST", "CST", "IST")
+# The first parts of IANA names.
+_REGIONS = "Africa|America|Antarctica|Arctic|Asia|Atlantic|Australia|Europe|Indian|Pacific|Etc|US"
+# An offset such as "+01:00" or "GMT-5".
+_OFFSET = r"(?:UTC|GMT)? ?(?P<sign>[+-]) ?(?P<hours>[01]?\d)(?::?(?P<minutes>[0-5]\d))?"
+# The zone at the end of a clock time.
+ZONE_SUFFIX = "|".join([_OFFSET, *_OFFSET_HOURS])
+# A zone within other text. It includes malformed offsets, so that no prefix of one is accepted.
+ZONE_PATTERN = re.compile(
+    rf"(?<![A-Za-z])(?:(?:{_REGIONS})/[\w/+-]+|(?i:UTC|GMT) ?[+\N{{MINUS SIGN}}-] ?\d+(?:[:.]\d+)*"
+    rf"|(?:(?i:UTC|GMT)|{'|'.join([*_OFFSET_HOURS.keys() - {'Z'}, *_AMBIGUOUS_NAMES])})"
+    r"(?![A-Za-z]|[ _](?i:offset)))|(?<![\w.])[+-]\d\d:\d\d"
+)
+# The name of a column or property whose value is a zone.
+ZONE_LABEL_PATTERN = re.compile(
+    r"(?<![a-z])(time[ _-]?zone|tz(_cd)?|(utc|gmt)[ _-]?offset|offset (from|to) (utc|gmt)"
+    r"|tidssone|zeitzone)(?![a-z])",
+    re.IGNORECASE,
+)
+# An offset that only a label identifies as one, such as "-5".
+_BARE_OFFSET_PATTERN = re.compile(r"(?<![\w.])[+-](?:\d\d?|\d{4}|\d:\d\d)(?![\d.:])")
+# Text about times. Elsewhere, words such as "WEST" are not zones.
+_TIME_WORD_PATTERN = re.compile(r"time|clock|\btid|zeit|utc|gmt", re.IGNORECASE)
+# A clock time, such as that of an export.
+_CLOCK_PATTERN = re.compile(r"(?<![+\d:-])(?<![+-] )\d\d?:\d\d")
+
+
+def find_timezone(name: str) -> tzinfo | None:
+    """Return the zone for an IANA name, an unambiguous abbreviation or an offset, or else None."""
+    name = name.replace("\N{MINUS SIGN}", "-")
+    if name.upper() in _OFFSET_HOURS:
+        return timezone(timedelta(hours=_OFFSET_HOURS[name.upper()]))
+    if match := re.fullmatch(_OFFSET, name, re.IGNORECASE):
+        offset = timedelta(hours=int(match["hours"]), minutes=int(match["minutes"] or 0))
+        return timezone(-offset if match["sign"] == "-" else offset)
+    try:
+        return ZoneInfo(name)
+    except (ZoneInfoNotFoundError, ValueError, OSError):
+        return None
+
+
+def parse_timezone(name: str | None) -> tzinfo:
+    """Return the zone for the option `--timezone`, which is UTC by default."""
+    if (zone := find_timezone(name or "UTC")) is None:
+        raise InvalidInputError(
+            f"--timezone must be a name such as Europe/Oslo or an offset such as +01:00, "
+            f"got {name!r}"
+        )
+    return zone
+
+
+def find_zones(text: str) -> set[tzinfo | None]:
+    """Return the zones that occur in `text`, with None for an unknown or ambiguous one."""
+    return set(map(find_timezone, ZONE_PATTERN.findall(text)))
+
+
+def parse_zone_value(text: str) -> tzinfo | None:
+    """Return the one zone in `text`, which follows a label such as "Time zone", or else None."""
+    zones = find_zones(text) or set(map(find_timezone, _BARE_OFFSET_PATTERN.findall(text)))
+    return zones.pop() if len(zones) == 1 else None
+
+
+def find_zone_statements(lines: Iterable[str]) -> dict[tzinfo | None, str]:
+    """Return each zone that `lines` state for a table, with its line. None is an unclear zone."""
+    statements: dict[tzinfo | None, str] = {}
+    for line in lines:
+        if label := ZONE_LABEL_PATTERN.search(line):
+            statements[parse_zone_value(line.replace(label[0], ""))] = line
+        elif _CLOCK_PATTERN.search(line):
+            # The zone of an export time may differ from that of the readings.
+            if find_zones(line) - {UTC}:
+                statements[None] = line
+        elif _TIME_WORD_PATTERN.search(line):
+            statements |= dict.fromkeys(find_zones(line), line)
+    return statements
