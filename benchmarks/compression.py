@@ -22,7 +22,7 @@ from typing import Any
 import msgspec
 from compression_output import write_results
 from compression_peers import PEERS
-from gains import VIOLATIONS
+from reference.check_delivery import count_violations
 
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import DEFAULT_MAX_AGE
@@ -102,7 +102,7 @@ def check_run(run: Run, directory: Path, options: argparse.Namespace) -> Result:
     status = "late" if process.returncode else "ok"
     summary = json.loads((directory / "summary.json").read_text())
     return figures | {
-        "status": "violation" if any(figures[name] for name in VIOLATIONS) else status,
+        "status": "violation" if count_violations(figures) else status,
         "bits_per_reading_by_purpose": summary["bits_per_reading_by_purpose"],
     }
 

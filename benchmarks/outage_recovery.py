@@ -4,14 +4,17 @@ The link has recovered at the last delivery of a reading older than twice `max_a
 after the last reading, the result is a lower bound: raise --recovery-hours.
 """
 
+import argparse
 import sys
 import tempfile
 from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
-from gains import HEADINGS, create_parser, format_result, generate_scenario, measure_scenario
 
+from benchmarks.link_targets import Workload, write_workload
+from benchmarks.links.reference import generate_stress
+from benchmarks.links.runs import Result, Simulator, add_run_options, measure_all
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MICROSECONDS
 from rokstad.simulation.scenario import load_scenario
 
@@ -28,30 +31,38 @@ def find_recovery_time(delivered_path: Path) -> float:
     return last_time_us / MICROSECONDS
 
 
-def main() -> None:
-    parser = create_parser(__doc__)
-    parser.add_argument("--outage-hours", type=float, default=24)
-    parser.add_argument("--recovery-hours", type=float, default=17, help="input after the outage")
-    parser.add_argument("--seed", type=int, default=1)
-    options = parser.parse_args()
-    duration = round(3600 * options.outage_hours)
+def measure_recovery(simulator: Simulator, task: tuple[int, int, int]) -> Result:
+    seed, duration, recovery_seconds = task
     outage_end = OUTAGE_START_SECONDS + duration
-    seconds = outage_end + round(3600 * options.recovery_hours)
     with tempfile.TemporaryDirectory() as directory:
-        path = generate_scenario("operating", options.seed, seconds, Path(directory), options)
-        with path.open("a") as file:
-            file.write(
-                '[[events]]\ntype = "radio_outage"\nlink = "link-000"\n'
-                f"start = {OUTAGE_START_SECONDS}\nduration = {duration}\n"
-            )
-        result = measure_scenario(path, path.parent / "run", options)
-        print(HEADINGS, format_result(result), sep="\n")
-        if result["status"] not in ("ok", "late"):
-            sys.exit(1)
-        recovery_time = find_recovery_time(path.parent / "run" / "delivered.parquet")
-        hours = max(0, recovery_time - load_scenario(path).start - outage_end) / 3600
-    qualifier = "at least " if hours > options.recovery_hours else ""
-    print(f"outage of {options.outage_hours:g} h: recovered in {qualifier}{hours:.2f} h")
+        workload = Workload("operating", seed, outage_end + recovery_seconds)
+        path = write_workload(workload, Path(directory))
+        event = {"type": "radio_outage", "start": OUTAGE_START_SECONDS, "duration": duration}
+        path.write_text(path.read_text() + generate_stress.format_event(**event))
+        result = simulator.measure_run(path, path.parent / "run")
+        if result["status"] == "ok":
+            recovery_time = find_recovery_time(path.parent / "run" / "delivered.parquet")
+            seconds = max(0, recovery_time - load_scenario(path).start - outage_end)
+            result["recovery_hours"] = seconds / 3600
+    return result
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--outage-hours", type=float, default=24)
+    parser.add_argument("--recovery-hours", type=float, default=13, help="input after the outage")
+    parser.add_argument("--seed", type=int, default=1)
+    add_run_options(parser)
+    options = parser.parse_args()
+    task = (options.seed, round(3600 * options.outage_hours), round(3600 * options.recovery_hours))
+    (result,) = measure_all(measure_recovery, [task], options)
+    if result["status"] != "ok":
+        sys.exit(str(result))
+    qualifier = "at least " if result["recovery_hours"] > options.recovery_hours else ""
+    print(
+        f"outage of {options.outage_hours:g} h: recovered in "
+        f"{qualifier}{result['recovery_hours']:.2f} h, with a gain of {result['gain']}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,0 +1,1 @@
+"""Measurements of one radio link, from the files that `rokstad simulate` writes."""
