@@ -33,6 +33,10 @@ def print_start_commands(directory: Path, nodes: Iterable[NodeInfo]) -> None:
         typer.echo(f"  {node.host}: rokstad node {directory / node.name}")
 
 
+def _print_consumer_instruction(directory: Path) -> None:
+    typer.echo(f"Give consumers and browsers the new {directory / 'ca.pem'} and the new URLs.")
+
+
 def add_nodes(
     directory: DirectoryArgument,
     nodes: NodesOption = None,
@@ -46,6 +50,7 @@ def add_nodes(
     with Administrator(directory) as administrator:
         added = administrator.add_nodes(nodes, split_list(hosts), split_list(zones), base_port)
     print_start_commands(directory, added)
+    _print_consumer_instruction(directory)
 
 
 def drain_node(
@@ -82,8 +87,15 @@ def remove_node(
         _print_drain_progress(
             name, administrator.drain_node(name, is_removal=True, is_forced=force)
         )
-        administrator.remove_node(name)
+        serial_numbers = administrator.remove_node(name)
     typer.echo(f"{name} is removed.")
+    _print_consumer_instruction(directory)
+    if not serial_numbers:
+        typer.echo(
+            f"warning: {directory} has no certificate of {name}, so etcd still accepts it; "
+            "run `rokstad cluster rotate-authorities`",
+            err=True,
+        )
 
 
 def replace_node(

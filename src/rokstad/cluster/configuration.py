@@ -23,6 +23,7 @@ Inventory = dict[str, Sequence[SensorInfo]]
 # A joining node has never been live, so it has no replicas and is in no majority. A node in state
 # "removing" is drained too, and the administrator will not start it again once it has stopped.
 NodeState = Literal["joining", "active", "draining", "removing"]
+CredentialType = Literal["token", "certificate"]
 
 PORTS_PER_NODE = 4
 # The number of nodes that may have restarted with an old or empty disk at the same time.
@@ -82,11 +83,36 @@ class Role(enum.StrEnum):
 
 
 class Token(msgspec.Struct, frozen=True):
-    """An API token without its secret. `created_at` is in Unix seconds."""
+    """An API token without its secret. Times are in Unix seconds."""
 
     name: str
     role: Role
     created_at: int = 0
+    # The name of the admin token that created it, or empty if that is unknown.
+    created_by: str = ""
+    expires_at: int | None = None
+
+    def is_expired(self, now: float) -> bool:
+        return self.expires_at is not None and now >= self.expires_at
+
+
+class TokenEvent(msgspec.Struct, frozen=True):
+    """An entry of the token log. `wall_time` is in Unix seconds."""
+
+    type: Literal["created", "revoked"]
+    token: Token
+    user: str
+    wall_time: int
+
+
+class Revocation(msgspec.Struct, frozen=True):
+    """A revocation, made by `generation`, that `unconfirmed_nodes` may lack."""
+
+    credential_type: CredentialType
+    # The name of the token or of the node.
+    name: str
+    generation: int
+    unconfirmed_nodes: tuple[str, ...]
 
 
 class RequestOutcome(msgspec.Struct, frozen=True, array_like=True):
@@ -124,6 +150,11 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     radio_key_indices: dict[str, int] = {}
     # Keyed by `hash_token(secret)`.
     tokens: dict[str, Token] = {}
+    # Oldest first.
+    token_events: tuple[TokenEvent, ...] = ()
+    incomplete_revocations: tuple[Revocation, ...] = ()
+    # The hexadecimal serial numbers of the removed nodes' certificates.
+    revoked_serial_numbers: tuple[str, ...] = ()
     # None keeps readings indefinitely.
     retention_days: int | None = None
     # The time for which a node must be dead before its replicas are rebuilt elsewhere.
@@ -198,10 +229,6 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
             if self.placements.get(link) == replica_set
         }
         return replace(self, placements=self.placements | settled)
-
-    def find_token(self, secret: str) -> Token | None:
-        """Return the token with this secret, or None if it is unknown or revoked."""
-        return self.tokens.get(hash_token(secret))
 
     def build_link_config(self, link: str, radio_key: bytes, budget: RadioBudget) -> LinkConfig:
         """Return the settings of `link`, with its master key derived from the cluster's.

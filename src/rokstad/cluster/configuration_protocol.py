@@ -122,20 +122,30 @@ def find_settled_changes(configuration: Configuration) -> Operation[dict[str, Re
     """Return the unsettled replica set changes that `configuration.can_settle_change` allows."""
     changes = configuration.find_unsettled_changes()
 
-    def select_changes(reports: Reports) -> dict[str, ReplicaSet]:
-        holders = _list_holders(configuration, reports)
+    def select_changes(holders: Collection[str]) -> dict[str, ReplicaSet]:
         settled = {
             each for each in set(changes.values()) if configuration.can_settle_change(each, holders)
         }
         return {link: each for link, each in changes.items() if each in settled}
 
+    holders = yield from find_holders(configuration, lambda nodes: select_changes(nodes) == changes)
+    return select_changes(holders)
+
+
+def find_holders(
+    configuration: Configuration, is_sufficient: Callable[[Collection[str]], bool]
+) -> Operation[Collection[str]]:
+    """Send `configuration` to all nodes, and return those that had it on disk at the same time."""
     nodes: Collection[str] = configuration.nodes
     for update in CopyUpdate(configuration=configuration), CopyUpdate():
         reports = yield Round(
-            nodes, update, lambda reports: select_changes(reports) == changes, QUERY_TIMEOUT_SECONDS
+            nodes,
+            update,
+            lambda reports: is_sufficient(_list_holders(configuration, reports)),
+            QUERY_TIMEOUT_SECONDS,
         )
         nodes = _list_holders(configuration, reports)
-    return select_changes(reports)
+    return nodes
 
 
 def _collect_votes(base: Configuration, state: AcceptorState) -> Operation[Reports | None]:

@@ -1,11 +1,17 @@
 """The commands that change the nodes and the settings of a cluster."""
 
-from msgspec import UNSET, UnsetType
+from typing import Annotated
+
+from msgspec import UNSET, Meta, UnsetType
 from msgspec.structs import replace
 
 from rokstad.cluster import node_changes
 from rokstad.cluster.command import Command
 from rokstad.cluster.configuration import Configuration, NodeInfo
+from rokstad.cluster.revocations import begin_revocation
+
+# RFC 5280 allows a positive integer of up to 159 bits.
+_SerialNumber = Annotated[str, Meta(pattern=r"\A(?!0)[1-7]?[0-9a-f]{1,39}\Z")]
 
 
 class AddNodes(Command, frozen=True):
@@ -31,10 +37,17 @@ class CancelDrain(Command, frozen=True):
 
 
 class RemoveNode(Command, frozen=True):
+    """Removes a drained node, and revokes its certificates."""
+
     name: str
+    serial_numbers: tuple[_SerialNumber, ...]
 
     def apply_to(self, configuration: Configuration) -> Configuration:
-        return node_changes.remove_node(configuration, self.name)
+        removed = replace(
+            node_changes.remove_node(configuration, self.name),
+            revoked_serial_numbers=configuration.revoked_serial_numbers + self.serial_numbers,
+        )
+        return begin_revocation(removed, "certificate", self.name)
 
 
 class ChangeSettings(Command, frozen=True):

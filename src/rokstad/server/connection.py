@@ -28,6 +28,8 @@ class FrameKind(enum.IntEnum):
     RESPONSE = 2
     UNAVAILABLE = 3
     INVALID = 4
+    # The sender of the request is no longer a node of the cluster.
+    REMOVED = 5
 
 
 class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,10 +1,11 @@
 """What the services of a node share."""
 
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
-from rokstad.cluster.configuration import Configuration, Freshness
+from rokstad.cluster.configuration import Configuration, Freshness, Token, hash_token
 from rokstad.server.settings import NodeSettings
 from rokstad.server.transport import Transport
 
@@ -55,6 +56,11 @@ class NodeContext:
     def is_configuration_current(self) -> bool:
         """While this is false, accept no token on its authority."""
         return self.configuration_freshness >= Freshness.CURRENT
+
+    def find_valid_token(self, secret: str) -> Token | None:
+        """Return the token with this secret, or None if it is unknown, revoked or expired."""
+        token = self.configuration.tokens.get(hash_token(secret))
+        return None if token is None or token.is_expired(time.time()) else token
 
     def may_delete_data(self) -> bool:
         """Return whether the configuration has recovered, and etcd would report a newer one."""

@@ -16,11 +16,12 @@ from rokstad.server.backup import STORE_DIRECTORY
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.control.etcd_binary import find_etcd
-from rokstad.server.control.plane import ControlPlane, NodeRemovedError
+from rokstad.server.control.plane import ControlPlane
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.maintenance import MaintenanceService
 from rokstad.server.monitoring import create_monitoring
 from rokstad.server.settings import NodeSettings
+from rokstad.server.transport import NodeRemovedError
 from rokstad.storage.store import Store
 
 _THREAD_COUNT = 16

@@ -35,10 +35,22 @@ _RECONNECT_DELAY_SECONDS = 0.2
 _logger = structlog.get_logger()
 
 
+class NodeRemovedError(RokstadError):
+    """The configuration no longer lists a node."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(f"{name} was removed from the cluster")
+
+
 class PeerKind(enum.StrEnum):
     NODE = "node"
     GATEWAY = "gateway"
     ADMIN = "admin"
+
+
+def format_node_host(name: str) -> str:
+    """Return the host name by which a certificate identifies a node."""
+    return f"{name}.{NODE_DOMAIN}"
 
 
 def get_peer_kind(peer: str) -> PeerKind:
@@ -53,6 +65,10 @@ class Transport:
         self.name = name
         # The monotonic start time of the latest connection attempt that each node's host refused.
         self.refusal_times: dict[str, float] = {}
+        # The names whose certificates are refused, also on open connections.
+        self.removed_nodes: Collection[str] = ()
+        # Whether another node has refused this one as removed.
+        self.is_removed = False
         self._credentials = credentials
         self._nodes = nodes
         self._client_context = credentials.create_context(is_server=False, protocol=_PROTOCOL)
@@ -149,6 +165,7 @@ class Transport:
             raise UnavailableError(f"{peer} is unreachable")
         if response.kind is FrameKind.RESPONSE:
             return response.payload
+        self.is_removed |= response.kind is FrameKind.REMOVED
         error_type = InvalidInputError if response.kind is FrameKind.INVALID else UnavailableError
         raise error_type(response.payload.decode(errors="replace"))
 
@@ -214,7 +231,7 @@ class Transport:
                     node.host,
                     node.transport_port,
                     ssl=self._client_context,
-                    server_hostname=f"{node.name}.{NODE_DOMAIN}",
+                    server_hostname=format_node_host(node.name),
                 )
         except OSError as error:
             if isinstance(error, ConnectionRefusedError):
@@ -259,6 +276,8 @@ class Transport:
             response.set_result(frame)
 
     def _authorize_frame(self, peer: str, frame: Frame) -> None:
+        if peer in self.removed_nodes:
+            raise NodeRemovedError(peer)
         if (frame.kind, frame.channel) not in self._senders:
             raise UnavailableError(f"channel {frame.channel!r} has no handler")
         if get_peer_kind(peer) not in self._senders[frame.kind, frame.channel]:
@@ -273,6 +292,8 @@ class Transport:
             payload = await self._request_handlers[request.channel](peer, request.payload)
             _validate_size(request.channel, payload)
             kind = FrameKind.RESPONSE
+        except NodeRemovedError as error:
+            kind, payload = FrameKind.REMOVED, str(error).encode()
         except (InvalidInputError, *DECODE_ERRORS) as error:
             kind, payload = FrameKind.INVALID, str(error).encode()
         except (RokstadError, OSError) as error:

@@ -95,12 +95,14 @@ class Administrator:
             time.sleep(_POLL_SECONDS)
             configuration = self.fetch_configuration()
 
-    def remove_node(self, name: str) -> None:
-        """Remove a drained node. If it runs, it exits."""
-        configuration = self.execute_command(RemoveNode(name))
+    def remove_node(self, name: str) -> tuple[str, ...]:
+        """Remove a drained node, which exits if it runs. Return the revoked serial numbers."""
+        serial_numbers = self._directory.list_serial_numbers(name)
+        configuration = self.execute_command(RemoveNode(name, serial_numbers))
         self._directory.write_addresses(configuration)
         self._write_configurations(configuration)
         self._directory.retire_node(name)
+        return serial_numbers
 
     def confirm_certificates(self) -> None:
         """Wait until every node uses the TLS files that the cluster directory has for it."""

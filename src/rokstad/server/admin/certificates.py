@@ -10,23 +10,25 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+_AUTHORITY_PREFIX = "Rokstad"
 _AUTHORITY_LIFETIME = timedelta(days=20 * 365)
-# Together these stay within the 825 days that Apple's browsers accept.
-_IDENTITY_LIFETIME, _CLOCK_TOLERANCE = timedelta(days=790), timedelta(days=30)
+# A certificate is valid from this long before it is issued.
+_CLOCK_TOLERANCE = timedelta(days=30)
+# With the tolerance, it stays within the 825 days that Apple's browsers accept.
+_IDENTITY_LIFETIME = timedelta(days=790)
 
 
 def create_authority(purpose: str) -> bytes:
     """Return the identity of a new authority. Its name is unique, so that two can be trusted."""
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _build_name(f"Rokstad {purpose} {secrets.token_hex(4)}")
+    name = _build_name(f"{_AUTHORITY_PREFIX} {purpose} {secrets.token_hex(4)}")
     builder = _begin_certificate(name, key, is_authority=True).issuer_name(name)
     return _encode_identity(key, builder.sign(key, hashes.SHA256()))
 
 
 def issue_identity(authority: bytes, name: str, hosts: Sequence[str] = ()) -> bytes:
     """Return a new client identity, which with `hosts` is also valid for a server."""
-    authority_key = serialization.load_pem_private_key(authority, password=None)
-    assert isinstance(authority_key, ec.EllipticCurvePrivateKey)
+    authority_key = _load_key(authority)
     key = ec.generate_private_key(ec.SECP256R1())
     identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
     builder = (
@@ -43,6 +45,42 @@ def issue_identity(authority: bytes, name: str, hosts: Sequence[str] = ()) -> by
     return _encode_identity(key, builder.sign(authority_key, hashes.SHA256()))
 
 
+def constrain_authority(
+    authority: bytes, hosts: Sequence[str], excluded_hosts: Sequence[str] = ()
+) -> bytes:
+    """Return a certificate of the authority's key that is valid only for servers at `hosts`.
+
+    As RFC 5280 section 4.2.1.10 specifies, a host name includes its subdomains.
+    """
+    key, name = _load_key(authority), x509.load_pem_x509_certificate(authority).subject
+    constraints = x509.NameConstraints(
+        _build_subtrees(hosts), _build_subtrees(excluded_hosts) or None
+    )
+    builder = (
+        _begin_certificate(name, key, is_authority=True)
+        .issuer_name(name)
+        .add_extension(constraints, critical=True)
+        .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+    )
+    return builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+
+
+def build_revocation_list(identity: bytes, serial_numbers: Sequence[str]) -> bytes:
+    """Return a DER revocation list of hexadecimal `serial_numbers`, signed by `identity`."""
+    now = datetime.now(UTC)
+    builder = (
+        x509.CertificateRevocationListBuilder()
+        .issuer_name(x509.load_pem_x509_certificate(identity).subject)
+        .last_update(now)
+        .next_update(now + _AUTHORITY_LIFETIME)
+    )
+    for serial_number in serial_numbers:
+        entry = x509.RevokedCertificateBuilder().serial_number(int(serial_number, 16))
+        builder = builder.add_revoked_certificate(entry.revocation_date(now).build())
+    revocation_list = builder.sign(_load_key(identity), hashes.SHA256())
+    return revocation_list.public_bytes(serialization.Encoding.DER)
+
+
 def extract_certificate(identity: bytes) -> bytes:
     """Return an identity without its private key."""
     return x509.load_pem_x509_certificate(identity).public_bytes(serialization.Encoding.PEM)
@@ -50,6 +88,35 @@ def extract_certificate(identity: bytes) -> bytes:
 
 def get_expiry_time(identity: bytes) -> datetime:
     return x509.load_pem_x509_certificate(identity).not_valid_after_utc
+
+
+def get_serial_number(identity: bytes) -> str:
+    """Return the serial number in hexadecimal."""
+    return f"{x509.load_pem_x509_certificate(identity).serial_number:x}"
+
+
+def has_unconstrained_authority(bundle: bytes) -> bool:
+    """Return whether a PEM bundle lets an authority of a cluster sign for any host."""
+    return any(
+        certificate.subject.rfc4514_string().startswith(f"CN={_AUTHORITY_PREFIX}")
+        and all(each.oid != x509.NameConstraints.oid for each in certificate.extensions)
+        for certificate in x509.load_pem_x509_certificates(bundle)
+    )
+
+
+def _load_key(identity: bytes) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(identity, password=None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
+
+
+def _build_subtrees(hosts: Sequence[str]) -> list[x509.GeneralName]:
+    return [
+        x509.IPAddress(ipaddress.ip_network(name.value))
+        if isinstance(name, x509.IPAddress)
+        else name
+        for name in map(_build_host_name, dict.fromkeys(hosts))
+    ]
 
 
 def _build_name(common_name: str) -> x509.Name:

@@ -1,5 +1,6 @@
 """The directory that `rokstad cluster init` writes. docs/operations.md lists its content."""
 
+import contextlib
 import enum
 import ipaddress
 import re
@@ -25,13 +26,21 @@ from rokstad.cluster.configuration import (
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server import settings
-from rokstad.server.admin.certificates import create_authority, extract_certificate, issue_identity
+from rokstad.server.admin.certificates import (
+    constrain_authority,
+    create_authority,
+    extract_certificate,
+    issue_identity,
+)
+from rokstad.server.admin.issued_certificates import IssuedCertificates
 from rokstad.server.control.configuration_encoding import encode_compressed
 from rokstad.server.control.configuration_store import ConfigurationStore
 from rokstad.server.private_files import write_private_file
-from rokstad.server.transport import NODE_DOMAIN, PeerKind
+from rokstad.server.transport import NODE_DOMAIN, PeerKind, format_node_host
 
 LOOPBACK_HOST = "127.0.0.1"
+# Every node certificate is also valid for these, so that an SSH tunnel reaches the API.
+_LOCAL_HOSTS = ("localhost", LOOPBACK_HOST)
 _HOST_NAME = re.compile(r"(?=.{1,253}$)\w[\w-]{0,62}(\.\w[\w-]{0,62})*", re.ASCII)
 _NODE_AUTHORITY, _CLIENT_AUTHORITY = "nodes", "clients"
 _CLIENT_KINDS = (PeerKind.GATEWAY, PeerKind.ADMIN)
@@ -80,6 +89,7 @@ class ClusterDirectory:
 
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
+        self._issued = IssuedCertificates(self.path / PeerKind.ADMIN / "issued")
 
     def initialize(self, configuration: Configuration, *, is_local: bool) -> None:
         """Write a new cluster, adding an admin token to `configuration`."""
@@ -93,10 +103,10 @@ class ClusterDirectory:
         write_private_file(self._radio_key_path, radio_key)
         for purpose in (_NODE_AUTHORITY, _CLIENT_AUTHORITY):
             write_private_file(self._get_authority_path(purpose), create_authority(purpose))
+        self.write_addresses(configuration, secret)
         self.renew_certificates([])
         self.write_configurations(configuration, encode_compressed(configuration.links))
         self.write_nodes(configuration, list(configuration.nodes), is_local=is_local)
-        self.write_addresses(configuration, secret)
 
     def write_nodes(
         self, configuration: Configuration, names: Sequence[str], *, is_local: bool
@@ -133,9 +143,15 @@ class ClusterDirectory:
             client |= tomllib.loads(path.read_text())
         client["urls"] = [node.api_url for node in configuration.nodes.values()]
         write_private_file(path, msgspec.toml.encode(client))
+        self._write_consumer_trust()
 
     def read_nodes(self) -> list[NodeInfo]:
         return list(settings.read_addresses(self.path / PeerKind.ADMIN).values())
+
+    def list_serial_numbers(self, name: str) -> tuple[str, ...]:
+        """Return those of all known certificates of a node."""
+        self._record_current_identity(name)
+        return self._issued.list_serial_numbers(name)
 
     def retire_node(self, name: str) -> None:
         """Delete a removed node's settings and keys, but not its data."""
@@ -186,17 +202,43 @@ class ClusterDirectory:
 
     def _issue_node_identity(self, node: NodeInfo) -> None:
         authority = self._get_authority_path(_NODE_AUTHORITY).read_bytes()
-        hosts = [f"{node.name}.{NODE_DOMAIN}", node.host, "localhost", LOOPBACK_HOST]
-        path = self.path / node.name / settings.IDENTITY_FILE
-        write_private_file(path, issue_identity(authority, node.name, hosts))
+        hosts = [format_node_host(node.name), node.host, *_LOCAL_HOSTS]
+        identity = issue_identity(authority, node.name, hosts)
+        self._record_current_identity(node.name)
+        self._issued.record_identity(node.name, identity)
+        write_private_file(self.path / node.name / settings.IDENTITY_FILE, identity)
+
+    def _record_current_identity(self, name: str) -> None:
+        """Release 0.1.0 recorded none. The file may have been moved to its host, or be damaged."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            identity = (self.path / name / settings.IDENTITY_FILE).read_bytes()
+            self._issued.record_identity(name, identity)
+
+    def _read_authorities(self, purpose: str) -> list[bytes]:
+        current = self._get_authority_path(purpose)
+        paths = {current, *current.parent.glob(f"{purpose}-*.pem")}
+        return [path.read_bytes() for path in sorted(paths)]
 
     def _write_trust(self, nodes: Sequence[NodeInfo]) -> None:
+        """The cluster's own processes get no constraints, so that they accept added hosts."""
         names = [node.name for node in nodes]
         for purpose, file_name, directories in (
-            (_NODE_AUTHORITY, settings.AUTHORITY_FILE, [".", *_CLIENT_KINDS, *names]),
+            (_NODE_AUTHORITY, settings.AUTHORITY_FILE, [*_CLIENT_KINDS, *names]),
             (_CLIENT_AUTHORITY, settings.CLIENT_AUTHORITY_FILE, names),
         ):
-            paths = sorted(self._get_authority_path(purpose).parent.glob(f"{purpose}-*.pem"))
-            bundle = b"".join(extract_certificate(path.read_bytes()) for path in paths)
+            bundle = b"".join(map(extract_certificate, self._read_authorities(purpose)))
             for directory in directories:
                 write_private_file(self.path / directory / file_name, bundle)
+        self._write_consumer_trust()
+
+    def _write_consumer_trust(self) -> None:
+        """Write the authorities that browsers import, valid only for the current nodes."""
+        nodes = self.read_nodes()
+        hosts = [NODE_DOMAIN, *_LOCAL_HOSTS, *(node.host for node in nodes)]
+        removed_nodes = self._issued.list_nodes().difference(node.name for node in nodes)
+        excluded_hosts = sorted(map(format_node_host, removed_nodes))
+        bundle = b"".join(
+            constrain_authority(authority, hosts, excluded_hosts)
+            for authority in self._read_authorities(_NODE_AUTHORITY)
+        )
+        write_private_file(self.path / settings.AUTHORITY_FILE, bundle)

@@ -39,17 +39,17 @@ class AuthenticationMiddleware:
             return
         request = Request(scope)
         secret = _get_secret(request)
-        request.state.token = self._context.configuration.find_token(secret)
+        request.state.token = self._context.find_valid_token(secret)
         if request.state.token is None:
             await _build_refusal(request)(scope, receive, send)
             return
 
-        async def send_unless_revoked(message: Message) -> None:
-            if message.get("more_body") and self._context.configuration.find_token(secret) is None:
-                raise UnavailableError("the token was revoked during the response")
+        async def send_while_valid(message: Message) -> None:
+            if message.get("more_body") and self._context.find_valid_token(secret) is None:
+                raise UnavailableError("the token expired or was revoked during the response")
             await send(message)
 
-        await self._app(scope, receive, send_unless_revoked)
+        await self._app(scope, receive, send_while_valid)
 
 
 def _get_secret(request: Request) -> str:
@@ -66,7 +66,10 @@ def _build_refusal(request: Request) -> Response:
     if is_page and "text/html" in request.headers.get("Accept", ""):
         return RedirectResponse(SIGN_IN_PATH, status.HTTP_303_SEE_OTHER)
     return JSONResponse(
-        {"detail": "the token is missing, unknown or revoked; send 'Authorization: Bearer TOKEN'"},
+        {
+            "detail": "the token is missing, unknown, expired or revoked; "
+            "send 'Authorization: Bearer TOKEN'"
+        },
         status.HTTP_401_UNAUTHORIZED,
         headers={"WWW-Authenticate": "Bearer"},
     )

@@ -1,36 +1,40 @@
 """The routes that create, list and revoke API tokens."""
 
+import asyncio
 import time
 from typing import Literal
 
 import msgspec
 import structlog
 from fastapi import APIRouter, Request, Response, status
-from msgspec.structs import replace
 
 from rokstad.alarms.rules import Name
 from rokstad.cluster.configuration import (
-    Configuration,
+    Revocation,
     Role,
     Token,
     generate_token_secret,
     hash_token,
 )
-from rokstad.delivery.times import convert_to_datetime
+from rokstad.cluster.token_commands import CreateToken, RevokeToken
+from rokstad.delivery.times import convert_optional_second, convert_to_datetime, parse_time
 from rokstad.errors import InvalidInputError
 from rokstad.server.api.authentication import Admin
 from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.context import NodeContext
 
-MAX_TOKEN_COUNT = 1000
+# Longer than the coordinator needs to find out that a node does not respond.
+_CONFIRMATION_TIMEOUT_SECONDS = 10.0
+_POLL_SECONDS = 0.1
 
 
 class TokenRequest(msgspec.Struct, forbid_unknown_fields=True):
-    """`name` identifies the holder in the alarm log."""
+    """`name` identifies the holder in the logs. `expires_at` is an RFC 3339 time."""
 
     name: Name
     role: Literal["viewer", "operator", "admin"] = "viewer"
+    expires_at: str | None = None
 
 
 _TOKEN_BODY = JsonBody[TokenRequest](TokenRequest)
@@ -43,47 +47,91 @@ def create_token_router(context: NodeContext) -> APIRouter:
 
     @router.get("")
     async def list_tokens(_caller: Admin) -> Response:
-        """The valid tokens. The cluster stores only hashes of their secrets."""
-        tokens = sorted(context.configuration.tokens.values(), key=lambda token: token.name)
-        return encode_json_response({"tokens": list(map(_describe_token, tokens))})
+        """The tokens, without their secrets, and the revocations that some node may lack."""
+        configuration = context.configuration
+        tokens = [
+            _describe_token(token) | {"is_expired": token.is_expired(time.time())}
+            for token in sorted(configuration.tokens.values(), key=lambda token: token.name)
+        ]
+        revocations = [
+            _describe_revocation(each)
+            for each in configuration.incomplete_revocations
+            if each.credential_type == "token"
+        ]
+        return encode_json_response({"tokens": tokens, "incomplete_revocations": revocations})
+
+    @router.get("/events")
+    async def list_token_events(_caller: Admin) -> Response:
+        """Who created and revoked which token, newest first."""
+        events = [
+            {
+                "type": event.type,
+                "time": convert_to_datetime(event.wall_time),
+                "user": event.user,
+                "token": _describe_token(event.token),
+            }
+            for event in reversed(context.configuration.token_events)
+        ]
+        return encode_json_response({"events": events})
 
     @router.post("", status_code=status.HTTP_201_CREATED, openapi_extra=_TOKEN_BODY.openapi)
     async def create_token(caller: Admin, request: Request) -> Response:
         """Create a token. Only this response contains its secret."""
         body = await _TOKEN_BODY.read_value(request)
-        secret, token = generate_token_secret(), Token(body.name, Role(body.role), int(time.time()))
-        await context.update_configuration(lambda value: _add_token(value, secret, token))
+        secret, token = generate_token_secret(), _build_token(body, caller)
+        await context.update_configuration(CreateToken(hash_token(secret), token).apply_to)
         _logger.info("token_created", user=caller.name, name=token.name, role=token.role)
         content = _describe_token(token) | {"token": secret}
         return encode_json_response(content, status.HTTP_201_CREATED)
 
-    @router.delete("/{name}", status_code=status.HTTP_204_NO_CONTENT)
-    async def revoke_token(caller: Admin, name: str) -> None:
+    @router.delete(
+        "/{name}",
+        status_code=status.HTTP_204_NO_CONTENT,
+        responses={status.HTTP_202_ACCEPTED: {"description": "Some nodes may lack the revocation"}},
+    )
+    async def revoke_token(caller: Admin, name: str) -> Response:
         """Revoke a token, which also ends its streams and dashboard sessions."""
-        await context.update_configuration(lambda value: _remove_token(value, name))
+        command = RevokeToken(name, caller.name, int(time.time()))
+        await context.update_configuration(command.apply_to)
         _logger.info("token_revoked", user=caller.name, name=name)
+        if revocation := await _wait_for_confirmation(context, name):
+            return encode_json_response(_describe_revocation(revocation), status.HTTP_202_ACCEPTED)
+        return Response(status_code=status.HTTP_204_NO_CONTENT)
 
     return router
 
 
+def _build_token(body: TokenRequest, caller: Token) -> Token:
+    expires_at = None if body.expires_at is None else parse_time("expires_at", body.expires_at)
+    token = Token(body.name, Role(body.role), int(time.time()), caller.name, expires_at)
+    if token.is_expired(token.created_at):
+        raise InvalidInputError(f"expires_at must be in the future, got {body.expires_at!r}")
+    return token
+
+
+async def _wait_for_confirmation(context: NodeContext, name: str) -> Revocation | None:
+    """Return the token's revocation if it is still incomplete after the coordinator's check."""
+    deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
+    while True:
+        configuration = context.configuration
+        revocation = {
+            (each.credential_type, each.name): each for each in configuration.incomplete_revocations
+        }.get(("token", name))
+        is_checked = not revocation or configuration.voters.difference(revocation.unconfirmed_nodes)
+        if is_checked or time.monotonic() > deadline:
+            return revocation
+        await asyncio.sleep(_POLL_SECONDS)
+
+
 def _describe_token(token: Token) -> dict[str, object]:
-    created_at = convert_to_datetime(token.created_at)
-    return {"name": token.name, "role": token.role, "created_at": created_at}
+    return {
+        "name": token.name,
+        "role": token.role,
+        "created_at": convert_to_datetime(token.created_at),
+        "created_by": token.created_by or None,
+        "expires_at": convert_optional_second(token.expires_at),
+    }
 
 
-def _add_token(configuration: Configuration, secret: str, token: Token) -> Configuration:
-    tokens = configuration.tokens | {hash_token(secret): token}
-    if sum(other.name == token.name for other in tokens.values()) > 1:
-        raise InvalidInputError(f"a token with the name {token.name!r} exists; revoke it first")
-    if len(tokens) > MAX_TOKEN_COUNT:
-        raise InvalidInputError(f"at most {MAX_TOKEN_COUNT} tokens are allowed")
-    return replace(configuration, tokens=tokens)
-
-
-def _remove_token(configuration: Configuration, name: str) -> Configuration:
-    tokens = {key: token for key, token in configuration.tokens.items() if token.name != name}
-    if len(tokens) == len(configuration.tokens):
-        raise InvalidInputError(f"no token has the name {name[:80]!r}")
-    if all(token.role is not Role.ADMIN for token in tokens.values()):
-        raise InvalidInputError(f"{name!r} is the last admin token; create another one first")
-    return replace(configuration, tokens=tokens)
+def _describe_revocation(revocation: Revocation) -> dict[str, object]:
+    return {"name": revocation.name, "unconfirmed_nodes": revocation.unconfirmed_nodes}

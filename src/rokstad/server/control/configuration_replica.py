@@ -53,6 +53,7 @@ class ConfigurationReplica:
         self._synced = CopyUpdate()
         self._sync_error = ""
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
+        self._refuse_removed_nodes()
         _UPDATE_COPY.register_peer_handler(transport, self._answer_update)
         _FORCE_RECOVERY.register_handler(transport, self._answer_force)
         GET_CONFIGURATION.register_peer_handler(transport, self._answer_get)
@@ -99,6 +100,7 @@ class ConfigurationReplica:
             self.copy.merge_update(update)
             if self.copy.configuration is not previous:
                 self._transport.set_nodes(self.copy.configuration.nodes)
+                self._refuse_removed_nodes()
                 _logger.info("configuration_changed", generation=self.copy.configuration.generation)
                 self._on_change()
             try:
@@ -108,6 +110,9 @@ class ConfigurationReplica:
                 if str(error) != self._sync_error:
                     _logger.error("configuration_not_saved", error=str(error))
                 self._sync_error = str(error)
+
+    def _refuse_removed_nodes(self) -> None:
+        self._transport.removed_nodes = self.copy.configuration.removed_nodes - {self.copy.name}
 
     async def _perform_round(self, next_round: Round) -> Reports:
         return await _UPDATE_COPY.gather_replies(
@@ -179,7 +184,14 @@ class ConfigurationReplica:
         if self.copy.freshness is Freshness.UNCHECKED:
             raise UnavailableError("it has not yet reached a majority of the nodes")
         if get_peer_kind(peer) is PeerKind.GATEWAY:
-            return replace(configuration, tokens={}, documents={}, request_outcomes=())
+            return replace(
+                configuration,
+                tokens={},
+                token_events=(),
+                incomplete_revocations=(),
+                documents={},
+                request_outcomes=(),
+            )
         return configuration
 
     async def _answer_get_inventory(self, digest: str) -> bytes:

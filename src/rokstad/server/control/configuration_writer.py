@@ -148,7 +148,11 @@ def _apply_edit(edit: ConfigurationEdit, base: Configuration) -> Configuration:
     edited = edit(base)
     validate_successor(base, edited)
     # The other fields are bounded, and a revocation or a replica move must never be refused.
-    is_extended = edited.documents != base.documents or len(edited.links) > len(base.links)
+    is_extended = (
+        edited.documents != base.documents
+        or len(edited.links) > len(base.links)
+        or len(edited.tokens) > len(base.tokens)
+    )
     if is_extended and (size := len(encode_configuration(edited))) > max(
         MAX_CONFIGURATION_BYTES, len(encode_configuration(base))
     ):

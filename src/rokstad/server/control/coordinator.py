@@ -8,8 +8,13 @@ from functools import partial
 import structlog
 
 from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.configuration_protocol import find_settled_changes, update_outdated_nodes
+from rokstad.cluster.configuration_protocol import (
+    find_holders,
+    find_settled_changes,
+    update_outdated_nodes,
+)
 from rokstad.cluster.node_changes import reconcile_nodes
+from rokstad.cluster.revocations import confirm_revocations
 from rokstad.errors import RokstadError
 from rokstad.processes import run_concurrently
 from rokstad.server.context import ConfigurationEdit, NodeContext
@@ -43,6 +48,7 @@ class Coordinator:
         await run_concurrently(
             self._update_absent_nodes(),
             self._settle_changes(),
+            self._propagate_revocations(),
             self._remove_former_etcd_members(),
             self._coordinate_nodes(),
         )
@@ -68,6 +74,22 @@ class Coordinator:
                     )
                 else:
                     _logger.warning("placement_change_delayed", error="too few nodes stored it")
+                    await asyncio.sleep(4 * _INTERVAL_SECONDS)
+
+    async def _propagate_revocations(self) -> None:
+        while True:
+            await asyncio.sleep(_INTERVAL_SECONDS)
+            configuration = self._copy.configuration
+            if self._membership.is_coordinator() and configuration.incomplete_revocations:
+                holders = await self._replica.run_operation(
+                    find_holders(configuration, configuration.voters.issubset)
+                )
+                edit = partial(
+                    confirm_revocations, generation=configuration.generation, holders=holders
+                )
+                if edit(configuration) != configuration:
+                    await self._commit_decision(edit)
+                else:
                     await asyncio.sleep(4 * _INTERVAL_SECONDS)
 
     async def _commit_decision(self, edit: ConfigurationEdit) -> None:

@@ -1,14 +1,21 @@
 """The etcd process of a node, and its data directory."""
 
 import asyncio
+import contextlib
 import shutil
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
+
+import structlog
 
 from rokstad.cluster.configuration import NodeInfo, format_url
 from rokstad.processes import start_process, stop_processes
+from rokstad.server.admin.certificates import build_revocation_list
 from rokstad.server.control.etcd_binary import build_etcd_environment, find_etcd
+from rokstad.server.private_files import write_private_file
 from rokstad.server.settings import NodeSettings
+
+_logger = structlog.get_logger()
 
 
 def get_peer_url(node: NodeInfo) -> str:
@@ -18,11 +25,20 @@ def get_peer_url(node: NodeInfo) -> str:
 class EtcdProcess:
     """Runs etcd in the node's process group."""
 
-    def __init__(self, settings: NodeSettings, node: NodeInfo) -> None:
+    def __init__(
+        self,
+        settings: NodeSettings,
+        node: NodeInfo,
+        get_revoked_serial_numbers: Callable[[], Sequence[str]],
+    ) -> None:
         self._settings = settings
         self._node = node
         self._directory = settings.data_directory / "etcd"
         self._voter_marker = self._directory / "voter"
+        self._get_revoked_serial_numbers = get_revoked_serial_numbers
+        self._revocation_list_path = self._directory / "revoked.crl"
+        # The serial numbers and the content of the revocation list that was last written.
+        self._revocation_list: tuple[Sequence[str], bytes] | None = None
         self._process: subprocess.Popen[bytes] | None = None
         self._command: list[str] = []
         self._ca_bundle = b""
@@ -75,6 +91,8 @@ class EtcdProcess:
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 10,
             "snapshot-count": 1000,
+            "client-crl-file": self._revocation_list_path,
+            "peer-crl-file": self._revocation_list_path,
             "logger": "zap",
             "log-level": "error",
             # A peer's source address need not be its advertised one. Its chain is still verified.
@@ -85,8 +103,27 @@ class EtcdProcess:
             options[f"{prefix}trusted-ca-file"] = credentials.ca_file
             options[f"{prefix}client-cert-auth"] = "true"
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        await self.follow_revocations()
         self._command = [str(binary.path), *(f"--{key}={value}" for key, value in options.items())]
         self._start_command()
+
+    async def follow_revocations(self) -> None:
+        """Write the revocation list if it is outdated, damaged or missing.
+
+        etcd reads it for each connection, and compares only serial numbers, so the node signs it.
+        """
+        serial_numbers, path = self._get_revoked_serial_numbers(), self._revocation_list_path
+        with contextlib.suppress(OSError):
+            if self._revocation_list == (serial_numbers, path.read_bytes()):
+                return
+        try:
+            identity = self._settings.credentials.identity_file.read_bytes()
+            content = build_revocation_list(identity, serial_numbers)
+            await asyncio.to_thread(write_private_file, path, content)
+        except (OSError, ValueError) as error:
+            _logger.error("revocation_list_not_saved", error=str(error))
+        else:
+            self._revocation_list = serial_numbers, content
 
     async def follow_authorities(self) -> None:
         """Restart on the same disk if the authorities have changed. etcd reloads only its key."""

@@ -56,7 +56,9 @@ class EtcdSupervisor:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._node = context.configuration.nodes[context.name]
-        self._process = EtcdProcess(context.settings, self._node)
+        self._process = EtcdProcess(
+            context.settings, self._node, lambda: context.configuration.revoked_serial_numbers
+        )
         tls = context.settings.credentials.create_context(is_server=False)
         self._local = EtcdClient(tls, lambda: [self._node])
         self._others = EtcdClient(
@@ -175,6 +177,7 @@ class EtcdSupervisor:
         """Return the reason why the member must stop."""
         stall = StallDetector(time.monotonic())
         while self._process.is_running:
+            await self._process.follow_revocations()
             await self._process.follow_authorities()
             await self._check_quorum()
             # Waiting for a silent node at every check would delay the detection of a stall.

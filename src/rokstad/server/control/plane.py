@@ -19,7 +19,7 @@ from rokstad.server.control.etcd_supervisor import EtcdSupervisor
 from rokstad.server.control.lease import Lease
 from rokstad.server.control.membership import Membership
 from rokstad.server.settings import NodeSettings, read_radio_key
-from rokstad.server.transport import Transport
+from rokstad.server.transport import NodeRemovedError, Transport
 
 if TYPE_CHECKING:
     from rokstad.storage.store import Store
@@ -27,13 +27,6 @@ if TYPE_CHECKING:
 _INTERVAL_SECONDS = 0.5
 # A version in etcd that differs for less than this may belong to a commit in progress.
 _VERSION_MISMATCH_SECONDS = 1.5
-
-
-class NodeRemovedError(RokstadError):
-    """The configuration no longer lists this node."""
-
-    def __init__(self, name: str) -> None:
-        super().__init__(f"{name} was removed from the cluster")
 
 
 class ControlPlane:
@@ -106,7 +99,7 @@ class ControlPlane:
     async def _follow_configuration(self) -> None:
         name, membership = self._settings.name, self._membership
         versions, change_time = (b"", b""), 0.0
-        while name in self._copy.configuration.nodes:
+        while name in self._copy.configuration.nodes and not self.context.transport.is_removed:
             previous, versions = versions, (membership.version_value, self._writer.encode_version())
             change_time = change_time if versions == previous else time.monotonic()
             is_overdue = time.monotonic() > change_time + _VERSION_MISMATCH_SECONDS

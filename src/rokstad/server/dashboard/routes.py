@@ -62,7 +62,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
         headers = {"Refresh": f"0; url=/#{route}"}
         response = HTMLResponse("Switching to this node…", headers=_HEADERS | headers)
         cookies = SessionCookies(tickets.redeem_ticket(form["ticket"]), form.get("key", ""))
-        token = context.configuration.find_token(cookies.decrypt_secret())
+        token = context.find_valid_token(cookies.decrypt_secret())
         if origin in _list_node_urls(context) and token:
             cookies.set_cookies(response)
         return response
@@ -76,8 +76,10 @@ def create_page_router(context: NodeContext) -> APIRouter:
         if request.headers.get("Sec-Fetch-Site", "none") not in ("same-origin", "none"):
             return render_sign_in("Sign in from this page.", status.HTTP_403_FORBIDDEN)
         secret = form.get("token", "").strip()
-        if context.configuration.find_token(secret) is None:
-            return render_sign_in("The token is unknown or revoked.", status.HTTP_401_UNAUTHORIZED)
+        if context.find_valid_token(secret) is None:
+            return render_sign_in(
+                "The token is unknown, expired or revoked.", status.HTTP_401_UNAUTHORIZED
+            )
         response = RedirectResponse("/", status.HTTP_303_SEE_OTHER)
         SessionCookies.encrypt_secret(secret).set_cookies(response)
         return response
