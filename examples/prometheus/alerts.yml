@@ -55,6 +55,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: RokstadNodeProblem
+        expr: rokstad_node_problem{component=~"archive|certificates|configuration|etcd_member"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} has a problem with {{ $labels.component }}. Run rokstad status."
+      - alert: RokstadVersionsDiffer
+        expr: count(count by (version, etcd_version) (rokstad_node_info)) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes have different versions of Rokstad or of etcd."
+      - alert: RokstadRevocationIncomplete
+        expr: max(rokstad_cluster_incomplete_revocations) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some node may still accept a revoked token or certificate. Run rokstad status."
+      - alert: RokstadBackupOverdue
+        expr: time() - rokstad_node_backup_timestamp_seconds > 86400
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} has had no successful backup for a day."
       - alert: RokstadGatewayOffline
         expr: min by (link) (rokstad_link_gateway_idle_seconds) > 60
         for: 1m

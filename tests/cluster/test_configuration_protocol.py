@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.cluster.configuration import Freshness
+from rokstad.cluster.revocations import begin_revocation, confirm_revocations
+from tests.support.configurations import build_configuration
 from tests.support.simulated_cluster.fixtures import run_cluster
 
 run_small_cluster = partial(
@@ -64,3 +66,14 @@ def test_interrupted_change_never_replaces_a_later_one(is_chosen):
         reconnect_node()
         cluster.wait_until(lambda: "later" in copy.configuration.documents)
         assert ("interrupted" in copy.configuration.documents) == is_chosen
+
+
+def test_revocation_completes_only_when_every_voter_holds_its_generation():
+    first = replace(begin_revocation(build_configuration(3, 1), "token", "a"), generation=2)
+    second = begin_revocation(first, "token", "b")
+    for holders, expected in [
+        (["node-00", "node-01"], {"a": {"node-02"}, "b": second.voters}),
+        (second.voters, {"b": second.voters}),
+    ]:
+        revocations = confirm_revocations(second, 2, holders).incomplete_revocations
+        assert {each.name: set(each.unconfirmed_nodes) for each in revocations} == expected

@@ -1,7 +1,7 @@
 import pytest
 
 from rokstad.client.settings import load_client_settings
-from rokstad.cluster.configuration import Role
+from rokstad.cluster.configuration import Role, hash_token
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster
@@ -18,7 +18,7 @@ def test_secrets_are_private_and_only_where_they_are_needed(tmp_path):
     configuration = load_node_configuration(settings)
     assert settings.listen_host == "127.0.0.1"
     assert configuration.replica_count == len(configuration.etcd_nodes) == 3
-    assert configuration.find_token(token).role is Role.ADMIN
+    assert configuration.tokens[hash_token(token)].role is Role.ADMIN
     assert token not in configuration.tokens
     assert {path.stat().st_mode & 0o077 for path in tmp_path.rglob("*") if path.is_file()} == {0}
     gateway_files = {path.name for path in (tmp_path / "gateway").iterdir()}

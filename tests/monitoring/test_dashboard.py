@@ -101,7 +101,7 @@ def test_wrong_token_is_refused_and_revocation_ends_session(page, cluster):
     page.evaluate("location.hash = '#nodes'")
     page.get_by_label("Access token").fill("wrong")
     page.get_by_role("button", name="Sign in").click()
-    expect(page.get_by_role("alert")).to_have_text("The token is unknown or revoked.")
+    expect(page.get_by_role("alert")).to_have_text("The token is unknown, expired or revoked.")
 
 
 def test_navigation_and_search_keep_ids_as_text(page, cluster):

@@ -1,14 +1,23 @@
 """Changes of nodes and sensors on a running cluster, through the commands."""
 
 import json
+import shutil
 import signal
+from functools import partial
 
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.server.control.etcd_client import EtcdClient
+from rokstad.server.settings import Credentials
 from rokstad.simulation.inventory_file import write_inventory
 from rokstad.simulation.live.verification import verify_readings
+from tests.processes.test_certificates import is_refused
 from tests.support.cluster import run_command, start_cluster, wait_until
 from tests.support.consumer import BackgroundConsumer
+
+
+def copy_node_files(directory, output_directory):
+    ignore = shutil.ignore_patterns("data")
+    return shutil.copytree(directory, output_directory / directory.name, ignore=ignore)
 
 
 def test_stream_has_no_gap_while_sensors_and_nodes_change(scenario, tmp_path):
@@ -31,9 +40,15 @@ def test_stream_has_no_gap_while_sensors_and_nodes_change(scenario, tmp_path):
         consumer.wait_for_progress()
         cluster.wait_for_control_plane()
 
+        removed = copy_node_files(cluster.directory / "node-00", tmp_path)
+        change_cluster("renew-certificates")
         change_cluster("remove-node", "node-00")
         assert cluster.processes.pop("node-00").wait(60) == 0
         wait_until(lambda: len(cluster.call_etcd(EtcdClient.list_members)) == 3)
+        member = cluster.read_configuration("node-02").nodes["node-02"]
+        for port in member.etcd_client_port, member.etcd_peer_port:
+            wait_until(partial(is_refused, Credentials(removed), member.host, port))
+            assert not is_refused(Credentials(cluster.directory / "node-03"), member.host, port)
         change_cluster("set", "--rebuild-after=1", "--retention-days=100000")
         cluster.signal_nodes(signal.SIGSTOP, "node-01")
 
@@ -44,7 +59,9 @@ def test_stream_has_no_gap_while_sensors_and_nodes_change(scenario, tmp_path):
 
         wait_until(is_rebuilt)
         cluster.kill_nodes("node-01")
+        removed = copy_node_files(cluster.directory / "node-01", tmp_path)
         change_cluster("remove-node", "node-01")
+        assert "node_removed" in run_command("node", removed).stderr
         consumer.verify_readings()
         assert field.wait(120) == 0
 

@@ -15,6 +15,7 @@ from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.table import AlarmTable
 from rokstad.alarms.views import create_alarm_view, create_event_view
+from rokstad.cluster.configuration import hash_token
 from rokstad.cluster.configuration_copy import AcceptorState
 from rokstad.cluster.drift_records import decode_drift_reports
 from rokstad.codec.packing import unpack_symbols
@@ -134,7 +135,7 @@ def test_votes_for_the_configuration(directory, configuration):
 
 def test_inventory_and_tokens(configuration):
     assert configuration.links == {LINK: tuple(SENSORS)}
-    assert configuration.find_token(written.TOKEN_SECRET) == written.TOKEN
+    assert configuration.tokens[hash_token(written.TOKEN_SECRET)] == written.TOKEN
 
 
 def test_rules_and_channels(configuration):

@@ -1,6 +1,7 @@
 """Scrubbing, backup, restore and retention on three real nodes. The tests share one cluster."""
 
 import tempfile
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from rokstad.storage.database import DATABASE_NAME
 from rokstad.storage.errors import StorageError
 from rokstad.storage.store import Store
 from tests.support.cluster import ProcessCluster
+from tests.support.metrics import read_metric
 from tests.support.storage import (
     LINK,
     SENSORS,
@@ -89,7 +91,10 @@ def test_one_backup_restores_a_cluster_that_lost_every_disk(cluster, tmp_path):
     node_directory, backup = cluster.directory / "node-00", tmp_path / "backup"
     run_command("cluster", "set", cluster.directory, "--rebuild-after=12345")
     cluster.wait_until(lambda: cluster.read_configuration("node-00").rebuild_after_seconds == 12345)
+    start_time = time.time()
+    assert read_metric(cluster, "node_backup_timestamp_seconds") == 0
     run_command("backup", node_directory, "--output", backup)
+    assert start_time <= read_metric(cluster, "node_backup_timestamp_seconds") <= time.time()
     with pytest.raises(InvalidInputError, match="must be empty or a backup"):
         run_command("backup", node_directory, "--output", tmp_path)
     with pytest.raises(StorageError, match="in use"):
@@ -106,10 +111,15 @@ def test_one_backup_restores_a_cluster_that_lost_every_disk(cluster, tmp_path):
     cluster.wait_until(lambda: cluster.read_configuration("node-02").rebuild_after_seconds == 12345)
 
 
-def test_returning_replica_does_not_resurrect_expired_readings(cluster):
+def test_returning_replica_does_not_resurrect_expired_readings(cluster, capsys):
     absent = next(name for name in NODES if name != cluster.get_owner(LINK))
     cluster.stop_nodes(absent)
-    run_command("cluster", "set", cluster.directory, "--retention-days=1")
+    with pytest.raises(InvalidInputError, match="delete 86,400 stored sensor-seconds of 1 sensor"):
+        run_command("cluster", "set", cluster.directory, "--retention-days=1")
+    assert cluster.read_configuration(cluster.get_owner(LINK)).retention_days is None
+    run_command("cluster", "set", cluster.directory, "--retention-days=2")
+    assert "No stored reading expires now" in capsys.readouterr().out
+    run_command("cluster", "set", cluster.directory, "--retention-days=1", "--confirm-deletion")
     retained = SYMBOLS[0, DAY_SECONDS:]
     owner = cluster.get_owner(LINK)
     cluster.wait_until(lambda: count_stored_readings(cluster, owner) == retained.size)

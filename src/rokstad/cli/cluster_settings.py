@@ -1,6 +1,7 @@
 """The commands that show and change a cluster's settings."""
 
 from collections import Counter
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -10,7 +11,7 @@ from msgspec.structs import asdict
 from rokstad.cli.cluster_options import DirectoryArgument
 from rokstad.cli.cluster_sensors import commit_command
 from rokstad.cli.output import print_json
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidInputError, UnavailableError
 
 
 def show_configuration(directory: DirectoryArgument) -> None:
@@ -37,6 +38,12 @@ def change_settings(
     retention_days: Annotated[
         int | None, typer.Option(min=1, max=100_000, help="Delete older readings, irreversibly.")
     ] = None,
+    confirm_deletion: Annotated[
+        bool,
+        typer.Option(
+            "--confirm-deletion", help="Allow --retention-days to expire stored readings."
+        ),
+    ] = False,
     no_retention: Annotated[bool, typer.Option("--no-retention", help="Delete nothing.")] = False,
     rebuild_after: Annotated[
         int | None,
@@ -51,9 +58,38 @@ def change_settings(
         raise InvalidInputError("--no-retention excludes --retention-days")
     if not no_retention and (retention_days, rebuild_after, replicas) == (None, None, None):
         raise InvalidInputError("no setting was given; see `rokstad cluster set --help`")
+    if retention_days is not None:
+        _check_retention(directory, retention_days, is_confirmed=confirm_deletion)
     command = ChangeSettings(
         retention_days=None if no_retention else retention_days or UNSET,
         rebuild_after_seconds=rebuild_after or UNSET,
         replica_count=UNSET if replicas is None else replicas,
     )
     commit_command(directory, command)
+
+
+def _check_retention(directory: Path, retention_days: int, *, is_confirmed: bool) -> None:
+    """Print what a shorter retention would delete, and raise unless `is_confirmed`."""
+    from rokstad.server.admin.administrator import Administrator
+    from rokstad.server.retention import describe_expiries
+
+    with Administrator(directory) as administrator:
+        current_days = administrator.fetch_configuration().retention_days
+        if current_days is not None and retention_days >= current_days:
+            return
+        try:
+            previews = administrator.preview_retention(retention_days).values()
+        except UnavailableError as error:
+            if not is_confirmed:
+                raise
+            typer.echo(f"warning: {error}", err=True)
+            return
+    immediate = describe_expiries(preview.immediate for preview in previews)
+    if immediate and not is_confirmed:
+        raise InvalidInputError(
+            f"--retention-days {retention_days} would irreversibly delete {immediate}; "
+            "add --confirm-deletion to proceed"
+        )
+    typer.echo(f"Expiring {immediate}." if immediate else "No stored reading expires now.")
+    if (eventual := describe_expiries(preview.eventual for preview in previews)) != immediate:
+        typer.echo(f"Once every link has current readings, {eventual} will have expired.")

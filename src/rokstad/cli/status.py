@@ -1,13 +1,14 @@
 """The status command."""
 
 from collections import Counter
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 import typer
 
 from rokstad.cli.options import ClusterOption, JsonOption
-from rokstad.cli.output import print_json, print_table
+from rokstad.cli.output import format_cell, print_json, print_table
 
 if TYPE_CHECKING:
     from rokstad.delivery.views import ClusterView
@@ -26,17 +27,45 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
             print_section(view)
             typer.echo()
         _print_summary(view)
+    _check_authority(cluster)
     raise typer.Exit(0 if view.is_healthy else 1)
+
+
+def _check_authority(cluster: Path) -> None:
+    from rokstad.client.settings import load_client_settings
+    from rokstad.server.admin.certificates import has_unconstrained_authority
+
+    path = Path(load_client_settings(cluster).ca_file)
+    if has_unconstrained_authority(path.read_bytes()):
+        typer.echo(
+            f"warning: {path} is valid for any host. Run `rokstad cluster renew-certificates`, "
+            "and replace it in every browser that has imported it.",
+            err=True,
+        )
 
 
 def _print_nodes(view: "ClusterView") -> None:
     rows = []
     for node in view.nodes:
         link_lists = (node.owned_links, node.replica_links, node.recovering_links)
-        state = "up" if node.is_reachable else "DOWN"
+        state = (
+            ("up, DEGRADED" if node.failing_components else "up") if node.is_reachable else "DOWN"
+        )
         state += "" if node.state == "active" else f", {node.state}"
-        rows.append((node.name, state, node.url, node.zone, *map(len, link_lists)))
-    print_table(["Node", "State", "URL", "Zone", "Owns", "Stores", "Recovering"], rows)
+        rows.append(
+            (
+                node.name,
+                state,
+                node.url,
+                node.zone,
+                *map(len, link_lists),
+                node.version,
+                node.etcd_version,
+            )
+        )
+    print_table(
+        ["Node", "State", "URL", "Zone", "Owns", "Stores", "Recovering", "Version", "etcd"], rows
+    )
 
 
 def _print_links(view: "ClusterView") -> None:
@@ -54,8 +83,10 @@ def _print_links(view: "ClusterView") -> None:
 
 def _print_summary(view: "ClusterView") -> None:
     available_count = sum(link.is_available for link in view.links)
-    verdict = "Healthy" if view.is_healthy else "NOT HEALTHY"
+    verdict = ("DEGRADED" if view.problems else "Healthy") if view.is_healthy else "NOT HEALTHY"
     typer.echo(f"{verdict}: {available_count} of {len(view.links)} links are available.")
+    for problem in view.problems:
+        typer.echo(f"  {format_cell(problem)}")
     states = Counter(link.state for link in view.links if link.is_available)
     if problems := [f"{count} {state}" for state, count in states.items() if state != "normal"]:
         typer.echo(f"Links that are not delivering on time: {', '.join(problems)}.")

@@ -5,7 +5,7 @@ Ages are seconds of link time, which is extrapolated while a link's gateway is s
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal
 
@@ -169,11 +169,18 @@ class NodeView:
     recovering_links: list[str]
     state: str
     has_etcd: bool
+    version: str | None = None
+    etcd_version: str | None = None
+    failing_components: list[str] = field(default_factory=list)
 
 
 @dataclass(slots=True)
 class ClusterView:
-    """Body of /cluster. `is_healthy`: every link has an owner and a majority of replicas."""
+    """Body of /cluster.
+
+    `is_healthy`: every link has an owner and a majority of replicas that can write. `problems` has
+    a sentence for each fault that needs an operator, also while the cluster tolerates it.
+    """
 
     answered_by: str
     generation: int
@@ -181,6 +188,7 @@ class ClusterView:
     is_healthy: bool
     nodes: list[NodeView]
     links: list[LinkView]
+    problems: list[str] = field(default_factory=list)
 
 
 @dataclass(slots=True)

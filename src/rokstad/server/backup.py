@@ -1,8 +1,11 @@
 """Backup and restore of a node's store and of its copy of the cluster's configuration."""
 
+import os
 import time
 from collections.abc import Callable
 from pathlib import Path
+
+import structlog
 
 from rokstad.cluster.configuration import Configuration
 from rokstad.errors import InvalidInputError
@@ -16,14 +19,19 @@ from rokstad.storage.backup import MergeReport, merge_store
 from rokstad.storage.database import DATABASE_NAME
 
 STORE_DIRECTORY = "store"
+# An empty file, whose modification time is the start of the last backup that skipped nothing.
+_BACKUP_MARKER = "last-backup"
 
 ProgressCallback = Callable[[MergeReport], None]
+
+_logger = structlog.get_logger()
 
 
 def create_backup(
     node_directory: Path, backup_directory: Path, report_progress: ProgressCallback, *, verify: bool
 ) -> MergeReport:
     """Add a running or stopped node's data to a new backup, or to one of the same cluster."""
+    start_time = time.time()
     settings = load_settings(node_directory)
     configuration = load_node_configuration(settings)
     source = _require_store(settings.data_directory)
@@ -38,13 +46,24 @@ def create_backup(
         _open_configuration_store(backup_directory).copy_configuration(
             configuration, NodeConfigurationStore(settings)
         )
-    return merge_store(
+    report = merge_store(
         source,
         backup_directory / STORE_DIRECTORY,
         now=time.time(),
         verify_destination=verify,
         report_progress=report_progress,
     )
+    if not report.damage:
+        _record_backup_time(settings.data_directory, start_time)
+    return report
+
+
+def read_backup_time(data_directory: Path) -> float:
+    """Return the Unix time at which the last successful backup began, or 0 if there is none."""
+    try:
+        return (data_directory / _BACKUP_MARKER).stat().st_mtime
+    except FileNotFoundError:
+        return 0.0
 
 
 def restore_backup(
@@ -70,6 +89,17 @@ def restore_backup(
             configuration, _open_configuration_store(backup_directory)
         )
     return report
+
+
+def _record_backup_time(data_directory: Path, start_time: float) -> None:
+    """The source may be a read-only snapshot or a failing disk, which must not fail its backup."""
+    temporary = data_directory / f".{_BACKUP_MARKER}.tmp"
+    try:
+        temporary.touch()
+        os.utime(temporary, (start_time, start_time))
+        temporary.replace(data_directory / _BACKUP_MARKER)
+    except OSError as error:
+        _logger.warning("backup_time_not_saved", error=str(error))
 
 
 def _require_store(directory: Path) -> Path:

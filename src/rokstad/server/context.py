@@ -10,6 +10,7 @@ from rokstad.server.settings import NodeSettings
 from rokstad.server.transport import Transport
 
 if TYPE_CHECKING:
+    from rokstad.delivery.health import Component
     from rokstad.storage.store import Store
 
 ConfigurationEdit = Callable[[Configuration], Configuration]
@@ -46,6 +47,8 @@ class NodeContext:
     live_nodes: frozenset[str] = frozenset()
     # Links that this node cannot collect. Each passes to another live replica, if there is one.
     resigned_links: set[str] = field(default_factory=set)
+    # Each returns the current problem of a service, if any, as in `NodeHealth.problems`.
+    health_checks: dict["Component", Callable[[], str | None]] = field(default_factory=dict)
     _listeners: list[Callable[[], None]] = field(default_factory=list)
 
     @property

@@ -39,6 +39,7 @@ class KeyService:
         self._loaded_digest = self._checked_digest = self._credentials.compute_digest()
         self._authorities = self._credentials.read_authorities()
         self.expiry_time = get_expiry_time(self._credentials.identity_file.read_bytes())
+        context.health_checks["certificates"] = self._check_certificates
         KEY_STATUS.register_handler(context.transport, self._answer_status)
 
     async def run(self) -> None:
@@ -48,11 +49,20 @@ class KeyService:
             if (digest := self._credentials.compute_digest()) != self._checked_digest:
                 self._checked_digest = digest
                 self._load_files()
-            is_expiring = self.expiry_time - datetime.now(UTC) < _EXPIRY_WARNING
-            if is_expiring and time.monotonic() >= warning_deadline:
+            if self._is_expiring() and time.monotonic() >= warning_deadline:
                 warning_deadline = time.monotonic() + _WARNING_INTERVAL_SECONDS
                 _logger.error("certificate_expiring", expires_at=self.expiry_time.isoformat())
             await asyncio.sleep(_CHECK_SECONDS)
+
+    def _is_expiring(self) -> bool:
+        return self.expiry_time - datetime.now(UTC) < _EXPIRY_WARNING
+
+    def _check_certificates(self) -> str | None:
+        if self._loaded_digest != self._checked_digest:
+            return "cannot load its .pem files; copy them again"
+        if self._is_expiring():
+            return f"has a certificate that expires on {self.expiry_time:%Y-%m-%d}; renew it"
+        return None
 
     def _load_files(self) -> None:
         try:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import structlog
 
@@ -10,6 +11,11 @@ from rokstad.errors import UnavailableError
 from rokstad.processes import run_concurrently
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.retention import (
+    PREVIEW_RETENTION,
+    RetentionPreview,
+    preview_retention,
+)
 from rokstad.storage.archiver import Archiver
 from rokstad.storage.policy import plan_horizon
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon
@@ -26,6 +32,9 @@ class MaintenanceService:
         self.archiver = Archiver(context.store)
         self._context = context
         self._collection = collection
+        self._has_pass_failed = False
+        context.health_checks["archive"] = self._check_archive
+        PREVIEW_RETENTION.register_handler(context.transport, self._preview_retention)
 
     async def run(self) -> None:
         """Work until cancelled."""
@@ -39,13 +48,30 @@ class MaintenanceService:
     async def _run_archiver(self, executor: ThreadPoolExecutor) -> None:
         loop = asyncio.get_running_loop()
         while True:
-            start_time = loop.time()
+            start_time, failure_count = loop.time(), self.archiver.failure_count
             has_worked = await loop.run_in_executor(
                 executor, self.archiver.run_pass, self._context.configuration.links, time.time()
             )
+            self._has_pass_failed = self.archiver.failure_count > failure_count
             # A backlog of short compactions takes at most half of a core.
             delay = loop.time() - start_time if has_worked else _PASS_INTERVAL_SECONDS
             await asyncio.sleep(min(delay, _PASS_INTERVAL_SECONDS))
+
+    def _check_archive(self) -> str | None:
+        if self._has_pass_failed:
+            return "cannot maintain its archive; see maintenance_failed in its log"
+        return None
+
+    async def _preview_retention(self, retention_days: int) -> dict[str, RetentionPreview]:
+        previews = {}
+
+        async def preview_link(link: str) -> None:
+            with suppress(UnavailableError):
+                owned = await self._collection.confirm_ownership(link)
+                previews[link] = preview_retention(owned.summary, retention_days, time.time())
+
+        await asyncio.gather(*map(preview_link, self._collection.owned_links))
+        return previews
 
     async def _supervise_store(self) -> None:
         while self._context.store.log.database.fatal_error is None:

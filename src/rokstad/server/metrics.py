@@ -6,6 +6,7 @@ The values are read from the services during a scrape, which costs the data path
 import shutil
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import get_args
 
 from fastapi import APIRouter, Response
 from prometheus_client import Metric, ProcessCollector, generate_latest
@@ -13,11 +14,14 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from rokstad.alarms.rules import SEVERITY_RANKS
+from rokstad.delivery.health import Component, NodeHealth
 from rokstad.delivery.messages import LinkReport, NodeReport
 from rokstad.server.alarms.service import AlarmService
+from rokstad.server.backup import read_backup_time
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
+from rokstad.server.health import HealthReporter, count_checksum_failures
 from rokstad.server.key_service import KeyService
 from rokstad.server.mqtt.service import MqttService
 
@@ -55,6 +59,7 @@ def create_metrics_router(
     alarms: AlarmService,
     mqtt: MqttService,
     keys: KeyService,
+    health: HealthReporter,
 ) -> APIRouter:
     """Return the route of /metrics."""
     router = APIRouter(tags=["metrics"])
@@ -69,6 +74,7 @@ def create_metrics_router(
         families = [
             *process.collect(),
             *_collect_node(context, collection, report, keys.expiry_time.timestamp()),
+            *_collect_health(health.create_report()),
             *_collect_links(report.links),
             *_collect_alarms(alarms),
             *_collect_feeds(mqtt),
@@ -98,14 +104,16 @@ def _collect_node(
 ) -> Iterator[Metric]:
     configuration = context.configuration
     disk = shutil.disk_usage(context.settings.data_directory)
-    log, archive = context.store.log, context.store.archive
-    archive_bytes = sum(segment.byte_count for segment in archive.list_segments())
-    damage_count = log.damaged_entry_count + archive.damaged_segment_count
+    archive_bytes = sum(segment.byte_count for segment in context.store.archive.list_segments())
+    damage_count = count_checksum_failures(context)
+    revocation_count = len(configuration.incomplete_revocations)
+    backup_time = read_backup_time(context.settings.data_directory)
     for name, description, value in (
         ("cluster_nodes", "Configured nodes.", len(configuration.nodes)),
         ("cluster_live_nodes", "Nodes that hold an etcd lease.", len(context.live_nodes)),
         ("cluster_links", "Configured links.", len(configuration.links)),
         ("configuration_generation", "The configuration in use.", configuration.generation),
+        ("cluster_incomplete_revocations", "Revocations that a node may lack.", revocation_count),
         ("node_has_lease", "1 while this node reaches an etcd quorum.", context.has_lease()),
         ("node_served_links", "Owned links with a majority of replicas.", len(report.links)),
         ("node_recovering_links", "Replicas that are recovering.", len(report.recovering_links)),
@@ -113,12 +121,20 @@ def _collect_node(
         ("node_disk_free_bytes", "Free space for the data directory.", disk.free),
         ("node_disk_size_bytes", "Size of the data directory's file system.", disk.total),
         ("node_archive_bytes", "Size of the sealed Parquet files.", archive_bytes),
+        ("node_backup_timestamp_seconds", "Start of the last successful backup.", backup_time),
         ("node_checksum_failures_total", "Damaged log entries and archive files.", damage_count),
         ("node_certificate_expiry_timestamp_seconds", "Expiry of the certificate.", expiry_time),
     ):
         yield _create_family(name, description, [], [([], value)])
     counts = (([event], count) for event, count in collection.counters.items())
     yield _create_family("replication_events_total", "Replication events.", ["event"], counts)
+
+
+def _collect_health(health: NodeHealth) -> Iterator[Metric]:
+    versions = [([health.version, health.etcd_version], 1)]
+    yield _create_family("node_info", "The versions in use.", ["version", "etcd_version"], versions)
+    problems = (([component], component in health.problems) for component in get_args(Component))
+    yield _create_family("node_problem", "1 if `status` reports it.", ["component"], problems)
 
 
 def _collect_links(reports: Mapping[str, LinkReport]) -> Iterator[Metric]:

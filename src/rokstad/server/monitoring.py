@@ -11,6 +11,7 @@ from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.dashboard.routes import create_lookup_router, create_page_router
 from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.health import HealthReporter
 from rokstad.server.installations import InstallationService
 from rokstad.server.key_service import KeyService
 from rokstad.server.metrics import create_metrics_router
@@ -27,13 +28,14 @@ def create_monitoring(
     keys = KeyService(context)
     installations = InstallationService(context, delivery)
     alarms.add_condition_source("backlog_wait", installations.list_overdue_backlogs)
+    health = HealthReporter(context, collection, alarms, mqtt)
     routers = [
         create_alarm_router(context, delivery),
         create_rule_router(alarms.settings, delivery),
         create_channel_router(alarms, delivery),
         create_mqtt_router(mqtt.settings),
         create_token_router(context),
-        create_metrics_router(context, collection, alarms, mqtt, keys),
+        create_metrics_router(context, collection, alarms, mqtt, keys, health),
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]

@@ -39,7 +39,7 @@ from rokstad.storage.summary import merge_coverage, merge_hour
 # Metadata entries lie between block entries, so deleting them alone rewrites most pages of the log.
 _MAX_METADATA_BYTES = 1 << 20
 # Compaction leaves this much space to the log, so that it cannot cause a write to fail.
-_RESERVED_BYTES = 64 << 20
+RESERVED_BYTES = 64 << 20
 
 _logger = structlog.get_logger()
 
@@ -144,7 +144,7 @@ class Archiver:
         if compaction is None:
             return False
         period, sources = compaction
-        required_bytes = _RESERVED_BYTES + sum(source.byte_count for source in sources)
+        required_bytes = RESERVED_BYTES + sum(source.byte_count for source in sources)
         if (free_bytes := shutil.disk_usage(self._directory).free) < required_bytes:
             raise DiskFullError(f"compaction is postponed: {required_bytes=}, {free_bytes=}")
         merged = LinkSummary(states=self._store.get_states(link))

@@ -66,6 +66,11 @@ def select_scrub_target(segments: Collection[Segment], now: float) -> Segment | 
     return segment if is_due else None
 
 
+def compute_horizon(second: int, retention_days: int) -> int:
+    """Return the last midnight UTC that is at least `retention_days` before `second`."""
+    return (second // DAY_SECONDS - retention_days) * DAY_SECONDS
+
+
 def plan_horizon(summary: LinkSummary, retention_days: int, now: float) -> int | None:
     """Return a horizon, at midnight UTC, if it would expire readings of `summary`.
 
@@ -74,9 +79,7 @@ def plan_horizon(summary: LinkSummary, retention_days: int, now: float) -> int |
     """
     if retention_days < 1:
         raise ValueError(f"retention_days must be at least 1, got {retention_days}")
-    horizon = (
-        min(int(now), get_newest_second(summary)) // DAY_SECONDS - retention_days
-    ) * DAY_SECONDS
+    horizon = compute_horizon(min(int(now), get_newest_second(summary)), retention_days)
     has_expired = any(ranges and ranges[0][0] < horizon for ranges in summary.covered.values())
     return horizon if has_expired else None
 

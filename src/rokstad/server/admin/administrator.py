@@ -21,6 +21,7 @@ from rokstad.server.admin.creation import list_hosts
 from rokstad.server.admin.directory import ClusterDirectory, plan_nodes
 from rokstad.server.admin.session import ClusterSession
 from rokstad.server.key_service import KEY_STATUS, KeyStatus
+from rokstad.server.retention import PREVIEW_RETENTION, RetentionPreview
 from rokstad.server.settings import SENSOR_DIRECTORY, Credentials, read_radio_key
 from rokstad.server.transport import PeerKind
 
@@ -103,6 +104,26 @@ class Administrator:
         self._write_configurations(configuration)
         self._directory.retire_node(name)
         return serial_numbers
+
+    def preview_retention(self, retention_days: int) -> dict[str, RetentionPreview]:
+        """Return what would expire on each link, or raise `UnavailableError`."""
+        configuration = self.fetch_configuration()
+        previews: dict[str, RetentionPreview] = {}
+        deadline = time.monotonic() + self._timeout_seconds
+        while True:
+            request = PREVIEW_RETENTION.gather_replies(
+                self._session.transport, configuration.nodes, retention_days, self._timeout_seconds
+            )
+            for reply in self._runner.run(request).values():
+                previews |= reply
+            if not (missing := configuration.links.keys() - previews.keys()):
+                return previews
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"cannot tell which readings would expire: {len(missing)} link(s) are "
+                    f"unavailable, among them {min(missing)!r}"
+                )
+            time.sleep(_POLL_SECONDS)
 
     def confirm_certificates(self) -> None:
         """Wait until every node uses the TLS files that the cluster directory has for it."""

@@ -9,6 +9,7 @@ from typing import Annotated, TypeVar
 from fastapi import APIRouter, Query, Response
 
 from rokstad.delivery import overview, views
+from rokstad.delivery.health import add_health
 from rokstad.delivery.messages import NodeReport, SurveyRequest
 from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.times import parse_time_range
@@ -21,6 +22,7 @@ from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.health import NODE_HEALTH
 
 _Reply = TypeVar("_Reply")
 
@@ -86,7 +88,12 @@ def create_overview_router(
     @router.get("/cluster", response_model=views.ClusterView)
     async def get_cluster() -> Response:
         """The nodes and links, as the answering node sees them."""
-        return encode_json_response(await _survey_cluster(context, delivery))
+        health_request = NODE_HEALTH.gather_replies(
+            context.transport, context.configuration.nodes, None, calls.SURVEY_TIMEOUT_SECONDS
+        )
+        view, reports = await asyncio.gather(_survey_cluster(context, delivery), health_request)
+        add_health(view, context.configuration, reports)
+        return encode_json_response(view)
 
     return router
 

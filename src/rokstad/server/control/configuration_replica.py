@@ -64,6 +64,10 @@ class ConfigurationReplica:
     def is_recovered(self) -> bool:
         return self.copy.freshness is Freshness.RECOVERED
 
+    def check_files(self) -> str | None:
+        """Return the problem if the last write of the copy failed."""
+        return f"cannot store the configuration: {self._sync_error}" if self._sync_error else None
+
     async def run_operation(self, operation: Operation[_Result]) -> _Result:
         """Perform the rounds of `operation`, and return its result."""
         freshness = self.copy.freshness

@@ -12,9 +12,10 @@ That is safe because etcd holds nothing that cannot be written back from the nod
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
-from collections import Counter
+from collections import Counter, deque
 
 import msgspec
 import structlog
@@ -34,6 +35,8 @@ _BOOTSTRAP_DELAY_SECONDS = 3.0
 _ELECTION_SECONDS = 6.0
 _LEARNER_SECONDS = 15.0
 _MAX_FAILED_STARTS = 3
+# A member that has stopped twice in this time is reported, even while it votes.
+_CRASH_LOOP_SECONDS = 120.0
 
 _logger = structlog.get_logger()
 
@@ -68,7 +71,11 @@ class EtcdSupervisor:
         self._cluster_id: int | None = None
         self._learner_id: int | None = None
         self._failed_start_count = 0
-        self._learner_first_seen: dict[int, float] = {}
+        # By peer URL, because a learner that keeps crashing gets a new id at each start.
+        self._learner_first_seen: dict[str, float] = {}
+        self._stop_times = deque([-math.inf] * 2, maxlen=2)
+        self._stop_reason = ""
+        context.health_checks["etcd_member"] = self._check_member
         _MEMBER_STATUS.register_handler(context.transport, self._answer_status)
 
     async def run(self) -> None:
@@ -93,6 +100,15 @@ class EtcdSupervisor:
     def _is_member(self) -> bool:
         return any(node.name == self._node.name for node in self._etcd_nodes)
 
+    def _check_member(self) -> str | None:
+        if not self._is_member:
+            return None
+        if time.monotonic() - self._stop_times[0] < _CRASH_LOOP_SECONDS:
+            return f"has an etcd member that restarts repeatedly ({self._stop_reason}); see its log"
+        if self._cluster_id is None or not self._process.is_running:
+            return "has an etcd member that is not in a quorum"
+        return None
+
     def _is_majority(self, count: int) -> bool:
         return 2 * count > len(self._etcd_nodes)
 
@@ -110,7 +126,10 @@ class EtcdSupervisor:
             await asyncio.sleep(_RETRY_SECONDS)
         if self._is_member:
             self._failed_start_count += 1
-            _logger.warning("etcd_member_stopped", reason=await self._monitor_member())
+            self._learner_first_seen.clear()
+            self._stop_reason = await self._monitor_member()
+            self._stop_times.append(time.monotonic())
+            _logger.warning("etcd_member_stopped", reason=self._stop_reason)
             await asyncio.sleep(min(self._failed_start_count, 10) * _RETRY_SECONDS)
 
     async def _try_start(self, elapsed_seconds: float) -> bool:
@@ -153,10 +172,8 @@ class EtcdSupervisor:
         for member in members:
             if member.is_learner and own_url not in member.peer_urls:
                 # etcd allows one learner at a time, so one that died must be removed.
-                if (
-                    now - self._learner_first_seen.setdefault(member.member_id, now)
-                    < _LEARNER_SECONDS
-                ):
+                first_seen = self._learner_first_seen.setdefault(member.peer_urls[0], now)
+                if now - first_seen < _LEARNER_SECONDS:
                     raise UnavailableError(f"the learner {member.peer_urls[0]} is still joining")
                 await self._others.remove_member(member.member_id)
         for member in members:

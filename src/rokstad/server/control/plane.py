@@ -54,6 +54,7 @@ class ControlPlane:
             update_configuration=self._writer.update_configuration,
             has_lease=lambda: self._membership.has_lease(),
         )
+        self.context.health_checks["configuration"] = self._replica.check_files
         lease = Lease(self._create_etcd_client)
         self._membership: Membership = Membership(self.context, self._etcd, lease)
         self._supervisor = EtcdSupervisor(self.context)

@@ -1,0 +1,73 @@
+"""The problems of a cluster's nodes, as /cluster and `rokstad status` report them."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from typing import Literal
+
+import msgspec
+
+from rokstad.cluster.configuration import Configuration
+from rokstad.cluster.revocations import describe_revocation
+from rokstad.delivery.views import ClusterView
+
+Component = Literal[
+    "disk_space",
+    "disk_writes",
+    "disk_integrity",
+    "archive",
+    "replicas",
+    "configuration",
+    "etcd_member",
+    "etcd_lease",
+    "certificates",
+    "notifications",
+    "mqtt",
+]
+
+
+class NodeHealth(msgspec.Struct, frozen=True):
+    """A node's own assessment. Each problem is a sentence whose subject is omitted."""
+
+    version: str
+    # The major and minor version of the program that the node runs, or would run as a member.
+    etcd_version: str
+    problems: dict[Component, str] = {}
+
+
+def add_health(
+    view: ClusterView, configuration: Configuration, reports: Mapping[str, NodeHealth]
+) -> None:
+    """Complete `view` with the `reports` of the nodes that answered."""
+    for node in view.nodes:
+        if report := reports.get(node.name):
+            node.version, node.etcd_version = report.version, report.etcd_version
+            node.failing_components = list(report.problems)
+            view.problems += [f"{node.name} {text}." for text in report.problems.values()]
+        if not (report and node.is_reachable):
+            view.problems.append(f"{node.name} does not respond.")
+    writable = {name for name, report in reports.items() if "disk_writes" not in report.problems}
+    if blocked_count := sum(
+        link.is_available and not configuration.placements[link.link].is_quorum(writable)
+        for link in view.links
+    ):
+        view.is_healthy = False
+        view.problems.append(
+            f"{blocked_count} link(s) have no majority of replicas that can write."
+        )
+    view.problems += [
+        *_compare_versions("Rokstad", {name: each.version for name, each in reports.items()}),
+        *_compare_versions("etcd", {name: each.etcd_version for name, each in reports.items()}),
+        *(
+            describe_revocation(each.credential_type, each.name, each.unconfirmed_nodes)
+            for each in configuration.incomplete_revocations
+        ),
+    ]
+
+
+def _compare_versions(program: str, versions: Mapping[str, str]) -> Iterator[str]:
+    groups = defaultdict(list)
+    for name, version in sorted(versions.items()):
+        groups[version].append(name)
+    if len(groups) > 1:
+        listing = "; ".join(f"{version} on {', '.join(names)}" for version, names in groups.items())
+        yield f"The nodes have different versions of {program}: {listing}."

@@ -1,0 +1,86 @@
+"""What `status`, the token commands and the metrics report about tolerated faults."""
+
+import os
+import sys
+from importlib.metadata import version
+
+import pytest
+from typer.testing import CliRunner
+
+from rokstad.cli.main import app
+from rokstad.processes import start_process
+from tests.faults.disk import FULL_FLAG
+from tests.faults.launcher import DISK_VARIABLE
+from tests.support.alarms import create_sensors
+from tests.support.cluster import start_cluster
+from tests.support.metrics import read_metric
+from tests.support.preloaded import create_http_client
+
+CRASHING_ETCD = '#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: 3.99.0"\n'
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("health") / "cluster"
+    with start_cluster(directory, create_sensors(1), node_count=3) as cluster:
+        yield cluster
+
+
+def invoke_command(cluster, command):
+    arguments = [*command.split(), "--cluster", str(cluster.directory)]
+    return CliRunner().invoke(app, arguments, catch_exceptions=False)
+
+
+def wait_for_status(cluster, *texts):
+    def get_matching_status():
+        result = invoke_command(cluster, "status")
+        return all(text in result.stdout for text in texts) and result
+
+    return cluster.wait_until(get_matching_status)
+
+
+def test_revocation_is_incomplete_until_every_node_has_stored_it(cluster):
+    assert version("rokstad") in wait_for_status(cluster, "Healthy").stdout
+    secret = invoke_command(cluster, "token create kari").stdout.strip()
+    cluster.stop_nodes("node-02")
+    message = "The revocation of token kari is incomplete: it is not confirmed on node-02."
+    assert message in invoke_command(cluster, "token revoke kari").stdout
+    wait_for_status(cluster, "DEGRADED: 1 of 1", "node-02 does not respond", message)
+    assert message in invoke_command(cluster, "token list").stdout
+    assert read_metric(cluster, "cluster_incomplete_revocations") == 1
+
+    cluster.start_nodes("node-02")
+    wait_for_status(cluster, "Healthy")
+    assert len(cluster.read_configuration("node-02").tokens) == 1
+    with create_http_client(cluster, "node-02") as http:
+        assert (
+            http.get("/metrics", headers={"Authorization": f"Bearer {secret}"}).status_code == 401
+        )
+
+
+def test_full_disk_and_crashing_etcd_member_are_reported(cluster, tmp_path):
+    cluster.stop_nodes("node-02")
+    (tmp_path / "etcd").write_text(CRASHING_ETCD)
+    (tmp_path / "etcd").chmod(0o700)
+    variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", DISK_VARIABLE: str(tmp_path)}
+    cluster.processes["node-02"] = start_process(
+        [sys.executable, "-m", "tests.faults.launcher", "node", str(cluster.directory / "node-02")],
+        environment=os.environ | variables,
+        has_own_group=True,
+    )
+    result = wait_for_status(
+        cluster,
+        "DEGRADED: 1 of 1",
+        "node-02 has an etcd member that restarts repeatedly",
+        "different versions of etcd",
+        "3.99 on node-02",
+    )
+    assert result.exit_code == 0
+    assert read_metric(cluster, "node_info", "node-02", version=version("rokstad")) == 1
+    for node, expected in ("node-00", 0), ("node-02", 1):
+        assert read_metric(cluster, "node_problem", node, component="etcd_member") == expected
+
+    # The dead-link alarm is written to every replica.
+    (tmp_path / FULL_FLAG).touch()
+    invoke_command(cluster, "alarm rule set default-dead-link --type dead_link --timeout-seconds 1")
+    wait_for_status(cluster, "node-02 has disk writes that fail")
