@@ -20,3 +20,6 @@ A message is a block, not a reading. Publishing 500 messages of 58 readings, in 
 
 ## A fault that the test hid
 After one failed publication, a link's feed stopped for good, and its failure metric disappeared with it. The retry loop ends when `Task.cancelling()` is above zero, and in Python 3.11 a `TaskGroup` whose child fails leaves that count at 1. The failover test changed the broker's settings after the outage, which restarts every feed. `run_concurrently` now gives its group a task of its own, and a test lets the feed recover with no change of settings. We found it because the same group raised a wrapped exception under Debian's Python 3.11.2, and not under 3.11.7.
+
+## Without aiomqtt
+The fixes above grew to three overridden private methods and two private attributes of aiomqtt. Everything that they needed is public in paho, which aiomqtt wraps: the reason code of a PUBACK, the properties of a CONNACK, and `loop_read`, `loop_write` and `loop_misc` for an external event loop. `server/mqtt/session.py` now uses these, and the dependency is gone. paho's own thread was no option: it calls `select`, which refuses descriptors above 1023.

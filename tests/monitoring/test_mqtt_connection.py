@@ -5,7 +5,6 @@ import contextlib
 import math
 import socket
 
-import aiomqtt
 import numpy as np
 import pytest
 
@@ -14,13 +13,14 @@ from rokstad.delivery.batches import LOST, RowOptions, build_reading_batch
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.mqtt.connection import BrokerConnection
 from rokstad.server.mqtt.messages import FEED_SCHEMA
+from rokstad.server.mqtt.session import BrokerError, BrokerSession
 from rokstad.server.mqtt.settings import BrokerSettings
 from tests.support.cluster import wait_until
 from tests.support.receivers import HOST, start_broker, subscribe_to_feed, write_server_identity
 
 SENSOR = SensorInfo("a/+#% ø", "$dam", "link", "strain", unit="mm", address=0)
 FEED_OPTIONS = RowOptions(FEED_SCHEMA)
-CONNACK, DISCONNECT = bytes.fromhex("2003000000"), bytes.fromhex("e000")
+DISCONNECT = bytes.fromhex("e000")
 
 
 def publish_symbols(symbols, **settings):
@@ -59,24 +59,27 @@ def test_publication_that_access_control_refuses_is_an_error(tmp_path):
     (tmp_path / "acl").write_text("topic write allowed/#\n")
     with start_broker(tmp_path, f"acl_file {tmp_path / 'acl'}") as port:
         publish_symbols([0], port=port, tls=False, topic_prefix="allowed")
-        with pytest.raises(aiomqtt.MqttError, match="Not authorized"):
+        with pytest.raises(BrokerError, match="Not authorized"):
             publish_symbols([0], port=port, tls=False)
 
 
-def test_messages_in_flight_do_not_exceed_the_receive_maximum_of_the_broker(tmp_path):
+def test_messages_in_flight_do_not_exceed_the_receive_maximum_of_the_broker(tmp_path, monkeypatch):
     sensors = {name: SensorInfo(name, "dam", "link", "strain") for name in "abcdefgh"}
     runs = [(sensor, 0, 1) for sensor in sensors.values()]
     readings = build_reading_batch(runs, np.arange(len(sensors)), FEED_OPTIONS)
     in_flight_changes = []
 
-    class RecordingConnection(BrokerConnection):
-        async def publish(self, *arguments, **options):
-            in_flight_changes.append(1)
-            await super().publish(*arguments, **options)
-            in_flight_changes.append(-1)
+    publish_message = BrokerSession.publish_message
+
+    async def record_publication(*arguments):
+        in_flight_changes.append(1)
+        await publish_message(*arguments)
+        in_flight_changes.append(-1)
+
+    monkeypatch.setattr(BrokerSession, "publish_message", record_publication)
 
     async def publish_batch(settings):
-        async with RecordingConnection(settings, "test") as connection:
+        async with BrokerConnection(settings, "test") as connection:
             await connection.publish_readings(readings, sensors)
 
     with start_broker(tmp_path, "max_inflight_messages 2") as port:
@@ -88,15 +91,15 @@ def test_messages_in_flight_do_not_exceed_the_receive_maximum_of_the_broker(tmp_
 def test_broker_certificate_is_verified(tmp_path):
     identity_path, ca_certificate = write_server_identity(tmp_path)
     with start_broker(tmp_path, f"certfile {identity_path}", f"keyfile {identity_path}") as port:
-        publish_symbols([0], port=port, ca_certificate=ca_certificate)
-        with pytest.raises(aiomqtt.MqttError, match="certificate"):
+        publish_symbols([0] * 6000, port=port, ca_certificate=ca_certificate)
+        with pytest.raises(BrokerError, match="certificate"):
             publish_symbols([0], port=port)
 
 
 def test_broker_without_qos_1_is_refused(tmp_path):
     with (
         start_broker(tmp_path, "max_qos 0") as port,
-        pytest.raises(aiomqtt.MqttError, match="Maximum QoS"),
+        pytest.raises(BrokerError, match="Maximum QoS"),
     ):
         publish_symbols([0], port=port, tls=False)
 
@@ -104,26 +107,36 @@ def test_broker_without_qos_1_is_refused(tmp_path):
 def test_keep_alive_of_the_broker_replaces_that_of_the_client(tmp_path):
     async def get_keep_alive(settings):
         async with BrokerConnection(settings, "test") as connection:
-            return connection._client.keepalive
+            return connection._session._client.keepalive
 
     with start_broker(tmp_path, "max_keepalive 10") as port:
         assert asyncio.run(get_keep_alive(BrokerSettings(host=HOST, port=port, tls=False))) == 10
 
 
-def test_socket_that_closes_after_a_publication_is_not_registered_with_the_loop(tmp_path):
+def test_lost_connection_fails_each_publication_and_leaves_the_loop_clean(tmp_path):
     async def publish_and_close(settings):
-        errors = []
-        asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
-        async with BrokerConnection(settings, "test") as connection:
-            client = connection._client
-            client.publish("topic", qos=1)
-            client.socket().shutdown(socket.SHUT_RDWR)
-            client.loop_read()
-            await asyncio.sleep(0)
+        errors, loop = [], asyncio.get_running_loop()
+        loop.set_exception_handler(lambda _, context: errors.append(context))
+        with contextlib.closing(BrokerSession(settings, "test")) as session:
+            await session.connect()
+            descriptor = session._client.socket().fileno()
+            session._client.socket().shutdown(socket.SHUT_RDWR)
+            for _ in range(2):
+                with pytest.raises(BrokerError, match="connection to the broker ended"):
+                    await session.publish_message("topic", b"")
+            assert not loop.remove_reader(descriptor) and not loop.remove_writer(descriptor)
         return errors
 
     with start_broker(tmp_path) as port:
         assert asyncio.run(publish_and_close(BrokerSettings(host=HOST, port=port, tls=False))) == []
+
+
+def test_refused_credentials_are_an_error(tmp_path):
+    with (
+        start_broker(tmp_path, "allow_anonymous false") as port,
+        pytest.raises(BrokerError, match="refused the connection: Not authorized"),
+    ):
+        publish_symbols([0], port=port, tls=False)
 
 
 def test_cancelled_attempt_closes_its_connection():
@@ -137,7 +150,6 @@ def test_cancelled_attempt_closes_its_connection():
             reader, writer = await streams.get()
             await reader.readuntil(b"test")
             attempt.cancel()
-            writer.write(CONNACK)
             with contextlib.closing(writer):
                 return await asyncio.wait_for(reader.read(), 60)
 

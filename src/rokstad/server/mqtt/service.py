@@ -10,7 +10,6 @@ import time
 from dataclasses import dataclass
 from typing import Literal
 
-import aiomqtt
 import msgspec
 import numpy as np
 import structlog
@@ -81,18 +80,17 @@ class MqttService:
             self._tasks.restart_tasks()
 
     async def _run_feed(self, owned: OwnedLink) -> None:
-        settings, link, task = self._applied_settings, owned.link, asyncio.current_task()
+        settings, link = self._applied_settings, owned.link
         if settings.broker is None:
             return
         status = self.statuses[link] = FeedStatus()
         position = None
         try:
-            # aiomqtt can replace a CancelledError by its own error while it disconnects.
-            while task is not None and not task.cancelling():
+            while True:
                 try:
                     position = position or await self._load_position(owned, settings)
                     await self._publish_stream(owned, settings.broker, position, status)
-                except (aiomqtt.MqttError, RokstadError) as error:
+                except RokstadError as error:
                     status.failure_count += 1
                     _logger.warning("mqtt_feed_failed", link=link, error=str(error))
                     await asyncio.sleep(compute_retry_delay(status.failure_count))
