@@ -83,12 +83,13 @@ def reconfigure_sensors(
     interval_seconds: _IntervalOption = None,
     at: TimeOption = None,
     reason: ReasonOption = "",
+    abandon_backlog: _AbandonOption = False,
 ) -> None:
     """Continue the sensors' series with another bound or interval, and new addresses and keys."""
     if error_bound is None and interval_seconds is None:
         raise InvalidInputError("give --error-bound, --interval-seconds or both")
     fields = _build_device_fields(error_bound, interval_seconds)
-    _end_installations(directory, "reconfigured", sensor_ids, at, reason, fields)
+    _end_installations(directory, "reconfigured", sensor_ids, at, reason, fields, abandon_backlog)
 
 
 def move_sensors(
