@@ -5,6 +5,7 @@ import time
 import numpy as np
 
 from rokstad.alarms.monitor import LinkMonitor
+from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import DEFAULT_RULES, LimitRule, RateOfChangeRule, Rule
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.codec.packing import pack_symbols
@@ -37,7 +38,7 @@ def measure_case(blocks: list[Block], rules: list[Rule], batch_size: int) -> tup
     sensors = [SensorInfo(f"s{n}", "dam", "link", "strain", address=n) for n in range(SENSOR_COUNT)]
     state = LinkAlarmState("link", {})
     monitor = LinkMonitor(
-        state, sensors, [*DEFAULT_RULES, *rules], max_age=60, series_starts={}, now=0
+        RuleUpdate(state, sensors, [*DEFAULT_RULES, *rules]), max_age=60, series_starts={}, now=0
     )
     start_time = time.process_time()
     for index in range(SENSOR_COUNT, len(blocks), batch_size):

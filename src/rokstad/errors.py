@@ -25,6 +25,18 @@ class InvalidInputError(RokstadError, ValueError):
     """A file, option or request is invalid. Commands exit with status 2."""
 
 
+class InvalidFieldError(InvalidInputError):
+    """The input's `field` is invalid. A form shows the message beside that field."""
+
+    def __init__(self, field: str, message: str) -> None:
+        super().__init__(message)
+        self.field = field
+
+
+class ConflictError(InvalidInputError):
+    """An edit is based on a version that has since been changed or deleted."""
+
+
 class UnavailableError(RokstadError):
     """The reachable nodes cannot complete the operation. A retry may succeed."""
 

@@ -14,7 +14,7 @@ from rokstad.cluster.events import OwnedLink, RecordsCommitted
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.alarms.worker import LinkWorker
+from rokstad.server.alarms.worker import LinkWorker, WorkerResources
 from rokstad.storage.summary import merge_summary
 from tests.support.alarms import NOW, MonitorHarness
 
@@ -134,8 +134,9 @@ def test_acknowledgement_that_backfill_withdrew_is_not_restored():
 def test_acknowledgement_survives_a_later_checkpoint_that_lacks_it():
     harness = MonitorHarness([LimitRule(name="high", high=10)])
     harness.add_values(100, [0, 11])
-    checkpoint, settings = harness.state.encode_checkpoint(), AlarmSettings(tuple(harness.rules))
-    context = Mock(configuration=Mock(links={"link": harness.sensors}, max_age=60))
+    checkpoint = harness.state.encode_checkpoint()
+    settings = Mock(get_rules=lambda: harness.rules, get_value=AlarmSettings)
+    context = Mock(configuration=Mock(links={"link": harness.sensors}, max_age=60, documents={}))
     acknowledgement, tasks = Acknowledgement("kari", NOW), []
 
     async def start_worker(epoch_number):
@@ -145,19 +146,22 @@ def test_acknowledgement_survives_a_later_checkpoint_that_lacks_it():
         owned = OwnedLink("link", Epoch(epoch_number, 1), LinkSummary(), is_vouched=True)
         await write_state("link", CHECKPOINT_KEY, checkpoint)
         collection = Mock(owned_links={"link": owned}, write_state=write_state)
-        worker = LinkWorker(context, collection, owned)
-        tasks.append(asyncio.create_task(worker.run(None, None, lambda: settings, lambda: 102)))
+        worker = LinkWorker(
+            WorkerResources(context, collection, settings, None, None, None, {}), owned
+        )
+        tasks.append(asyncio.create_task(worker.run(lambda: 102)))
         await asyncio.sleep(0)
         return worker, owned.summary
 
     async def run_owners():
         first, first_summary = await start_worker(1)
-        await first.acknowledge_alarms([first.open_alarms[0].id], acknowledgement)
+        first.state.table.acknowledge_alarms([first.committer.open_alarms[0].id], acknowledgement)
+        await first.committer.commit_acknowledgements()
         second, second_summary = await start_worker(2)
-        assert second.open_alarms[0].acknowledgement is None
+        assert second.committer.open_alarms[0].acknowledgement is None
         merge_summary(second_summary, first_summary)
         second.handle_event(RecordsCommitted("link", []))
         await asyncio.sleep(0)
-        assert second.open_alarms[0].acknowledgement == acknowledgement
+        assert second.committer.open_alarms[0].acknowledgement == acknowledgement
 
     asyncio.run(run_owners())

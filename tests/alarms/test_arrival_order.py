@@ -5,9 +5,10 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from rokstad.alarms.excursions import create_triggers
 from rokstad.alarms.rules import LimitRule, RateOfChangeRule
+from rokstad.alarms.triggers import TriggerResolver
 from rokstad.codec.quantizer import quantize_values, reconstruct_values
 from tests.support.alarms import MonitorHarness
 from tests.support.delivery import create_block
@@ -20,19 +21,24 @@ LEVELS = [0.0, 9.0, 11.0, 15.0, 19.0, 25.0, -9.0, -12.0, math.nan, math.inf]
 
 def evaluate_in_order(trigger, values):
     """Return the fields of `describe_alarm` after one pass over `values`, or None."""
-    raise_seconds, cleared_at, peak_second = [], -1, None
-    levels, limit = (trigger.direction * values).tolist(), trigger.direction * trigger.limit
+    levels, limit = trigger.compute_level(values).tolist(), trigger.compute_level(trigger.limit)
+    # The raising seconds of each occurrence, followed by its end.
+    occurrences, seconds = [], []
     for second, level in enumerate(levels):
-        if level >= limit:
-            raise_seconds += [second] * (cleared_at is not None)
-            cleared_at = None
-            if peak_second is None or level > levels[peak_second]:
-                peak_second = second
-        elif level < limit - trigger.hysteresis and cleared_at is None:
-            cleared_at = second
-    if not raise_seconds:
+        if level >= trigger.raise_level:
+            seconds.append(second)
+        elif level < limit - trigger.hysteresis:
+            occurrences, seconds = [*occurrences, (seconds, second)], []
+    occurrences = [
+        (seconds, end)
+        for seconds, end in [*occurrences, (seconds, None)]
+        if seconds and seconds[-1] - seconds[0] + 1 >= trigger.persistence_seconds
+    ]
+    if not occurrences:
         return None
-    return len(raise_seconds), raise_seconds[0], raise_seconds[-1], cleared_at, peak_second
+    raising = [second for seconds, _ in occurrences for second in seconds]
+    (last_seconds, cleared_at), peak_second = occurrences[-1], max(raising, key=levels.__getitem__)
+    return len(occurrences), raising[0], last_seconds[0], cleared_at, peak_second
 
 
 def describe_alarm(alarm):
@@ -43,12 +49,15 @@ def describe_alarm(alarm):
 class RandomRun:
     """Random series, of which `known` holds the seconds that have been stored."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, persistence_seconds=0):
         self.generator = generator = np.random.default_rng(seed)
         window = int(generator.integers(1, 25))
         rate_rule = RateOfChangeRule(name="r", max_change=10, window_seconds=window, hysteresis=3)
-        self.triggers = [*create_triggers(LIMITS), *create_triggers(rate_rule)]
-        self.harness = MonitorHarness([LIMITS, rate_rule], SENSOR_COUNT)
+        rules = [
+            replace(rule, persistence_seconds=persistence_seconds) for rule in (LIMITS, rate_rule)
+        ]
+        self.harness = MonitorHarness(rules, SENSOR_COUNT)
+        self.triggers = TriggerResolver(rules).get_triggers(self.harness.sensors[0]).values()
         size = SENSOR_COUNT * DURATION
         levels = generator.choice(LEVELS, size, p=generator.dirichlet([0.4] * len(LEVELS)))
         values = np.repeat(levels, generator.geometric(generator.uniform(0.1, 1), size))[:size]
@@ -109,7 +118,15 @@ def test_alarms_equal_in_order_evaluation_after_every_batch(seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_readings_that_arrived_before_a_rule_neither_raise_nor_clear_its_alarm(seed):
+def test_persistent_alarms_equal_in_order_evaluation_once_all_blocks_have_arrived(seed):
+    run = RandomRun(seed, persistence_seconds=2 + seed % 9)
+    list(run.deliver_blocks())
+    for key, trigger, signal in run.get_signals():
+        assert run.describe_alarms().get(key) == evaluate_in_order(trigger, signal), key
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_new_rule_applies_to_the_newest_value_and_to_no_other_earlier_reading(seed):
     run = RandomRun(seed)
     harness, rules, batches = run.harness, run.harness.rules, run.deliver_blocks()
     harness.series_starts = {0: 0}
@@ -119,6 +136,11 @@ def test_readings_that_arrived_before_a_rule_neither_raise_nor_clear_its_alarm(s
     is_excluded = np.zeros_like(run.series, dtype=bool)
     for block in harness.blocks:
         is_excluded[block.address, block.start : block.end] = True
+    exclusions = {}
+    for key, _, signal in run.get_signals():
+        newest = np.flatnonzero(~np.isnan(run.known[key[0]]))[-1:]
+        exclusions[key] = is_excluded[key[0]].copy()
+        exclusions[key][newest] = np.isnan(signal[newest])
     if seed % 2:
         harness.set_rules(rules)
     else:
@@ -129,7 +151,7 @@ def test_readings_that_arrived_before_a_rule_neither_raise_nor_clear_its_alarm(s
     for _ in batches:
         actual = run.describe_alarms()
         for key, trigger, signal in run.get_signals():
-            compared = np.where(is_excluded[key[0]], np.nan, signal)
+            compared = np.where(exclusions[key], np.nan, signal)
             assert actual.get(key) == evaluate_in_order(trigger, compared), key
 
 

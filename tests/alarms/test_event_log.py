@@ -1,15 +1,34 @@
 """Retention of the alarm log."""
 
+import pytest
+from msgspec.structs import replace
+
 from rokstad.alarms.event_log import MAX_PAGE_COUNT, PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
+from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts, parse_log_cursor
+from rokstad.alarms.model import Trigger
 from rokstad.alarms.rules import DEFAULT_RULES
-from tests.support.alarms import MonitorHarness
+from rokstad.alarms.segments import (
+    decode_entries,
+    encode_entries,
+    encode_segment_record,
+    list_segments,
+)
+from rokstad.cluster.actions import OperatorAction
+from rokstad.delivery.selection import Selection
+from rokstad.protocol.records import StateRecord
+from tests.support.alarms import NOW, MonitorHarness
 
 
-def create_harness(event_count, channels):
+def create_harness(event_count, channels, *, has_archive=True):
     harness = MonitorHarness(DEFAULT_RULES)
+    harness.has_archive = has_archive
     harness.state.log.set_channels(channels)
+    table, trigger = harness.state.table, Trigger("no_data", "warning", "rule", 600)
     for second in range(event_count):
-        harness.report_drift(second, is_drifting=second % 2 == 0)
+        if second % 2:
+            table.clear_alarm(0, "no_data", second, now=NOW + second // 7)
+        else:
+            table.raise_alarm(0, trigger, second, now=NOW + second // 7)
     harness.commit_state()
     harness.commit_state()
     return harness
@@ -34,7 +53,55 @@ def test_log_retains_unsent_events_up_to_its_limit_and_counts_the_rest():
     assert get_sequences_after_failover(harness) == list(range(PAGE_EVENT_COUNT, event_count))
 
 
+def test_log_overwrites_no_event_before_it_is_archived():
+    event_count = (RETAINED_PAGE_COUNT + 3) * PAGE_EVENT_COUNT
+    harness = create_harness(event_count, [], has_archive=False)
+    assert get_sequences_after_failover(harness) == list(range(event_count))
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({}, range(5000)),
+        ({"start": int(NOW) + 100, "end": int(NOW) + 300}, range(700, 2100)),
+        ({"start": 1023, "end": 1025, "clock": "sampled"}, range(1023, 1025)),
+    ],
+)
+def test_pages_list_each_selected_event_once_and_skip_the_other_segments(fields, expected):
+    harness, sequences = create_harness(5000, []), []
+    query = LogQuery(Selection(), limit=600, **fields)
+    while query:
+        scan, read_count = LogScan(query), 0
+        scan.add_entries(harness.state.log.get_committed_entries(), harness.sensors)
+        for entries in reversed(harness.segments):
+            key, value = encode_segment_record("digest", entries)
+            if scan.needs_segment(*list_segments([StateRecord(key, (1, 1), value)])):
+                scan.add_entries(decode_entries(encode_entries(entries)), harness.sensors)
+                read_count += 1
+        assert read_count <= 2
+        page = merge_log_parts([scan.create_part()], query.limit)
+        sequences += [event.sequence for event in page.events]
+        query = page.next_cursor and replace(query, before=parse_log_cursor(page.next_cursor))
+    assert sequences == list(reversed(expected))
+
+
+def test_actions_survive_in_pages_and_appear_once_for_all_links():
+    harness = create_harness(0, [])
+    harness.state.log.append_action(
+        OperatorAction(type="note", user="a", wall_time=1.0, message="")
+    )
+    for second in range(PAGE_EVENT_COUNT):
+        harness.add_values(2 * second, [-7999, 0])
+        harness.commit_state()
+    harness.fail_over()
+    scan = LogScan(LogQuery(Selection()))
+    scan.add_entries(harness.state.log.get_committed_entries(), harness.sensors)
+    assert [each.type for each in merge_log_parts([scan.create_part()] * 2, 999).actions] == [
+        "note"
+    ]
+
+
 def test_uncommitted_event_is_not_visible():
-    harness = MonitorHarness(DEFAULT_RULES)
-    harness.report_drift(0, is_drifting=True)
-    assert harness.state.log.get_committed_events() == []
+    harness = MonitorHarness([])
+    harness.add_values(0, [-7999])
+    assert harness.state.log.get_committed_events() == [] != harness.get_events()

@@ -77,6 +77,38 @@ def test_sensor_that_returns_without_samples_keeps_its_no_data_alarm():
     assert harness.get_events() == [("raised", "no_data")]
 
 
+@pytest.mark.parametrize("order", [(800, 850), (850, 800)])
+def test_no_data_alarm_ends_at_the_first_returning_sample(order):
+    harness = MonitorHarness(DEFAULT_RULES, 2)
+    run_link(harness, 0, 100, {0: 1.0, 1: 1.0})
+    run_link(harness, 100, 800, {0: 1.0, 1: math.nan})
+    for start in order:
+        values = [math.nan if second < 807 else 1.0 for second in range(start, start + 50)]
+        harness.add_values(start, values, 1)
+        harness.commit_state()
+        harness.fail_over()
+    assert [(each.started_at, each.cleared_at) for each in harness.get_open_alarms()] == [
+        (100, 807)
+    ]
+
+
+def test_slow_sensors_raise_only_after_a_missed_sample():
+    harness = MonitorHarness(DEFAULT_RULES, 2, interval_seconds=900)
+
+    def run_sensors(start, end, addresses):
+        for second in range(start, end, 30):
+            for address in addresses * (second % 900 == 0):
+                harness.add_values(second - 899, [math.nan] * 899 + [1.0], address)
+            harness.monitor.check_timeouts(second + 30, now=NOW)
+
+    run_sensors(900, 5400, [0, 1])
+    assert harness.get_events() == []
+    run_sensors(5400, 7200, [0])
+    assert harness.get_events() == [("raised", "no_data")]
+    run_sensors(7200, 7500, [])
+    assert harness.get_events() == [("raised", "no_data"), ("raised", "dead_link")]
+
+
 def test_drift_that_began_and_ended_since_the_checkpoint_is_raised_once():
     harness = MonitorHarness(DEFAULT_RULES)
     harness.report_drift(100, is_drifting=True)

@@ -1,11 +1,16 @@
 """Limit and rate-of-change alarms, live and backfilled."""
 
 import math
+from itertools import permutations, product
 
 import msgspec
+import numpy as np
 import pytest
 
-from rokstad.alarms.rules import LimitRule
+from rokstad.alarms.rules import LimitRule, RateOfChangeRule
+from rokstad.alarms.triggers import compute_critical_indices, resolve_link_triggers
+from rokstad.alarms.views import create_alarm_view
+from rokstad.codec.quantizer import quantize_values
 from tests.support.alarms import NOW, MonitorHarness
 from tests.support.delivery import create_block
 
@@ -122,19 +127,121 @@ def test_last_block_of_retired_sensor_raises_alarm_that_can_be_closed():
     assert [alarm.is_active for alarm in harness.get_open_alarms()] == [False]
 
 
+def test_crossing_ahead_of_its_blocks_raises_once_and_older_blocks_do_not_clear_it():
+    values = [0] * 150 + [11] * 18
+    for order in permutations([(56, 112), (112, 168), (160, 161), (150, 151)]):
+        harness = MonitorHarness([HIGH])
+        for start, end in [(0, 56), (150, 151), *order]:
+            harness.add_values(start, values[start:end])
+            assert harness.get_events() == [("raised", "high")] * (start > 0)
+            harness.fail_over()
+        (alarm,) = harness.get_open_alarms()
+        assert (alarm.started_at, alarm.is_active, alarm.occurrence_count) == (150, True, 1)
+
+
+@pytest.mark.parametrize("bound", [0.05, 0.0007, 3.0])
+def test_sample_at_a_limit_raises_and_one_two_bounds_inside_does_not(bound):
+    limits = [12.0, 12.03, 1e8, 1e8 - 0.01, *np.random.default_rng(1).uniform(-500, 500, 40)]
+    for limit, (name, sign) in product(limits, [("high_high", 1), ("low_low", -1)]):
+        harness = MonitorHarness([LimitRule(name="r", **{name: float(limit)})], error_bound=bound)
+        samples = np.array([limit - 2 * sign * bound, limit])
+        harness.add_values(0, samples)
+        assert [alarm.started_at for alarm in harness.get_open_alarms()] == [1], limit
+        if abs(limit) < 1000:
+            triggers = resolve_link_triggers(harness.sensors, harness.rules)
+            index = quantize_values(samples, bound)[1]
+            expected = (None, index) if sign > 0 else (index, None)
+            assert compute_critical_indices(harness.sensors, triggers) == [expected]
+
+
+def test_message_explains_a_delivered_peak_below_the_limit():
+    harness = MonitorHarness([LimitRule(name="r", high=12)])
+    harness.add_values(0, [12.03] * 3)
+    view = create_alarm_view(harness.get_open_alarms()[0], harness.sensors)
+    assert view.message == "H limit 12 mm reached, peak 11.99 ± 0.05 mm"
+
+
+def test_change_of_exactly_the_maximum_raises():
+    for first, change in np.random.default_rng(2).uniform(0.2, 5, (100, 2)).tolist():
+        harness = MonitorHarness([RateOfChangeRule(name="r", max_change=change, window_seconds=1)])
+        harness.add_values(0, [first, first, first + change])
+        assert [alarm.started_at for alarm in harness.get_open_alarms()] == [2]
+
+
+@pytest.mark.parametrize(("bound", "high"), [(0.001, 0.03), (0.05, 0.1)])
+def test_default_hysteresis_lets_a_small_limit_clear(bound, high):
+    harness = MonitorHarness([LimitRule(name="r", high=high)], error_bound=bound)
+    harness.add_values(0, [high, high / 3])
+    assert [alarm.cleared_at for alarm in harness.get_open_alarms()] == [1]
+
+
+@pytest.mark.parametrize("seconds", [(0, 900, 1800, 2700), (0, 901, 1799, 2702)])
+def test_rate_of_change_pairs_the_samples_of_a_slow_sensor_under_any_window(seconds):
+    rule = RateOfChangeRule(name="r", max_change=5, window_seconds=600)
+    harness, values = MonitorHarness([rule], interval_seconds=900), np.full(2800, np.nan)
+    values[list(seconds)] = 0, 4, 8, 14
+    for start in range(0, 2800, 56):
+        harness.add_values(start, values[start : start + 56])
+    assert [alarm.started_at for alarm in harness.get_open_alarms()] == [seconds[3]]
+
+
+@pytest.mark.parametrize(("persistence", "sample_count"), [(10, 1), (60, 1), (61, 2), (180, 3)])
+def test_reading_of_a_slow_sensor_persists_for_its_interval(persistence, sample_count):
+    rule = msgspec.structs.replace(HIGH, persistence_seconds=persistence)
+    harness = MonitorHarness([rule], interval_seconds=60)
+    for index in range(sample_count):
+        assert harness.get_open_alarms() == []
+        harness.add_values(60 * index, [11] + [math.nan] * 59)
+    assert [alarm.started_at for alarm in harness.get_open_alarms()] == [0]
+
+
+def test_persistent_alarm_does_not_wait_for_a_backlog():
+    harness = MonitorHarness([msgspec.structs.replace(HIGH, persistence_seconds=10)])
+    for second in (1000, 1060, 1129):
+        assert harness.get_open_alarms() == []
+        harness.add_values(second, [11])
+    assert harness.get_events() == [("raised", "high")]
+    for start in range(1000, 1200, 50):
+        harness.add_values(start, [11] * 50)
+    assert harness.get_events() == [("raised", "high")]
+    assert [alarm.started_at for alarm in harness.get_open_alarms()] == [1000]
+
+
 @pytest.mark.parametrize(
-    ("limit", "expected"), [(10, []), (12, ["cancelled", "raised"]), (20, ["cancelled"])]
+    ("rule", "fields", "value", "severity"),
+    [
+        (None, {}, -7999, "warning"),
+        (HIGH, {}, -7999, "warning"),
+        (LIMITS, {}, -7999, "critical"),
+        (LIMITS, {"valid_max": 15}, 16, "warning"),
+        (LIMITS, {"valid_max": 15}, 21, "critical"),
+        (RateOfChangeRule(name="r", max_change=5, window_seconds=1), {}, -9999, "warning"),
+    ],
 )
-def test_changed_limit_is_not_reported_as_recovery(limit, expected):
-    harness = MonitorHarness([HIGH])
-    harness.add_values(0, [15])
-    harness.set_rules([LimitRule(name="new", high=limit)])
-    harness.add_values(1, [15])
-    assert [event_type for event_type, _ in harness.get_events()] == ["raised", *expected]
+def test_invalid_value_raises_only_an_instrument_alarm_as_severe_as_the_limits_passed(
+    rule, fields, value, severity
+):
+    harness = MonitorHarness([rule] if rule else [], **fields)
+    harness.add_values(0, [0, value])
+    harness.add_values(2, [0])
+    assert harness.get_events() == [("raised", "invalid_value"), ("cleared", "invalid_value")]
+    (alarm,) = harness.get_open_alarms()
+    assert (alarm.trigger.severity, alarm.started_at, alarm.cleared_at) == (severity, 1, 2)
+    assert "invalid values" in create_alarm_view(alarm, harness.sensors).message
 
 
-def test_deleted_rule_cancels_active_alarm():
+@pytest.mark.parametrize("second", [99, 101], ids=["late", "newest"])
+def test_acknowledged_instrument_alarm_escalates_and_never_loses_its_severity(second):
+    harness = MonitorHarness([LIMITS], valid_max=15)
+    harness.add_values(100, [16])
+    harness.acknowledge_alarms()
+    harness.add_values(second, [25])
+    harness.add_values(102, [0, 16])
+    (alarm,) = harness.get_open_alarms()
+    assert (alarm.trigger.severity, alarm.acknowledgement) == ("critical", None)
+
+
+def test_invalid_value_does_not_clear_a_limit_alarm():
     harness = MonitorHarness([HIGH])
-    harness.add_values(0, [11])
-    harness.set_rules([])
-    assert harness.get_events() == [("raised", "high"), ("cancelled", "high")]
+    harness.add_values(0, [11, -7999])
+    assert harness.state.table.active_conditions == {0: {"high", "invalid_value"}}

@@ -140,7 +140,7 @@ def test_every_route_refuses_a_request_with_too_many_keys_or_values(http):
     bodies = {
         many_keys.encode(): f"{limits.MAX_BODY_VALUES} values",
         json.dumps({"sensor": [[]] * 200_000}).encode("utf-16"): f"{limits.MAX_BODY_VALUES} values",
-        json.dumps([dict.fromkeys(range(1000))]).encode(): f"{limits.MAX_FIELD_COUNT} keys",
+        json.dumps([dict.fromkeys(range(2000))]).encode(): f"{limits.MAX_FIELD_COUNT} keys",
     }
     paths = http.get("/openapi.json").json()["paths"]
     routes = [

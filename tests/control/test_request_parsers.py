@@ -42,7 +42,8 @@ def list_requests(configuration):
     link_poll = messages.LinkPoll(b"positions", {0})
     operations = (
         directory.ListAlarms(Selection(), 10),
-        directory.ListEvents(Selection(), 10),
+        directory.LogQuery(Selection(), 10),
+        directory.ShelveAlarms({"id"}, "kari", "comment", 60),
         directory.AcknowledgeAlarms({"id"}, "kari", "comment"),
     )
     return [
@@ -50,7 +51,7 @@ def list_requests(configuration):
         ("delivery/2/read", messages.ReadRequest("link", [(0, 1, 2)], CalendarGrid("day", "UTC"))),
         ("delivery/2/gaps", messages.SurveyRequest({"link": [0]})),
         *((directory.CHANNEL, directory.Request(["link"], each)) for each in operations),
-        ("alarms.email", {"channel": channel, "digest": digest, "version": 1}),
+        ("alarms.email", {"channel": channel, "digest": digest, "version": 2}),
         *((EXECUTE_COMMAND.channel, CommandRequest(b"id", 1, each)) for each in commands),
     ]
 
@@ -64,7 +65,7 @@ def test_mutated_request_is_answered_or_refused(tmp_path, monkeypatch):
     cluster_directory = create_directory(tmp_path / "cluster")
     configuration = load_node_configuration(load_settings(cluster_directory / "node-00"))
     monkeypatch.setattr(mailer, "WINDOW_SECONDS", 0)
-    monkeypatch.setattr(mailer.NotificationSender, "send_email", AsyncMock())
+    monkeypatch.setattr(mailer.NotificationSender, "send_email", AsyncMock(return_value=[]))
     commit_edit = AsyncMock(side_effect=lambda request: request.record_outcome(configuration))
     monkeypatch.setattr(ConfigurationWriter, "update_configuration", commit_edit)
 

@@ -24,6 +24,11 @@ def test_rows_become_rules(tmp_path, delimiter, decimal):
     ]
 
 
+def test_empty_limit_is_inherited_and_off_switches_it_off(tmp_path):
+    rules = read_text(tmp_path, "name;low;high;high_high;persistence_seconds\na;;1,5;Off;30\n")
+    assert rules == [LimitRule(name="a", high=1.5, high_high="off", persistence_seconds=30)]
+
+
 @pytest.mark.parametrize(
     "row",
     [
@@ -48,7 +53,7 @@ def test_digit_groups_and_three_decimals_follow_the_other_cells(tmp_path, row):
         ("name,high\na,1\na,2\n", "line 3: .*also on line 2"),
         ("name,high\na,1,5\n", "line 2: expected 2 cells"),
         ('name,high\na,"1,500"\n', "line 2: .*high.*1,500"),
-        ("name,low,high\na,2,1\n", "line 2: .*low < high"),
+        ("name,low,high\na,2,1\n", "line 2: L .2. must be below H"),
         ("name;high\na;1.500\n", "line 2: high is ambiguous"),
         ("name;low;high\na;0,5;1.500\n", "line 2: high is ambiguous"),
         ("name;low;high\na;0.5;1,500\n", "line 2: high is ambiguous"),

@@ -81,7 +81,7 @@ def test_role_limits_every_route_that_changes_or_reveals_settings(cluster, role)
         ("token create other --role root", "role"),
         ("token revoke ../mqtt", "name"),
         ("alarm rule set r --kind strian --high 1", "kind='strian'"),
-        ("alarm rule set r --low 2 --high 1", "low < high"),
+        ("alarm rule set r --low 2 --high 1", "L .2. must be below H"),
         ("alarm rule set r --high nan", "high"),
         ("alarm rule set r --type drift --high 1", "high"),
         ("alarm rule delete unknown", "no rule"),
@@ -106,11 +106,11 @@ def test_malformed_body_is_refused(cluster, body):
         )
 
 
-def test_sensor_rule_overrides_kind_rule_until_deleted(cluster):
+def test_sensor_rule_extends_kind_rule_until_deleted(cluster):
     invoke_command(cluster, "alarm rule set by-kind --kind strain --low -5 --high 5")
     invoke_command(cluster, "alarm rule set by-sensor --sensor s0 --high-high 9")
     listing = invoke_command(cluster, "alarm rule list --sensor s0")
-    assert "high_high=9.0" in listing and "by-kind" not in listing
+    assert re.search(r"high +5.0 +0.2 +by-kind\nhigh_high +9.0 +0.2 +by-sensor", listing)
     invoke_command(cluster, "alarm rule delete by-sensor")
     assert "low=-5.0" in invoke_command(cluster, "alarm rule list --sensor s0")
 

@@ -3,25 +3,27 @@
 import asyncio
 import contextlib
 import re
+import time
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
-from rokstad.alarms.channels import EmailChannel
+from rokstad.alarms.channels import EmailChannel, WebhookChannel
 from rokstad.alarms.digest import MAX_ENTRY_COUNT, create_digest, format_digest, merge_digests
 from rokstad.alarms.rate_limit import BURST_EMAIL_COUNT, EmailRateLimit
 from rokstad.alarms.rules import LimitRule
+from rokstad.alarms.state import LinkAlarmState
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.server.alarms import mailer
-from rokstad.server.alarms.notifier import LinkNotifier
+from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.settings import Credentials
 from rokstad.server.transport import Transport
 from tests.support.alarms import MonitorHarness, create_sensors
 from tests.support.cluster import wait_until
-from tests.support.receivers import HOST, start_smtp_server
+from tests.support.receivers import HOST, start_smtp_server, start_webhook_server
 
 WARNING_VALUE, CRITICAL_VALUE = 12, 25
 
@@ -43,7 +45,7 @@ class AlarmedLink(MonitorHarness):
             self.notifier.notify_commit()
 
     def is_notified(self):
-        return self.log.cursors["mail"] == self.log.committed_sequence
+        return set(self.log.cursors.values()) == {self.log.committed_sequence}
 
 
 @contextlib.asynccontextmanager
@@ -56,9 +58,9 @@ async def start_links(directory, channel, *, is_relay_reachable=True):
 
     class RecordingMailer(mailer.Mailer):
         async def submit_digest(self, *arguments):
-            if delay := await super().submit_digest(*arguments):
-                delays.append(delay)
-            return delay
+            if (result := await super().submit_digest(*arguments)).delay_seconds:
+                delays.append(result.delay_seconds)
+            return result
 
     async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as group:
         for node, owned in zip(nodes.values(), (links[:2], links[2:]), strict=True):
@@ -69,8 +71,15 @@ async def start_links(directory, channel, *, is_relay_reachable=True):
             sender = NotificationSender()
             node_mailer = RecordingMailer(transport, sender, lambda: nodes)
             for link in owned:
-                callbacks = {"get_sensors": link.sensors.copy, "request_commit": lambda: None}
-                link.notifier = LinkNotifier(link.log, sender, node_mailer, group, **callbacks)
+                outbox = Outbox(
+                    link.log,
+                    sender,
+                    node_mailer,
+                    link.sensors.copy,
+                    link.get_open_alarms,
+                    lambda: None,
+                )
+                link.notifier = LinkNotifier(outbox, group)
                 link.notifier.set_channels([channel])
         yield links, delays
         for link in links:
@@ -87,7 +96,9 @@ def mailbox(monkeypatch):
 @pytest.fixture
 def channel(mailbox):
     addresses = {"sender": "a@example.org", "recipients": ("b@example.org",)}
-    return EmailChannel(name="mail", host=HOST, port=mailbox.port, security="none", **addresses)
+    return EmailChannel(
+        name="mail", host=HOST, port=mailbox.port, security="none", reminder_seconds=0, **addresses
+    )
 
 
 def test_flood_is_limited_across_nodes_and_critical_alarms_flush_every_event(
@@ -180,3 +191,55 @@ def test_digest_counts_every_event_and_lists_the_most_urgent():
     ]
     assert "CRITICAL raised: dam-1 / s399: HH limit 20 mm reached, peak 24.98 mm\n  Link:" in text
     assert len(re.findall("^1970-", text, re.MULTILINE)) == MAX_ENTRY_COUNT
+
+
+def test_deferred_recipient_is_retried_without_delaying_or_repeating_for_the_other(
+    tmp_path, mailbox, channel
+):
+    mailbox.deferred_recipients.add("c@example.org")
+    channel = replace(channel, recipients=("b@example.org", "c@example.org"))
+
+    async def send_alarms():
+        async with start_links(tmp_path, channel) as ((*_, link), _):
+            for count in (1, 2):
+                link.raise_alarms(WARNING_VALUE, 1)
+                await asyncio.to_thread(
+                    wait_until, lambda count=count: link.log.cursors["mail"] == count
+                )
+            await asyncio.to_thread(wait_until, lambda: link.notifier.failing_channels)
+            link.commit_state()
+            assert LinkAlarmState("link", link.records).log.cursors["mail c@example.org"] == 0
+            mailbox.deferred_recipients.clear()
+            await asyncio.to_thread(wait_until, link.is_notified)
+            link.raise_alarms(WARNING_VALUE, 1)
+            await asyncio.to_thread(wait_until, link.is_notified)
+
+    asyncio.run(send_alarms())
+    assert [address[0] for address in mailbox.recipients] == ["b", "b", "c", "b", "c"]
+    assert re.findall(r"/ (s\d)", mailbox.messages[2].get_content()) == ["s0", "s1"]
+
+
+def test_critical_alarm_ends_the_webhook_interval_and_is_repeated_until_acknowledged(
+    tmp_path, mailbox, channel, monkeypatch
+):
+    monkeypatch.setattr("rokstad.server.alarms.notifier._WEBHOOK_INTERVAL_SECONDS", 3600)
+
+    async def send_alarms(webhook):
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=1)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.notifier.set_channels([hook, replace(channel, reminder_seconds=1)])
+            link.raise_alarms(WARNING_VALUE, 1)
+            await asyncio.to_thread(wait_until, link.is_notified)
+            link.raise_alarms(CRITICAL_VALUE, 1)
+            await asyncio.to_thread(wait_until, link.is_notified)
+            await asyncio.to_thread(wait_until, lambda: len(webhook.get_events()) >= 5)
+            await asyncio.to_thread(
+                wait_until, lambda: "CRITICAL reminder" in mailbox.messages[-1]["Subject"]
+            )
+
+    monkeypatch.setattr("tests.support.alarms.NOW", time.time())
+    with start_webhook_server() as webhook:
+        asyncio.run(send_alarms(webhook))
+    reminders = [event for event in webhook.get_events() if event["type"] == "reminder"]
+    assert {event["alarm"]["condition"] for event in reminders} == {"high_high"}
+    assert len({event["id"] for event in reminders}) == len(reminders) >= 2

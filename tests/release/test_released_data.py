@@ -59,7 +59,13 @@ def configuration(directory):
 def assert_has_fields(actual, expected):
     """Compare the objects `actual` with JSON objects, ignoring fields that were added later."""
     for item, fields in zip(json.loads(msgspec.json.encode(actual)), expected, strict=True):
-        assert {name: item[name] for name in fields} == fields
+        assert select_fields(item, fields) == fields
+
+
+def select_fields(value, expected):
+    if not (isinstance(value, dict) and isinstance(expected, dict)):
+        return value
+    return {name: select_fields(value[name], field) for name, field in expected.items()}
 
 
 def test_readings_of_the_archive_and_the_log(store):

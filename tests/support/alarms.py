@@ -2,44 +2,47 @@
 
 from collections.abc import Sequence
 
+import numpy as np
+
 from rokstad.alarms.model import Acknowledgement, Alarm
 from rokstad.alarms.monitor import LinkMonitor
+from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState, encode_page
 from rokstad.cluster.drift_records import encode_drift_reports
+from rokstad.codec.packing import pack_symbols
+from rokstad.codec.quantizer import quantize_values
 from rokstad.collector.status import DriftReport
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import add_range
 from rokstad.protocol.records import Block, StateRecord
-from tests.support.delivery import create_block
 
 NOW = 1_800_000_000.0
 
 
-def create_sensors(count: int) -> list[SensorInfo]:
+def create_sensors(count: int, **fields) -> list[SensorInfo]:
     return [
-        SensorInfo(f"s{address}", "dam", "link", "strain", unit="mm", address=address)
+        SensorInfo(f"s{address}", "dam", "link", "strain", unit="mm", address=address, **fields)
         for address in range(count)
     ]
 
 
 class MonitorHarness:
-    def __init__(self, rules: Sequence[Rule], sensor_count: int = 1) -> None:
-        self.rules, self.sensors = rules, create_sensors(sensor_count)
+    def __init__(self, rules: Sequence[Rule], sensor_count: int = 1, **sensor_fields) -> None:
+        self.rules, self.sensors = rules, create_sensors(sensor_count, **sensor_fields)
         self.blocks: list[Block] = []
         self.records: dict[str, bytes] = {}
         self.drift_records: dict[str, StateRecord] = {}
         self.series_starts: dict[int, int] = {}
         self.epoch_number = 0
+        self.has_archive, self.segments = True, []
         self.fail_over()
 
     def fail_over(self) -> None:
         """Replace the monitor by one that knows only the records and the stored blocks."""
         self.state = LinkAlarmState("link", self.records)
         self.monitor = LinkMonitor(
-            self.state,
-            self.sensors,
-            self.rules,
+            self.prepare_update(self.rules),
             max_age=60,
             series_starts=self.series_starts,
             now=NOW,
@@ -52,7 +55,14 @@ class MonitorHarness:
 
     def set_rules(self, rules: Sequence[Rule]) -> None:
         self.rules = rules
-        self.monitor.set_rules(self.sensors, rules, series_starts=self.series_starts, now=NOW)
+        self.monitor.apply_update(
+            self.prepare_update(rules), series_starts=self.series_starts, now=NOW
+        )
+
+    def prepare_update(self, rules: Sequence[Rule]) -> RuleUpdate:
+        update = RuleUpdate(self.state, self.sensors, rules)
+        update.set_newest_blocks(self._read_blocks(update.find_newest_ranges()))
+        return update
 
     def evaluate_stored_blocks(self) -> None:
         covered = {}
@@ -61,7 +71,8 @@ class MonitorHarness:
         self._evaluate_blocks(self._read_blocks(self.monitor.find_unevaluated_ranges(covered)))
 
     def add_values(self, start: int, values: Sequence[float], address: int = 0) -> None:
-        self.add_blocks([create_block(address, start, values)])
+        symbols = quantize_values(np.array(values, float), self.sensors[address].error_bound)
+        self.add_blocks([Block(address, start, start + len(values), pack_symbols(symbols))])
 
     def add_blocks(self, blocks: list[Block], *, has_history: bool = True) -> None:
         self.blocks += blocks
@@ -80,6 +91,9 @@ class MonitorHarness:
         log = self.state.log
         self.records[CHECKPOINT_KEY] = self.state.encode_checkpoint()
         log.committed_sequence = log.next_sequence
+        while self.has_archive and (entries := log.get_next_segment()):
+            self.segments.append(entries)
+            log.archived_sequence = entries[-1].sequence + 1
         while page := log.get_next_page():
             self.records.update([encode_page(*page)])
             log.confirm_page(*page)

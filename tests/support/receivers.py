@@ -89,7 +89,7 @@ def start_webhook_server() -> Iterator[WebhookServer]:
 class Mailbox:
     """An aiosmtpd handler that refuses the recipient unknown@example.org.
 
-    It also refuses the next `failure_count` messages.
+    It also refuses the next `failure_count` messages, and defers `deferred_recipients`.
     """
 
     def __init__(self) -> None:
@@ -97,10 +97,13 @@ class Mailbox:
         self.messages = []
         self.recipients = []
         self.failure_count = 0
+        self.deferred_recipients = set()
 
     async def handle_RCPT(self, _server, _session, envelope, address, _options) -> str:  # noqa: N802
         if address == "unknown@example.org":
             return "550 No such user"
+        if address in self.deferred_recipients:
+            return "450 Mailbox busy"
         envelope.rcpt_tos.append(address)
         return "250 OK"
 

@@ -18,7 +18,7 @@ _KEY_PREFIX = "alarms/acknowledged/"
 
 
 class _Record(msgspec.Struct, array_like=True):
-    version: Literal[1]
+    version: Literal[1, 2]
     alarms: list[Alarm]
 
 
@@ -49,14 +49,14 @@ class AcknowledgementSet:
         for alarm in state.table.get_alarms():
             saved = self._alarms.get((alarm.address, alarm.trigger.condition))
             if saved and saved.acknowledgement and _is_repeat(alarm, saved, state.progress):
-                state.table.acknowledge_alarms([alarm.id], saved.acknowledgement)
+                state.table.restore_acknowledgement(alarm, saved.acknowledgement)
 
     def encode_value(self) -> bytes:
-        return msgspec.msgpack.encode(_Record(1, list(self._alarms.values())))
+        return msgspec.msgpack.encode(_Record(2, list(self._alarms.values())))
 
 
 def _is_repeat(alarm: Alarm, saved: Alarm, progress: Progress) -> bool:
-    if alarm.acknowledgement or alarm.trigger != saved.trigger:
+    if alarm.acknowledgement or not alarm.trigger.is_equivalent(saved.trigger):
         return False
     # Backfill withdraws it for a further occurrence, or for a new peak of a closed alarm.
     was_closed = not saved.is_active or alarm.withdrawn_acknowledgement == saved.acknowledgement

@@ -28,12 +28,16 @@ _Address = Annotated[
 class _Channel(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"
 ):
-    """An empty `dams` selects all dams. `ca_certificate` (PEM) replaces the system's CAs."""
+    """An empty `dams` selects all dams. `ca_certificate` (PEM) replaces the system's CAs.
+
+    `reminder_seconds` is the interval of reminders of unacknowledged critical alarms, or 0.
+    """
 
     name: Name
     min_severity: Severity = "advisory"
     dams: Annotated[tuple[str, ...], msgspec.Meta(max_length=1000)] = ()
     ca_certificate: Certificate = None
+    reminder_seconds: Annotated[int, msgspec.Meta(ge=0, le=86_400)] = 900
 
     def __repr__(self) -> str:
         """Omit the credentials, so that they cannot reach a log."""

@@ -14,7 +14,12 @@ from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.alarms.views import EventView, create_event_view, list_dams
 from rokstad.protocol.inventory import SensorInfo
 
-MAX_DETAILED_COUNT, MAX_ENTRY_COUNT = 20, 500
+# The events of an email that have their details.
+MAX_DETAILED_COUNT = 20
+# The events that an email lists.
+MAX_ENTRY_COUNT = 500
+# The events that ask for an operator's response.
+_URGENT_TYPES: tuple[EventType, ...] = ("raised", "reminder", "unshelved")
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
@@ -51,13 +56,13 @@ class Digest(msgspec.Struct, frozen=True, array_like=True):
 
 
 def get_urgency(event: AlarmEvent) -> Severity:
-    """Return the severity of a raised alarm, and "advisory" for any other event."""
-    return event.alarm.trigger.severity if event.type == "raised" else "advisory"
+    """Return the severity of an alarm that asks for a response, and otherwise "advisory"."""
+    return event.alarm.trigger.severity if event.type in _URGENT_TYPES else "advisory"
 
 
 def compute_rank(event_type: EventType, severity: Severity) -> tuple[bool, int]:
     """Return a key that is greatest for the event that a notification should name first."""
-    return event_type == "raised", SEVERITY_RANKS[severity]
+    return event_type in _URGENT_TYPES, SEVERITY_RANKS[severity]
 
 
 def create_digest(events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]) -> Digest:
@@ -146,6 +151,10 @@ def _format_details(event: EventView) -> list[str]:
         "Acknowledged by": alarm.acknowledged_by,
         "Acknowledged": alarm.acknowledged_at,
         "Comment": alarm.comment,
+        **{f"Comment by {each.user}": each.comment for each in alarm.later_comments},
+        "Shelved by": alarm.shelved_by,
+        "Shelved until": alarm.shelved_until,
+        "Reason for shelving": alarm.shelf_comment,
         "Rule": alarm.rule,
         "Alarm id": alarm.id,
     }

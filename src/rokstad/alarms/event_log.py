@@ -1,15 +1,19 @@
-"""The bounded log of a link's alarm events, which is also the outbox of its notifications."""
+"""The newest part of a link's alarm log, which is also the outbox of its notifications."""
 
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Mapping
 from itertools import count
 from operator import attrgetter
 
-from rokstad.alarms.model import ActionEvent, Alarm, AlarmEvent, EventType, LogEntry, Sample
+from rokstad.alarms.model import ActionEvent, AlarmEvent, LogEntry
 from rokstad.cluster.actions import OperatorAction
 
+# The entries of one state record.
 PAGE_EVENT_COUNT = 64
+# The pages that are kept after their entries were sent and archived.
 RETAINED_PAGE_COUNT = 32
+# The entries of one segment of the archive.
+SEGMENT_EVENT_COUNT = 1024
 # The log grows to this size while a notification channel has not taken its oldest events.
 MAX_PAGE_COUNT = 256
 
@@ -17,7 +21,8 @@ MAX_PAGE_COUNT = 256
 class EventLog:
     """Events in sequence order, stored as full pages in reusable slots plus an unpaged tail.
 
-    `cursors` holds each notification channel's next sequence number.
+    `cursors` holds each notification channel's next sequence number. The entries before
+    `archived_sequence` are in segments, and no later one is ever overwritten.
     """
 
     def __init__(
@@ -25,12 +30,14 @@ class EventLog:
         pages: Mapping[int, list[LogEntry]],
         tail: Iterable[LogEntry],
         cursors: Mapping[str, int],
+        archived_sequence: int,
     ) -> None:
         events = {event.sequence: event for page in (*pages.values(), tail) for event in page}
         self._events = [events[sequence] for sequence in sorted(events)]
         # (sequence number after the page, slot), oldest first
         self._pages = sorted((page[-1].sequence + 1, slot) for slot, page in pages.items())
         self.cursors = dict(cursors)
+        self.archived_sequence = archived_sequence
         self.committed_sequence = self.next_sequence
         self.dropped_notification_count = 0
 
@@ -39,11 +46,10 @@ class EventLog:
         """The sequence number of the next event."""
         return self._events[-1].sequence + 1 if self._events else 0
 
-    def append_event(
-        self, event_type: EventType, alarm: Alarm, sample: Sample | None = None, *, now: float
-    ) -> None:
-        """Add an uncommitted event at wall-clock time `now`."""
-        self._events.append(AlarmEvent(self.next_sequence, event_type, now, alarm, sample))
+    def append_event(self, event: AlarmEvent) -> None:
+        """Add an uncommitted `event`, whose sequence number must be `next_sequence`."""
+        assert event.sequence == self.next_sequence
+        self._events.append(event)
 
     def append_action(self, action: OperatorAction) -> None:
         """Add an uncommitted entry for `action`."""
@@ -70,15 +76,22 @@ class EventLog:
         if name in self.cursors:
             self.cursors[name] = max(self.cursors[name], sequence)
 
+    def get_next_segment(self) -> list[LogEntry]:
+        """Return the oldest committed entries that are not archived, if they fill a segment."""
+        if self.committed_sequence - self.archived_sequence < SEGMENT_EVENT_COUNT:
+            return []
+        return self.get_committed_entries(self.archived_sequence)[:SEGMENT_EVENT_COUNT]
+
     def get_next_page(self) -> tuple[int, list[LogEntry]] | None:
         """Return a slot and a full page of committed events to store in it, if there is one."""
-        events = self.get_committed_events(self._get_paged_sequence())[:PAGE_EVENT_COUNT]
+        events = self.get_committed_entries(self._get_paged_sequence())[:PAGE_EVENT_COUNT]
         if len(events) < PAGE_EVENT_COUNT:
             return None
         if len(self._pages) >= RETAINED_PAGE_COUNT:
             page_end, slot = self._pages[0]
             is_notified = all(cursor >= page_end for cursor in self.cursors.values())
-            if is_notified or len(self._pages) >= MAX_PAGE_COUNT:
+            is_archived = page_end <= self.archived_sequence
+            if is_archived and (is_notified or len(self._pages) >= MAX_PAGE_COUNT):
                 return slot, events
         used_slots = {slot for _, slot in self._pages}
         return next(slot for slot in count() if slot not in used_slots), events

@@ -1,13 +1,13 @@
 """Threshold comparison with hysteresis."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from rokstad.alarms.boundaries import Boundary
 from rokstad.alarms.model import Sample, Trigger
-from rokstad.alarms.rules import LimitRule, RateOfChangeRule
 from rokstad.arrays import BoolArray, FloatArray
 
 
@@ -22,24 +22,25 @@ class Excursion(msgspec.Struct, frozen=True):
     end: int | None = None
 
 
-def create_triggers(rule: LimitRule | RateOfChangeRule) -> list[Trigger]:
-    """Return one trigger for each limit that `rule` sets."""
-    name, hysteresis = rule.name, rule.hysteresis
-    if isinstance(rule, RateOfChangeRule):
-        limit, window = rule.max_change, rule.window_seconds
-        return [Trigger("rate_of_change", rule.severity, name, limit, hysteresis, window)]
-    triggers = (
-        Trigger("low", "warning", name, rule.low, hysteresis),
-        Trigger("low_low", "critical", name, rule.low_low, hysteresis),
-        Trigger("high", "warning", name, rule.high, hysteresis),
-        Trigger("high_high", "critical", name, rule.high_high, hysteresis),
-    )
-    return [trigger for trigger in triggers if trigger.limit is not None]
+class Signal(NamedTuple):
+    """Values from second `start`, which of them raise a condition, and which raise or clear it."""
+
+    start: int
+    values: FloatArray
+    is_raising: BoolArray
+    is_decisive: BoolArray
 
 
-def find_boundary(trigger: Trigger, values: FloatArray, *, start: int) -> Boundary | None:
-    """Return the boundary of `values` from second `start`, or None if none of them is decisive."""
-    is_raising, is_decisive = _classify_values(trigger, values)
+def classify_values(trigger: Trigger, start: int, values: FloatArray) -> Signal:
+    """Compare `values` with the limit of `trigger`. NaN neither raises nor clears."""
+    levels = trigger.compute_level(values)
+    is_raising = levels >= trigger.raise_level
+    return Signal(start, values, is_raising, is_raising | (levels < trigger.clear_level))
+
+
+def find_boundary(signal: Signal) -> Boundary | None:
+    """Return the boundary of `signal`, or None if none of its values is decisive."""
+    start, values, is_raising, is_decisive = signal
     (indices,) = is_decisive.nonzero()
     if not indices.size:
         return None
@@ -48,21 +49,19 @@ def find_boundary(trigger: Trigger, values: FloatArray, *, start: int) -> Bounda
     return Boundary(first, bool(is_raising[indices[-1]]))
 
 
-def find_excursions(
-    trigger: Trigger, values: FloatArray, *, start: int, is_active: bool
-) -> list[Excursion]:
-    """Return the excursions of `values`, whose first element belongs to second `start`.
+def find_excursions(trigger: Trigger, signal: Signal, *, is_active: bool) -> list[Excursion]:
+    """Return the excursions of `signal`.
 
-    NaN neither raises nor clears. If `is_active`, the first excursion is the continuation of the
-    preceding one; it may be empty, and then has no value.
+    If `is_active`, the first is the continuation of the preceding one; it may be empty, and then
+    has no value.
     """
-    is_raising, is_decisive = _classify_values(trigger, values)
+    start, values, is_raising, is_decisive = signal
     if not is_active and not is_raising.any():
         return []
     (decisive_indices,) = is_decisive.nonzero()
     is_transition = np.diff(is_raising[decisive_indices], prepend=is_active)
     edges: list[int] = [0] * is_active + decisive_indices[is_transition].tolist() + [values.size]
-    levels = np.fmax(trigger.direction * values, -np.inf)
+    levels = np.fmax(trigger.compute_level(values), -np.inf)
 
     def get_sample(index: int, last: int) -> Sample:
         has_value = index < last and not np.isnan(values[index])
@@ -84,11 +83,3 @@ def join_following_reading(excursions: Sequence[Excursion], following: Sample) -
     if last.end is not None and following.value is not None:
         return [*excursions, Excursion(following, following)]
     return list(excursions)
-
-
-def _classify_values(trigger: Trigger, values: FloatArray) -> tuple[BoolArray, BoolArray]:
-    """Return which of `values` raise the condition, and which either raise or clear it."""
-    assert trigger.limit is not None
-    levels, limit = trigger.direction * values, trigger.direction * trigger.limit
-    is_raising = levels >= limit
-    return is_raising, is_raising | (levels < limit - trigger.hysteresis)

@@ -2,11 +2,16 @@
 
 from collections.abc import Sequence
 
-from rokstad.alarms.model import LINK_ADDRESS, Condition, Trigger
-from rokstad.alarms.rules import DeadLinkRule, DriftRule, NoDataRule, Rule, RuleIndex
+import numpy as np
+from msgspec.structs import replace
+
+from rokstad.alarms.model import LINK_ADDRESS, Trigger
 from rokstad.alarms.state import LinkAlarmState
+from rokstad.alarms.triggers import LinkTriggers, select_triggers
+from rokstad.arrays import FloatArray
 from rokstad.collector.status import DriftReport
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import find_gaps
 
 # A new owner's predictor starts afresh and would never end a drift that it did not report.
 INHERITED_DRIFT_SECONDS = 900
@@ -22,9 +27,11 @@ class HealthEvaluator:
     def __init__(self, state: LinkAlarmState, max_age: int) -> None:
         self._progress, self._table = state.progress, state.table
         self._max_age = max_age
-        self._dead_link_rule: DeadLinkRule | None = None
-        self._no_data_rules: dict[int, NoDataRule] = {}
-        self._drift_rules: dict[int, DriftRule] = {}
+        self._dead_link_trigger: Trigger | None = None
+        self._no_data_triggers: dict[int, Trigger] = {}
+        self._drift_triggers: dict[int, Trigger] = {}
+        # A longer pause between the link's blocks is an outage.
+        self._max_pause_seconds = 2 * max_age
         # The first checked second of each clock, by `is_link_time`.
         self._first_seconds: dict[bool, int] = {}
         self._inherited_end = self._checked_end = self._progress.newest_end
@@ -35,38 +42,58 @@ class HealthEvaluator:
             if "drift" in conditions
         }
 
-    def set_rules(self, sensors: Sequence[SensorInfo], rules: Sequence[Rule]) -> None:
-        """Resolve `rules` for the sensors that are not retired."""
-        installed = [sensor for sensor in sensors if sensor.valid_until is None]
-        self._no_data_rules = RuleIndex(NoDataRule, rules).resolve_rules(installed)
-        self._drift_rules = RuleIndex(DriftRule, rules).resolve_rules(installed)
-        link_rules = RuleIndex(DeadLinkRule, rules).resolve_rules(installed).values()
-        self._dead_link_rule = min(link_rules, key=self._get_timeout, default=None)
+    def set_triggers(self, sensors: Sequence[SensorInfo], triggers: LinkTriggers) -> None:
+        """Adopt `triggers`, with timeouts that allow for `max_age` and the sampling intervals."""
+        self._no_data_triggers = {
+            address: self._extend_timeout(trigger, sensors[address].interval_seconds)
+            for address, trigger in select_triggers(triggers, "no_data").items()
+        }
+        self._drift_triggers = select_triggers(triggers, "drift")
+        interval = min((s.interval_seconds for s in sensors if s.valid_until is None), default=1)
+        trigger = triggers[LINK_ADDRESS].get("dead_link")
+        self._dead_link_trigger = self._extend_timeout(trigger, interval) if trigger else None
+        self._max_pause_seconds = 2 * self._max_age + interval - 1
         self._next_silence_check = None
-
-    def has_rule(self, address: int, condition: Condition) -> bool:
-        """Return whether a dead-link, no-data or drift rule sets `condition` for `address`."""
-        return (
-            (condition == "dead_link" and self._dead_link_rule is not None)
-            or (condition == "no_data" and address in self._no_data_rules)
-            or (condition == "drift" and address in self._drift_rules)
-        )
 
     def observe_newest_end(self, end: int) -> None:
         """Record that a block of the link ends at second `end`."""
         previous = self._progress.newest_end
-        if previous is None or end - previous > 2 * self._max_age:
+        if previous is None or end - previous > self._max_pause_seconds:
             self._progress.resumed_at = end
         if previous is None or end > previous:
             self._progress.newest_end = end
+
+    def observe_values(self, address: int, start: int, values: FloatArray, *, now: float) -> None:
+        """End the silence of `address` with `values`, which have just become evaluated."""
+        progress = self._progress
+        seconds = (start + np.flatnonzero(~np.isnan(values))).tolist()
+        if seconds and address in progress.silent_since:
+            progress.silent_since[address] = max(seconds[-1] + 1, progress.silent_since[address])
+            if seconds[-1] + 1 == progress.evaluated[address][-1][1]:
+                del progress.silent_since[address]
+        return_second = progress.return_seconds.pop(address, None)
+        if (alarm := self._table.find_alarm(address, "no_data")) is None:
+            return
+        since, timeout = alarm.last_raise.second, _get_timeout(alarm.trigger)
+        seconds = [second for second in seconds if second >= since]
+        if alarm.is_active:
+            if seconds and (progress.newest_end or 0) - (seconds[-1] + 1) <= timeout:
+                self._table.clear_alarm(address, "no_data", seconds[0], now=now)
+                progress.return_seconds[address] = seconds[0]
+        elif return_second is not None:
+            return_second = min([return_second, *seconds[:1]])
+            if find_gaps(progress.evaluated[address], since, return_second):
+                progress.return_seconds[address] = return_second
+            elif return_second - since > timeout:
+                # Otherwise the sensor sampled throughout, and only its radio was silent.
+                self._table.correct_end(alarm, return_second)
 
     def observe_drift(self, report: DriftReport, *, is_inherited: bool, now: float) -> None:
         """Raise or clear a drift alarm. `is_inherited` says that an earlier owner reported it."""
         self._inherited_drifts.discard(report.address)
         if not report.is_drifting:
             self._table.clear_alarm(report.address, "drift", report.second, now=now)
-        elif rule := self._drift_rules.get(report.address):
-            trigger = Trigger("drift", rule.severity, rule.name)
+        elif trigger := self._drift_triggers.get(report.address):
             self._table.raise_alarm(report.address, trigger, report.second, now=now)
             if is_inherited:
                 self._inherited_drifts.add(report.address)
@@ -85,43 +112,38 @@ class HealthEvaluator:
                 self._table.clear_alarm(address, "drift", newest_end, now=now)
             self._inherited_drifts.clear()
 
-    def _get_timeout(self, rule: DeadLinkRule | NoDataRule) -> int:
-        """A healthy sensor's newest reading may be twice `max_age` old."""
-        return max(rule.timeout_seconds, 2 * self._max_age)
+    def _extend_timeout(self, trigger: Trigger, interval_seconds: int) -> Trigger:
+        """Count from when the next sample is due. A healthy one may be twice `max_age` late."""
+        timeout = max(_get_timeout(trigger), 2 * self._max_age) + interval_seconds - 1
+        return replace(trigger, limit=timeout)
 
     def _check_link(self, first_second: int, second: int, now: float) -> None:
-        if (rule := self._dead_link_rule) is None:
+        if (trigger := self._dead_link_trigger) is None:
             return
-        timeout, newest_end = self._get_timeout(rule), self._progress.newest_end
+        timeout, newest_end = _get_timeout(trigger), self._progress.newest_end
         silent_since = first_second if newest_end is None else newest_end
         if second - silent_since <= timeout:
             if newest_end is not None and newest_end != self._checked_end:
                 self._table.clear_alarm(LINK_ADDRESS, "dead_link", newest_end, now=now)
         elif second - first_second > self._max_age:
             # The delay lets a new owner decode the packets that the gateway has retained.
-            trigger = Trigger("dead_link", rule.severity, rule.name, timeout)
             self._table.raise_alarm(LINK_ADDRESS, trigger, silent_since, now=now)
 
     def _check_sensors(self, newest_end: int, now: float) -> None:
-        for address, conditions in list(self._table.active_conditions.items()):
-            if "no_data" in conditions:
-                since = self._get_silence_start(address, newest_end)
-                if newest_end - since <= self._get_timeout(self._no_data_rules[address]):
-                    self._table.clear_alarm(address, "no_data", since, now=now)
         if self._next_silence_check is not None and newest_end <= self._next_silence_check:
             return
         self._next_silence_check = newest_end + self._max_age
-        for address, rule in self._no_data_rules.items():
-            since, timeout = self._get_silence_start(address, newest_end), self._get_timeout(rule)
-            deadline = max(since, self._progress.resumed_at) + timeout
+        progress = self._progress
+        for address, trigger in self._no_data_triggers.items():
+            if (since := progress.get_value_end(address)) is None:
+                since = progress.silent_since[address] = newest_end
+            deadline = max(since, progress.resumed_at) + _get_timeout(trigger)
             if newest_end > deadline:
-                trigger = Trigger("no_data", rule.severity, rule.name, timeout)
                 self._table.raise_alarm(address, trigger, since, now=now)
             else:
                 self._next_silence_check = min(self._next_silence_check, deadline)
 
-    def _get_silence_start(self, address: int, newest_end: int) -> int:
-        ranges = self._progress.evaluated.get(address)
-        if not ranges:
-            return self._progress.silent_since.setdefault(address, newest_end)
-        return self._progress.silent_since.get(address, ranges[-1][1])
+
+def _get_timeout(trigger: Trigger) -> int:
+    assert trigger.limit is not None
+    return int(trigger.limit)

@@ -1,17 +1,15 @@
-"""Selection, ordering and merging of the alarms and events of several links."""
+"""Selection, ordering and merging of the alarms of several links."""
 
 import heapq
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 
-from rokstad.alarms.model import Alarm, AlarmEvent
+from rokstad.alarms.model import Alarm
 from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.alarms.views import (
     AlarmList,
     AlarmView,
-    EventList,
     create_alarm_view,
-    create_event_view,
 )
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.inventory import SensorInfo
@@ -26,10 +24,13 @@ def list_alarms(
     result, selected = AlarmList(), []
     for link, link_alarms in alarms.items():
         for alarm in link_alarms:
-            if dams := _find_selected_dams(alarm, inventory[link], selection):
+            sensors = filter(selection.matches_sensor, alarm.select_sensors(inventory[link]))
+            if dams := {sensor.dam for sensor in sensors}:
                 selected.append((alarm, inventory[link]))
                 is_unacknowledged = int(alarm.acknowledgement is None)
                 counts = {alarm.trigger.severity: 1, "unacknowledged": is_unacknowledged}
+                if alarm.shelf:
+                    counts = {"shelved": 1, "unacknowledged": 0}
                 _add_counts(result.counts, counts)
                 _add_counts(result.link_counts.setdefault(link, {}), counts)
                 for dam in dams:
@@ -52,50 +53,16 @@ def merge_alarm_lists(parts: Sequence[AlarmList], limit: int) -> AlarmList:
     return result
 
 
-def list_events(
-    events: Mapping[str, Iterable[AlarmEvent]],
-    inventory: _Inventory,
-    selection: Selection,
-    limit: int,
-) -> EventList:
-    """Return the `limit` newest of the selected `events`, which are keyed by link."""
-    selected = [
-        (event, inventory[link])
-        for link, link_events in events.items()
-        for event in link_events
-        if _find_selected_dams(event.alarm, inventory[link], selection)
-    ]
-    selected.sort(key=lambda item: (item[0].wall_time, item[0].sequence), reverse=True)
-    return EventList([create_event_view(*item) for item in selected[:limit]])
-
-
-def merge_event_lists(parts: Sequence[EventList], limit: int) -> EventList:
-    """Combine the results of `list_events` for disjoint sets of links."""
-    events = chain.from_iterable(part.events for part in parts)
-    return EventList(
-        heapq.nlargest(limit, events, key=lambda event: (event.recorded_at, event.sequence))
-    )
-
-
-def _find_selected_dams(
-    alarm: Alarm, sensors: Sequence[SensorInfo], selection: Selection
-) -> set[str]:
-    """Return the dams of the selected sensors that `alarm` concerns."""
-    return {
-        sensor.dam for sensor in alarm.select_sensors(sensors) if selection.matches_sensor(sensor)
-    }
-
-
 def _add_counts(totals: dict[str, int], counts: Mapping[str, int]) -> None:
     for name, count in counts.items():
         totals[name] = totals.get(name, 0) + count
 
 
 def _get_urgency(alarm: Alarm) -> tuple[int, bool, bool, int]:
-    rank = SEVERITY_RANKS[alarm.trigger.severity]
+    rank = -1 if alarm.shelf else SEVERITY_RANKS[alarm.trigger.severity]
     return rank, alarm.acknowledgement is None, alarm.is_active, alarm.last_raise.second
 
 
 def _get_view_urgency(alarm: AlarmView) -> tuple[int, bool, bool, float]:
-    rank = SEVERITY_RANKS[alarm.severity]
+    rank = -1 if alarm.shelved_until else SEVERITY_RANKS[alarm.severity]
     return rank, alarm.acknowledged_by is None, alarm.is_active, alarm.last_raised_at.timestamp()

@@ -4,11 +4,12 @@ import hashlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
 from rokstad.alarms.rules import Severity
+from rokstad.arrays import FloatArray
 from rokstad.cluster.actions import OperatorAction
 from rokstad.protocol.inventory import SensorInfo
 
@@ -25,15 +26,36 @@ Condition = Literal[
     "clock_disagreement",
     "duplicate_device",
     "backlog_wait",
+    "invalid_value",
+    "link_unavailable",
 ]
-EventType = Literal["raised", "cleared", "cancelled", "acknowledged"]
+EventType = Literal[
+    "raised",
+    "cleared",
+    "cancelled",
+    "acknowledged",
+    "commented",
+    "limit_changed",
+    "shelved",
+    "unshelved",
+    "reminder",
+]
+AcknowledgementOutcome = Literal["acknowledged", "already_acknowledged", "raised_again"]
 # (condition, limit, window_seconds)
 Threshold = tuple[Condition, float | None, int]
 
 # The address of alarms that concern a whole link.
 LINK_ADDRESS = -1
-# The limits of one request.
-MAX_LISTED_COUNT, MAX_ACKNOWLEDGED_COUNT = 20_000, 1000
+# The `rule` of an alarm that no rule can change or switch off.
+BUILT_IN_RULE = "(built in)"
+# The rows of one listing.
+MAX_LISTED_COUNT = 20_000
+# The alarms that one request acknowledges or shelves.
+MAX_ACKNOWLEDGED_COUNT = 1000
+# The longest time for which an alarm can be shelved.
+MAX_SHELF_SECONDS = 7 * 86_400
+
+_Values = TypeVar("_Values", float, FloatArray)
 
 
 class Sample(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -44,7 +66,7 @@ class Sample(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Trigger(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One condition of a rule."""
+    """One condition of a rule, as it applies to one sensor or link."""
 
     condition: Condition
     severity: Severity
@@ -52,6 +74,9 @@ class Trigger(msgspec.Struct, frozen=True, array_like=True, gc=False):
     limit: float | None = None
     hysteresis: float = 0.0
     window_seconds: int = 0
+    persistence_seconds: int = 0
+    # The least level that a sample at `limit` can have after quantization.
+    raise_level: float = math.inf
 
     @property
     def threshold(self) -> Threshold:
@@ -59,24 +84,44 @@ class Trigger(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.condition, self.limit, self.window_seconds
 
     @property
-    def direction(self) -> float:
-        """-1 for a lower limit and 1 for an upper limit."""
-        return -1.0 if self.condition in ("low", "low_low") else 1.0
+    def clear_level(self) -> float:
+        """The level below which a reading clears the condition."""
+        assert self.limit is not None
+        return min(self.compute_level(self.limit) - self.hysteresis, self.raise_level)
+
+    def is_equivalent(self, other: "Trigger") -> bool:
+        """Return whether `other` has the same threshold and severity."""
+        return (self.threshold, self.severity) == (other.threshold, other.severity)
+
+    def compute_level(self, values: _Values) -> _Values:
+        """Return `values` on a scale on which greater is worse."""
+        if self.condition == "invalid_value":
+            return abs(values)
+        return -values if self.condition in ("low", "low_low") else values
 
     def select_peak(self, *samples: Sample) -> Sample:
         """Return the earliest of the `samples` that are furthest in the direction of the limit."""
         return max(
             sorted(samples, key=lambda sample: sample.second),
-            key=lambda sample: -math.inf if sample.value is None else self.direction * sample.value,
+            key=lambda sample: (
+                -math.inf if sample.value is None else self.compute_level(sample.value)
+            ),
         )
 
 
 class Acknowledgement(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The name of the token that acknowledged an alarm, and the wall-clock time."""
+    """The name of the token that responded to an alarm, and the wall-clock time."""
 
     user: str
     wall_time: float
     comment: str = ""
+
+
+class Shelf(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An operator's suppression of an alarm's notifications until the wall-clock `expiry_time`."""
+
+    response: Acknowledgement
+    expiry_time: float
 
 
 class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -103,6 +148,11 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     withdrawn_acknowledgement: Acknowledgement | None = None
     # The text of a finding. Other alarms derive theirs from the trigger and the peak.
     message: str = ""
+    # The wall-clock time of its newest "raised" event.
+    raise_wall_time: float = 0.0
+    shelf: Shelf | None = None
+    # The newest requests to acknowledge it that took no effect.
+    later_comments: tuple[Acknowledgement, ...] = ()
 
     @property
     def is_active(self) -> bool:
@@ -111,8 +161,8 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def is_open(self) -> bool:
-        """Whether the alarm is active or unacknowledged."""
-        return self.is_active or self.acknowledgement is None
+        """Whether the alarm is active, unacknowledged or shelved."""
+        return self.is_active or self.acknowledgement is None or self.shelf is not None
 
     def select_sensors(self, sensors: Sequence[SensorInfo]) -> Sequence[SensorInfo]:
         """Return those of its link's `sensors`, indexed by address, that the alarm concerns."""
@@ -120,7 +170,7 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def is_open_at(self, second: int) -> bool:
         """Whether an occurrence at `second` belongs to this alarm, and not to a new one."""
-        return self.acknowledgement is None or self.cleared_at is None or second < self.cleared_at
+        return self.cleared_at is None or second < self.cleared_at or self.is_open
 
 
 class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -130,8 +180,12 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     type: EventType
     wall_time: float
     alarm: Alarm
-    # The reading or second of link time that caused the event. None for an acknowledgement.
+    # The reading or second of link time that caused the event. None if no reading did.
     sample: Sample | None = None
+    # The operator who commented on, shelved or unshelved the alarm.
+    response: Acknowledgement | None = None
+    # Whether the event is only logged, and sent to no channel.
+    is_silent: bool = False
 
     @property
     def id(self) -> str:

@@ -1,18 +1,24 @@
-"""Alarm rules, and the choice of the rule that applies to each sensor."""
+"""Alarm rules, and the lookup of those that cover a sensor."""
 
+import hashlib
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator
 from itertools import pairwise
 from typing import Annotated, Generic, Literal, TypeVar
 
 import msgspec
 
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidFieldError
 from rokstad.protocol.inventory import SensorInfo
 
-MAX_RULE_COUNT = 2000
+# The longest window of a rate of change, and the longest persistence time.
 MAX_WINDOW_SECONDS = 7 * 86_400
+# The longest silence that a rule can tolerate.
 MAX_TIMEOUT_SECONDS = 30 * 86_400
+
+LimitName = Literal["low_low", "low", "high", "high_high"]
+# The abbreviation of each limit, in ascending order of the limits.
+LIMIT_LABELS: dict[LimitName, str] = {"low_low": "LL", "low": "L", "high": "H", "high_high": "HH"}
 
 Severity = Literal["advisory", "warning", "critical"]
 SEVERITY_RANKS: dict[Severity, int] = {"advisory": 0, "warning": 1, "critical": 2}
@@ -21,6 +27,8 @@ Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$(
 Timeout = Annotated[int, msgspec.Meta(ge=1, le=MAX_TIMEOUT_SECONDS)]
 _Selector = Annotated[str, msgspec.Meta(max_length=1000)] | None
 Scope = tuple[str | None, ...]
+_Limit = float | Literal["off"] | None
+_Persistence = Annotated[int, msgspec.Meta(ge=0, le=MAX_WINDOW_SECONDS)]
 
 
 class _Rule(
@@ -43,42 +51,81 @@ class _Rule(
         """The selectors, in order of precedence."""
         return self.sensor, self.kind, self.link, self.dam
 
+    @property
+    def revision(self) -> str:
+        """A hash of the rule, with which an edit names the version that it started from."""
+        # The round trip turns an integer in a float field into a float, as storing the rule does.
+        stored = msgspec.msgpack.decode(msgspec.msgpack.encode(self), type=type(self))
+        return hashlib.blake2s(msgspec.msgpack.encode(stored), digest_size=8).hexdigest()
+
 
 class LimitRule(_Rule, frozen=True, kw_only=True, tag="limit"):
-    """Raises at a limit or beyond it, and clears more than `hysteresis` inside the limit."""
+    """Raises at a limit or beyond it, and clears more than `hysteresis` inside the limit.
 
-    low_low: float | None = None
-    low: float | None = None
-    high: float | None = None
-    high_high: float | None = None
-    hysteresis: float = 0.2
+    A limit that is None is inherited from the next broader rule, with that rule's `hysteresis` and
+    `persistence_seconds`. A `hysteresis` of None is derived from each sensor's error bound.
+    """
+
+    low_low: _Limit = None
+    low: _Limit = None
+    high: _Limit = None
+    high_high: _Limit = None
+    hysteresis: float | None = None
+    persistence_seconds: _Persistence = 0
 
     def __post_init__(self) -> None:
-        levels = (self.low_low, self.low, self.high, self.high_high)
-        limits = [limit for limit in levels if limit is not None]
-        if self.enabled and not limits:
-            raise InvalidInputError("one of low_low, low, high and high_high must be set")
-        if not all(map(math.isfinite, limits)) or any(a >= b for a, b in pairwise(limits)):
-            raise InvalidInputError(
-                f"limits must be finite with low_low < low < high < high_high, got {levels}"
+        if not any(map(self.decides_limit, LIMIT_LABELS)):
+            raise InvalidFieldError(
+                "high", "at least one of the limits LL, L, H and HH must be set or switched off"
             )
-        lower = max((limit for limit in levels[:2] if limit is not None), default=-math.inf)
-        upper = min((limit for limit in levels[2:] if limit is not None), default=math.inf)
-        _validate_hysteresis(self.hysteresis, upper - lower)
+        levels = {name: getattr(self, name) for name in LIMIT_LABELS}
+        names = [name for name, level in levels.items() if level not in (None, "off")]
+        for name in names:
+            if not math.isfinite(levels[name]):
+                raise InvalidFieldError(
+                    name, f"{LIMIT_LABELS[name]} must be a finite number, got {levels[name]}"
+                )
+        for lower, upper in pairwise(names):
+            if levels[lower] >= levels[upper]:
+                raise InvalidFieldError(
+                    lower,
+                    f"{LIMIT_LABELS[lower]} ({levels[lower]:.10g}) must be below "
+                    f"{LIMIT_LABELS[upper]} ({levels[upper]:.10g})",
+                )
+        _validate_hysteresis(self.hysteresis or 0.0)
+
+    def decides_limit(self, name: LimitName) -> bool:
+        """Return whether this rule sets the limit `name` or switches it off."""
+        return not self.enabled or getattr(self, name) is not None
+
+    def get_limit(self, name: LimitName) -> float | None:
+        """Return the limit `name`, or None if it is inherited or switched off."""
+        limit: _Limit = getattr(self, name)
+        return None if limit == "off" or not self.enabled else limit
 
 
 class RateOfChangeRule(_Rule, frozen=True, kw_only=True, tag="rate_of_change"):
-    """Raises when two readings `window_seconds` apart differ by `max_change` or more."""
+    """Raises when two samples `window_seconds` apart differ by `max_change` or more."""
 
     max_change: float
     window_seconds: Annotated[int, msgspec.Meta(ge=1, le=MAX_WINDOW_SECONDS)]
     hysteresis: float = 0.0
     severity: Severity = "warning"
+    persistence_seconds: _Persistence = 0
 
     def __post_init__(self) -> None:
         if not 0 < self.max_change < math.inf:
-            raise InvalidInputError(f"max_change must be finite and > 0, got {self.max_change}")
-        _validate_hysteresis(self.hysteresis, self.max_change)
+            raise InvalidFieldError(
+                "max_change",
+                f"the maximum change must be a finite number above 0, got {self.max_change:.10g}",
+            )
+        _validate_hysteresis(self.hysteresis)
+        if self.hysteresis >= self.max_change:
+            raise InvalidFieldError(
+                "hysteresis",
+                f"the hysteresis ({self.hysteresis:.10g}) must be below the maximum change "
+                f"({self.max_change:.10g}), or the alarm could never clear",
+            )
 
 
 class NoDataRule(_Rule, frozen=True, kw_only=True, tag="no_data"):
@@ -96,9 +143,10 @@ class DeadLinkRule(_Rule, frozen=True, kw_only=True, tag="dead_link"):
 
     def __post_init__(self) -> None:
         if self.sensor is not None or self.kind is not None:
-            raise InvalidInputError(
-                f"a dead_link rule selects by link or dam, got sensor={self.sensor!r}, "
-                f"kind={self.kind!r}"
+            field = "kind" if self.sensor is None else "sensor"
+            raise InvalidFieldError(
+                field,
+                f"a dead-link rule selects by link or dam, got {field} {getattr(self, field)!r}",
             )
 
 
@@ -106,6 +154,7 @@ class DriftRule(_Rule, frozen=True, kw_only=True, tag="drift"):
     """Raises when a sensor disagrees with the prediction from its neighbours."""
 
     severity: Severity = "advisory"
+    persistence_seconds: _Persistence = 0
 
 
 Rule = LimitRule | RateOfChangeRule | NoDataRule | DeadLinkRule | DriftRule
@@ -119,9 +168,12 @@ DEFAULT_RULES: tuple[Rule, ...] = (
 _RuleType = TypeVar("_RuleType", bound=_Rule)
 
 
-def _validate_hysteresis(hysteresis: float, upper_bound: float) -> None:
-    if not 0 <= hysteresis < upper_bound:
-        raise InvalidInputError(f"hysteresis must be in [0, {upper_bound}), got {hysteresis}")
+def _validate_hysteresis(hysteresis: float) -> None:
+    if not 0 <= hysteresis < math.inf:
+        raise InvalidFieldError(
+            "hysteresis",
+            f"the hysteresis must be a finite number, 0 or more, got {hysteresis:.10g}",
+        )
 
 
 class RuleIndex(Generic[_RuleType]):
@@ -133,51 +185,15 @@ class RuleIndex(Generic[_RuleType]):
         }
         self._masks = sorted(set(map(_get_mask, self._rules)), reverse=True)
 
-    def find_match(self, sensor: SensorInfo) -> _RuleType | None:
-        """Return the most specific rule that covers `sensor`, enabled or not."""
+    def find_matches(self, sensor: SensorInfo) -> Iterator[_RuleType]:
+        """Yield the rules that cover `sensor`, enabled or not, most specific first."""
         for mask in self._masks:
             if rule := self._rules.get(_get_scope(sensor, mask)):
-                return rule
-        return None
+                yield rule
 
-    def resolve_rules(self, sensors: Iterable[SensorInfo]) -> dict[int, _RuleType]:
-        """Return the rule in force for each address of one link that has one."""
-        matches = ((sensor.address, self.find_match(sensor)) for sensor in sensors)
-        return {address: rule for address, rule in matches if rule is not None and rule.enabled}
-
-
-def find_effective_rules(rules: Sequence[Rule], sensor: SensorInfo) -> list[Rule]:
-    """Return the most specific rule of each type that covers `sensor`."""
-    rule_types = dict.fromkeys(type(rule) for rule in rules)
-    matches = (RuleIndex[Rule](rule_type, rules).find_match(sensor) for rule_type in rule_types)
-    return [rule for rule in matches if rule is not None]
-
-
-def put_rules(rules: Sequence[Rule], added: Sequence[Rule]) -> tuple[Rule, ...]:
-    """Return `rules` and `added`, of which each replaces any earlier rule of the same name."""
-    by_name = {rule.name: rule for rule in added}
-    result = (*(rule for rule in rules if rule.name not in by_name), *by_name.values())
-    if len(result) > MAX_RULE_COUNT:
-        raise InvalidInputError(f"at most {MAX_RULE_COUNT} rules are allowed, got {len(result)}")
-    by_scope: dict[tuple[type[Rule], Scope], Rule] = {}
-    for rule in result:
-        if (other := by_scope.setdefault((type(rule), rule.scope), rule)) is not rule:
-            raise InvalidInputError(
-                f"rule {other.name!r} has the same type and selectors as {rule.name!r}; "
-                "change or delete that rule"
-            )
-    return result
-
-
-def validate_selectors(rules: Sequence[Rule], sensors: Sequence[SensorInfo]) -> None:
-    """Refuse a rule that covers no sensor, since a mistyped selector would never raise."""
-    scopes = find_matched_scopes([rule.scope for rule in rules], sensors)
-    for rule in rules:
-        if rule.scope not in scopes:
-            raise InvalidInputError(
-                f"no sensor matches rule {rule.name!r}: sensor={rule.sensor!r}, "
-                f"kind={rule.kind!r}, link={rule.link!r}, dam={rule.dam!r}"
-            )
+    def find_match(self, sensor: SensorInfo) -> _RuleType | None:
+        """Return the most specific rule that covers `sensor`, enabled or not."""
+        return next(self.find_matches(sensor), None)
 
 
 def find_matched_scopes(scopes: Collection[Scope], sensors: Iterable[SensorInfo]) -> set[Scope]:

@@ -12,6 +12,7 @@ import msgspec
 from rokstad.alarms.boundaries import RangeBoundaries
 from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.model import Alarm, Condition, LogEntry, Threshold
+from rokstad.alarms.persistence import Run
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Revision
@@ -46,6 +47,15 @@ class Progress(msgspec.Struct, array_like=True):
     finding_starts: dict[Condition, dict[int, int]] = {}
     # The id of the last action that was taken from the configuration's queue.
     action_id: str = ""
+    # For conditions with a persistence time: the runs that further readings can extend.
+    runs: dict[int, dict[Condition, list[Run]]] = {}
+    # The first known value after the silence of a no-data alarm, until none can precede it.
+    return_seconds: dict[int, int] = {}
+
+    def get_value_end(self, address: int) -> int | None:
+        """Return the second after the newest value of `address`, or that of its first silence."""
+        ranges = self.evaluated.get(address)
+        return self.silent_since.get(address, ranges[-1][1] if ranges else None)
 
     def get_ranges(self, address: int, condition: Condition) -> list[Range]:
         """Return the evaluated ranges of a limit or rate-of-change `condition` that is in force."""
@@ -61,6 +71,7 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     alarms: list[Alarm] = []
     tail: list[LogEntry] = []
     cursors: dict[str, int] = {}
+    archived_sequence: int = 0
 
 
 class _Page(msgspec.Struct, array_like=True):
@@ -81,14 +92,23 @@ class LinkAlarmState:
             if key.startswith(_PAGE_KEY_PREFIX)
         }
         self.progress = checkpoint.progress
-        self.log = EventLog(pages, checkpoint.tail, checkpoint.cursors)
+        self.log = EventLog(
+            pages, checkpoint.tail, checkpoint.cursors, checkpoint.archived_sequence
+        )
         self.table = AlarmTable(link, checkpoint.alarms, self.log)
 
     def encode_checkpoint(self) -> bytes:
         """Return the value of `CHECKPOINT_KEY`."""
         self.table.remove_closed_alarms(self._can_late_block_extend)
         alarms = self.table.get_alarms()
-        checkpoint = _Checkpoint(2, self.progress, alarms, self.log.get_tail(), self.log.cursors)
+        checkpoint = _Checkpoint(
+            2,
+            self.progress,
+            alarms,
+            self.log.get_tail(),
+            self.log.cursors,
+            self.log.archived_sequence,
+        )
         return msgspec.msgpack.encode(checkpoint)
 
     def _can_late_block_extend(self, alarm: Alarm) -> bool:

@@ -1,6 +1,6 @@
-"""The life cycle of a link's alarms: raise, clear, acknowledge."""
+"""The life cycle of a link's alarms: raise, clear, acknowledge, shelve."""
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -8,13 +8,20 @@ from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.excursions import Excursion, join_following_reading
 from rokstad.alarms.model import (
     Acknowledgement,
+    AcknowledgementOutcome,
     Alarm,
+    AlarmEvent,
     Condition,
     EventType,
     Sample,
+    Shelf,
     Trigger,
     create_alarm_id,
 )
+from rokstad.alarms.rules import SEVERITY_RANKS
+
+# The comments that an alarm shows besides that of its acknowledgement. The log has all.
+_MAX_COMMENT_COUNT = 5
 
 
 class AlarmTable:
@@ -38,6 +45,10 @@ class AlarmTable:
     def get_open_alarms(self) -> list[Alarm]:
         """Return the alarms that are active or unacknowledged."""
         return [alarm for alarm in self._alarms.values() if alarm.is_open]
+
+    def find_alarm(self, address: int, condition: Condition) -> Alarm | None:
+        """Return the newest alarm of `address` and `condition`, unless it was forgotten."""
+        return self._alarms.get((address, condition))
 
     def is_active(self, address: int, condition: Condition) -> bool:
         """Return whether `condition` holds at the newest reading of `address`."""
@@ -71,16 +82,47 @@ class AlarmTable:
                 "cancelled" if is_cancelled else "cleared", alarm, Sample(second), now
             )
 
+    def correct_end(self, alarm: Alarm, second: int) -> None:
+        """Move the end of a cleared `alarm` back to `second`, with no event."""
+        if alarm.cleared_at is not None and second < alarm.cleared_at:
+            self._put_alarm(replace(alarm, cleared_at=second))
+
+    def change_trigger(self, alarm: Alarm, trigger: Trigger, *, now: float) -> None:
+        """Continue the active `alarm` under `trigger`, with its start, peak and acknowledgement."""
+        changed = replace(alarm, trigger=trigger)
+        if alarm.trigger.is_equivalent(trigger):
+            self._put_alarm(changed)
+        else:
+            self._record_event("limit_changed", changed, None, now)
+
+    def add_notified_events(self, events: Sequence[AlarmEvent]) -> None:
+        """Log the `events` of one ended alarm, which another node has sent to the channels."""
+        ended = events[-1].alarm
+        assert ended.cleared_at is not None
+        previous = self.find_alarm(ended.address, ended.trigger.condition)
+        if (
+            previous
+            and previous.last_raise.second < ended.cleared_at
+            and ended.started_at < (previous.cleared_at or 0)
+        ):
+            return  # A repeated request, or another node's report of the same period.
+        for event in events:
+            alarm = replace(_continue_alarm(previous, event.alarm), id=ended.id)
+            self._record_event(event.type, alarm, event.sample, event.wall_time, is_silent=True)
+
     def apply_newest_excursions(
         self, address: int, trigger: Trigger, excursions: Sequence[Excursion], *, now: float
     ) -> None:
-        """Apply excursions that no decisive reading follows, with at most three events."""
+        """Apply excursions that no decisive reading follows, with at most four events."""
         condition = trigger.condition
         if self.is_active(address, condition):
             continuation, *excursions = excursions
             alarm = self._alarms[address, condition]
             peak = trigger.select_peak(alarm.peak, continuation.peak)
             self._put_alarm(replace(alarm, peak=peak))
+            if continuation.peak.value is not None and _is_escalation(alarm, trigger):
+                escalation = Excursion(continuation.peak, continuation.peak)
+                self._activate_alarm(address, trigger, [escalation], now)
             if continuation.end is not None:
                 self.clear_alarm(address, condition, continuation.end, now=now)
         if excursions:
@@ -117,31 +159,77 @@ class AlarmTable:
         if previous.cleared_at is not None and previous.cleared_at <= following.second:
             alarm = replace(alarm, cleared_at=added.cleared_at, is_cancelled=False)
         # A closed alarm is no longer displayed, so its new peak would go unnoticed.
-        if added.occurrence_count or (
-            not alarm.is_open and alarm.peak.value != previous.peak.value
-        ):
+        has_hidden_peak = not alarm.is_open and alarm.peak.value != previous.peak.value
+        if added.occurrence_count or has_hidden_peak or _is_escalation(previous, trigger):
             sample = excursions[is_continued].first if added.occurrence_count else alarm.peak
             if not added.occurrence_count:
                 alarm = replace(alarm, withdrawn_acknowledgement=alarm.acknowledgement)
             alarm = replace(alarm, trigger=trigger, is_backfilled=True, acknowledgement=None)
-            self._record_event("raised", alarm, sample, now)
+            self._record_event("raised", _inherit_urgency(previous, alarm), sample, now)
         else:
             self._put_alarm(alarm)
 
     def acknowledge_alarms(
-        self, alarm_ids: Collection[str], acknowledgement: Acknowledgement
-    ) -> None:
-        """Acknowledge the unacknowledged alarms among `alarm_ids`."""
+        self,
+        alarm_ids: Collection[str],
+        acknowledgement: Acknowledgement,
+        occurrence_counts: Mapping[str, int] | None = None,
+    ) -> list[tuple[Alarm, AcknowledgementOutcome]]:
+        """Acknowledge the known alarms among `alarm_ids`, and return each with its outcome.
+
+        `occurrence_counts` has the counts that the operator saw, by id. For an alarm that has
+        more, or is acknowledged already, the request is only logged as a comment.
+        """
+        alarms = {event.alarm.id: event.alarm for event in self._log.get_committed_events()}
+        alarms |= {alarm.id: alarm for alarm in self._alarms.values()}
+        counts = occurrence_counts or {}
+        return [
+            self._acknowledge_alarm(alarms[alarm_id], acknowledgement, counts.get(alarm_id))
+            for alarm_id in sorted(alarms.keys() & alarm_ids)
+        ]
+
+    def restore_acknowledgement(self, alarm: Alarm, acknowledgement: Acknowledgement) -> None:
+        """Acknowledge `alarm` again after a rollback."""
+        self._acknowledge_alarm(alarm, acknowledgement, None)
+
+    def shelve_alarms(self, alarm_ids: Collection[str], shelf: Shelf) -> list[Alarm]:
+        """Shelve and return the open alarms among `alarm_ids`. An expired `shelf` unshelves."""
+        response, results = shelf.response, []
+        new_shelf = shelf if shelf.expiry_time > response.wall_time else None
+        event_type: EventType = "shelved" if new_shelf else "unshelved"
+        for alarm in self.get_open_alarms():
+            if alarm.id in alarm_ids:
+                results.append(replace(alarm, shelf=new_shelf))
+                if alarm.shelf or new_shelf:
+                    self._record_event(event_type, results[-1], None, response.wall_time, response)
+        return results
+
+    def expire_shelves(self, *, now: float) -> None:
+        """Unshelve the alarms whose shelf has expired."""
         for alarm in self.get_alarms():
-            if alarm.id in alarm_ids and alarm.acknowledgement is None:
-                acknowledged = replace(alarm, acknowledgement=acknowledgement)
-                self._record_event("acknowledged", acknowledged, None, acknowledgement.wall_time)
+            if alarm.shelf and alarm.shelf.expiry_time <= now:
+                self._record_event("unshelved", replace(alarm, shelf=None), None, now)
 
     def remove_closed_alarms(self, is_retained: Callable[[Alarm], bool]) -> None:
         """Forget the closed alarms for which `is_retained` is false."""
         self._alarms = {
             key: alarm for key, alarm in self._alarms.items() if alarm.is_open or is_retained(alarm)
         }
+
+    def _acknowledge_alarm(
+        self, alarm: Alarm, response: Acknowledgement, shown_count: int | None
+    ) -> tuple[Alarm, AcknowledgementOutcome]:
+        is_outdated = shown_count is not None and shown_count < alarm.occurrence_count
+        if alarm.acknowledgement is None and not is_outdated:
+            alarm = replace(alarm, acknowledgement=response)
+            self._record_event("acknowledged", alarm, None, response.wall_time, response)
+        if _is_repeated_request(response, [alarm.acknowledgement]):
+            return alarm, "acknowledged"
+        if not _is_repeated_request(response, alarm.later_comments):
+            comments = (*alarm.later_comments, response)[-_MAX_COMMENT_COUNT:]
+            alarm = replace(alarm, later_comments=comments)
+            self._record_event("commented", alarm, None, response.wall_time, response)
+        return alarm, "already_acknowledged" if alarm.acknowledgement else "raised_again"
 
     def _activate_alarm(
         self,
@@ -153,9 +241,7 @@ class AlarmTable:
     ) -> None:
         alarm = self._create_alarm(address, trigger, excursions)
         alarm = replace(alarm, cleared_at=None, message=message)
-        previous = self._alarms.get((address, trigger.condition))
-        if previous is not None and previous.is_open:
-            alarm = replace(_merge_occurrences(alarm, previous), id=previous.id)
+        alarm = _continue_alarm(self.find_alarm(address, trigger.condition), alarm)
         self._record_event("raised", alarm, excursions[0].first, now)
 
     def _create_alarm(
@@ -175,10 +261,26 @@ class AlarmTable:
         )
 
     def _record_event(
-        self, event_type: EventType, alarm: Alarm, sample: Sample | None, now: float
+        self,
+        event_type: EventType,
+        alarm: Alarm,
+        sample: Sample | None,
+        now: float,
+        response: Acknowledgement | None = None,
+        *,
+        is_silent: bool = False,
     ) -> None:
-        self._put_alarm(alarm)
-        self._log.append_event(event_type, alarm, sample, now=now)
+        if event_type == "raised":
+            alarm = replace(alarm, raise_wall_time=now)
+        # An operator can respond to an alarm that is only in the log.
+        newest = self.find_alarm(alarm.address, alarm.trigger.condition)
+        if response is None or (newest and newest.id == alarm.id):
+            self._put_alarm(alarm)
+        is_silent |= alarm.shelf is not None and response is None
+        sequence = self._log.next_sequence
+        self._log.append_event(
+            AlarmEvent(sequence, event_type, now, alarm, sample, response, is_silent)
+        )
 
     def _put_alarm(self, alarm: Alarm) -> None:
         address, condition = alarm.address, alarm.trigger.condition
@@ -189,6 +291,34 @@ class AlarmTable:
             self.active_conditions[address].remove(condition)
             if not self.active_conditions[address]:
                 del self.active_conditions[address]
+
+
+def _is_repeated_request(
+    response: Acknowledgement, earlier: Iterable[Acknowledgement | None]
+) -> bool:
+    return any(
+        each and (each.user, each.comment) == (response.user, response.comment) for each in earlier
+    )
+
+
+def _is_escalation(alarm: Alarm, trigger: Trigger) -> bool:
+    return SEVERITY_RANKS[trigger.severity] > SEVERITY_RANKS[alarm.trigger.severity]
+
+
+def _continue_alarm(previous: Alarm | None, alarm: Alarm) -> Alarm:
+    """Return `alarm` as the newest occurrence of `previous`, if that is open."""
+    if previous is None or not previous.is_open:
+        return alarm
+    alarm = _inherit_urgency(previous, _merge_occurrences(alarm, previous))
+    return replace(alarm, id=previous.id, later_comments=previous.later_comments)
+
+
+def _inherit_urgency(previous: Alarm, alarm: Alarm) -> Alarm:
+    """Keep the shelf unless the severity rose. An invalid value never lowers the severity."""
+    if _is_escalation(previous, alarm.trigger):
+        return replace(alarm, shelf=None)
+    trigger = previous.trigger if alarm.trigger.condition == "invalid_value" else alarm.trigger
+    return replace(alarm, trigger=trigger, shelf=previous.shelf)
 
 
 def _merge_occurrences(alarm: Alarm, other: Alarm) -> Alarm:

@@ -1,77 +1,66 @@
-"""Evaluation of the limit and rate-of-change rules."""
+"""Evaluation of the limits, the rates of change and the validity of readings."""
 
 import math
-from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
-from rokstad.alarms.boundaries import Boundary, RangeBoundaries
-from rokstad.alarms.excursions import create_triggers, find_boundary, find_excursions
-from rokstad.alarms.model import Sample, Trigger
-from rokstad.alarms.rules import LimitRule, RateOfChangeRule, Rule, RuleIndex
-from rokstad.alarms.state import ComparedRanges, LinkAlarmState
-from rokstad.arrays import FloatArray
-from rokstad.codec.packing import unpack_symbols
-from rokstad.codec.quantizer import reconstruct_values
+from rokstad.alarms.boundaries import RangeBoundaries
+from rokstad.alarms.excursions import Signal, classify_values, find_boundary, find_excursions
+from rokstad.alarms.history import BlockHistory
+from rokstad.alarms.model import BUILT_IN_RULE, Sample, Trigger
+from rokstad.alarms.persistence import (
+    Persistence,
+    Run,
+    correct_following_reading,
+    extend_excursions,
+)
+from rokstad.alarms.state import LinkAlarmState
+from rokstad.alarms.triggers import LinkTriggers, list_value_triggers, select_triggers
+from rokstad.arrays import BoolArray, FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.records import Block
-
-
-class Limits:
-    """The triggers of a limit rule, and the open interval of values that clears all of them."""
-
-    def __init__(self, rule: LimitRule) -> None:
-        self.triggers = create_triggers(rule)
-        lower = next(x for x in (rule.low, rule.low_low, -math.inf) if x is not None)
-        upper = next(x for x in (rule.high, rule.high_high, math.inf) if x is not None)
-        self.lower, self.upper = lower + rule.hysteresis, upper - rule.hysteresis
-
-
-class BlockHistory:
-    """The blocks from which rate-of-change rules take their pairs. Keys are addresses."""
-
-    def __init__(self, blocks: Iterable[Block]) -> None:
-        self._blocks: dict[int, list[Block]] = defaultdict(list)
-        self.ranges: dict[int, list[Range]] = defaultdict(list)
-        for block in blocks:
-            self._blocks[block.address].append(block)
-            add_range(self.ranges[block.address], block.start, block.end)
-
-    def get_values(self, address: int, start: int, end: int) -> FloatArray:
-        """Return the values of `[start, end)`, with NaN outside the blocks."""
-        values = np.full(end - start, np.nan)
-        for block in self._blocks[address]:
-            first, last = max(start, block.start), min(end, block.end)
-            if first < last:
-                symbols = unpack_symbols([block.payload])[first - block.start : last - block.start]
-                values[first - start : last - start] = reconstruct_values(symbols)
-        return values
+from rokstad.protocol.validity import get_validity
 
 
 class ValueEvaluator:
-    """Compares the readings of one link with their rules. `now` is wall-clock time."""
+    """Compares the readings of one link with their triggers. `now` is wall-clock time."""
 
     def __init__(
         self,
         sensors: Sequence[SensorInfo],
-        rules: Sequence[Rule],
+        triggers: LinkTriggers,
         state: LinkAlarmState,
-        series_starts: Mapping[int, int],
+        max_age: int,
     ) -> None:
-        limit_rules = RuleIndex(LimitRule, rules).resolve_rules(sensors)
-        limits = {rule: Limits(rule) for rule in set(limit_rules.values())}
-        self.limits = {address: limits[rule] for address, rule in limit_rules.items()}
-        self.rate_rules = RuleIndex(RateOfChangeRule, rules).resolve_rules(sensors)
-        self.retired = {sensor.address for sensor in sensors if sensor.valid_until is not None}
+        self._sensors, self._max_age = sensors, max_age
         self._progress, self._table = state.progress, state.table
-        self._reset_progress_of_changed_rules()
-        self._register_thresholds(series_starts)
+        self.rate_triggers = select_triggers(triggers, "rate_of_change")
+        self.limits = {
+            address: limits
+            for address, each in triggers.items()
+            if (
+                limits := [limit for limit in list_value_triggers(each) if not limit.window_seconds]
+            )
+        }
+        self._normal_ranges = [
+            _compute_normal_range(sensor, self.limits.get(sensor.address, ())) for sensor in sensors
+        ]
 
-    def has_limit(self, address: int, trigger: Trigger) -> bool:
-        """Return whether the threshold of `trigger` is in force for `address`."""
-        return any(other.threshold == trigger.threshold for other in self._list_triggers(address))
+    def find_abnormal_addresses(
+        self, blocks: Sequence[Block], values: FloatArray, offsets: list[int]
+    ) -> set[int]:
+        """Return the addresses for which `blocks`, at `offsets` in `values`, can matter."""
+        starts = np.array(offsets)
+        minima = np.minimum.reduceat(values, starts).tolist()
+        maxima = np.maximum.reduceat(values, starts).tolist()
+        addresses = set()
+        for block, minimum, maximum in zip(blocks, minima, maxima, strict=True):
+            lower, upper = self._normal_ranges[block.address]
+            if not lower < minimum <= maximum < upper or block.address in self._progress.boundaries:
+                addresses.add(block.address)
+        return addresses
 
     def find_uncompared_ranges(self, address: int, available: Sequence[Range]) -> list[Range]:
         """Return the later seconds of the unevaluated pairs that have both readings `available`."""
@@ -82,98 +71,88 @@ class ValueEvaluator:
         shifted = [(start + window, end + window) for start, end in available]
         return subtract_ranges(uncompared, subtract_ranges(uncompared, shifted))
 
-    def evaluate_limits(self, address: int, start: int, values: FloatArray, *, now: float) -> None:
-        """Compare `values` with each limit. Their range from `start` has just become evaluated."""
-        for trigger in self.limits[address].triggers:
-            self._apply_trigger(address, trigger, start, values, now)
+    def evaluate_readings(
+        self, address: int, start: int, values: FloatArray, *, now: float
+    ) -> None:
+        """Check the validity and the limits of `values`, which have just become evaluated."""
+        is_invalid = get_validity(self._sensors[address]).find_invalid(values)
+        if is_invalid.any() or "invalid_value" in self._progress.boundaries.get(address, ()):
+            self._evaluate_validity(address, start, values, is_invalid, now)
+            values = np.where(is_invalid, np.nan, values)
+        for trigger in self.limits.get(address, ()):
+            self._apply_signal(address, trigger, classify_values(trigger, start, values), now)
 
     def evaluate_changes(self, address: int, history: BlockHistory, *, now: float) -> None:
         """Evaluate the new pairs of `history`. A change has the time of its later reading."""
-        (trigger,) = create_triggers(self.rate_rules[address])
-        compared, window = self._progress.compared[address].ranges, trigger.window_seconds
+        trigger = self.rate_triggers[address]
         for start, end in self.find_uncompared_ranges(address, history.ranges[address]):
-            later = history.get_values(address, start, end)
-            earlier = history.get_values(address, start - window, end - window)
-            with np.errstate(invalid="ignore", over="ignore"):
-                changes = np.abs(later - earlier)
-            add_range(compared, start, end)
-            self._apply_trigger(address, trigger, start, changes, now)
+            changes = history.compute_changes(address, start, end, trigger.window_seconds)
+            add_range(self._progress.compared[address].ranges, start, end)
+            self._apply_signal(address, trigger, classify_values(trigger, start, changes), now)
 
-    def _list_triggers(self, address: int) -> list[Trigger]:
-        triggers = list(self.limits[address].triggers) if address in self.limits else []
-        if address in self.rate_rules:
-            triggers += create_triggers(self.rate_rules[address])
-        return triggers
-
-    def _reset_progress_of_changed_rules(self) -> None:
-        """Drop the boundaries of removed thresholds. A new window skips the evaluated seconds."""
-        progress = self._progress
-        progress.boundaries = {
-            address: retained
-            for address, by_condition in progress.boundaries.items()
-            if (
-                retained := {
-                    condition: boundaries
-                    for condition, boundaries in by_condition.items()
-                    if self.has_limit(address, boundaries.trigger)
-                }
-            )
-        }
-        previous, progress.compared = progress.compared, {}
-        for address, rule in self.rate_rules.items():
-            compared = previous.get(address)
-            if compared is None or compared.window_seconds != rule.window_seconds:
-                evaluated = list(progress.evaluated.get(address, ()))
-                compared = ComparedRanges(rule.window_seconds, evaluated)
-            progress.compared[address] = compared
-
-    def _register_thresholds(self, series_starts: Mapping[int, int]) -> None:
-        """Record the thresholds in force, and exclude the evaluated ranges from each new one."""
-        progress = self._progress
-        previous = {key: set(addresses) for key, addresses in progress.threshold_addresses.items()}
-        progress.threshold_addresses = {}
-        for address in sorted(self.limits.keys() | self.rate_rules.keys()):
-            for trigger in self._list_triggers(address):
-                progress.threshold_addresses.setdefault(trigger.threshold, []).append(address)
-                if address not in previous.get(trigger.threshold, ()):
-                    self._exclude_ranges(address, trigger, series_starts.get(address, -math.inf))
-
-    def _exclude_ranges(self, address: int, trigger: Trigger, series_start: float) -> None:
-        """Mark the evaluated ranges as not decisive, so that they end no backfilled excursion."""
-        by_start: dict[int, Boundary | None] = {
-            start: None
-            for start, _ in self._progress.get_ranges(address, trigger.condition)
-            # No backfill can precede the series' first range, so that one needs no entry.
-            if start > series_start + trigger.window_seconds
-        }
-        if by_start:
-            by_condition = self._progress.boundaries.setdefault(address, {})
-            by_condition[trigger.condition] = RangeBoundaries(trigger, by_start)
-
-    def _apply_trigger(
-        self, address: int, trigger: Trigger, start: int, values: FloatArray, now: float
+    def _evaluate_validity(
+        self, address: int, start: int, values: FloatArray, is_invalid: BoolArray, now: float
     ) -> None:
-        """Apply `values`, whose range from `start` has just been added to the progress."""
+        """An invalid value may be real, so it is as severe as the limits that it passes."""
+        is_critical = any(
+            limit.severity == "critical"
+            and classify_values(limit, start, values).is_raising[is_invalid].any()
+            for limit in self.limits.get(address, ())
+        )
+        trigger = Trigger("invalid_value", "critical" if is_critical else "warning", BUILT_IN_RULE)
+        self._apply_signal(
+            address, trigger, Signal(start, values, is_invalid, ~np.isnan(values)), now
+        )
+
+    def _apply_persistence(
+        self, address: int, trigger: Trigger, signal: Signal, ranges: Sequence[Range]
+    ) -> tuple[Signal, list[Run]]:
+        # A reading stands for one sampling interval.
+        min_span = trigger.persistence_seconds - self._sensors[address].interval_seconds
+        if min_span <= 0:
+            return signal, []
+        runs = self._progress.runs.setdefault(address, {}).setdefault(trigger.condition, [])
+        return Persistence(trigger, min_span, 2 * self._max_age).filter_signal(signal, runs, ranges)
+
+    def _apply_signal(self, address: int, trigger: Trigger, signal: Signal, now: float) -> None:
+        """Apply `signal`, whose range has just been added to the progress."""
         ranges = self._progress.get_ranges(address, trigger.condition)
-        boundary = find_boundary(trigger, values, start=start)
+        signal, runs = self._apply_persistence(address, trigger, signal, ranges)
+        boundary, end = find_boundary(signal), signal.start + signal.values.size
         by_condition = self._progress.boundaries.pop(address, {})
         boundaries = by_condition.pop(trigger.condition, None) or RangeBoundaries(trigger)
-        is_active, following = boundaries.insert_range(ranges, start, start + values.size, boundary)
+        is_active, following = boundaries.insert_range(ranges, signal.start, end, boundary)
         if boundaries.by_start:
             by_condition[trigger.condition] = boundaries
         if by_condition:
             self._progress.boundaries[address] = by_condition
         if boundary is None:
             return
-        if following is None and address in self.retired:
+        if following is None and self._sensors[address].valid_until is not None:
             # No later reading could clear an active alarm of a retired sensor.
             following = Sample(ranges[-1][1])
         if following is None:
             is_active = self._table.is_active(address, trigger.condition)
-        excursions = find_excursions(trigger, values, start=start, is_active=is_active)
+        excursions = find_excursions(trigger, signal, is_active=is_active)
+        if runs:
+            excursions = extend_excursions(excursions, runs)
+            following = following and correct_following_reading(following, runs, end)
         if following is None:
             self._table.apply_newest_excursions(address, trigger, excursions, now=now)
         elif excursions:
             self._table.apply_late_excursions(
                 address, trigger, excursions, is_continued=is_active, following=following, now=now
             )
+
+
+def _compute_normal_range(sensor: SensorInfo, limits: Sequence[Trigger]) -> tuple[float, float]:
+    """Return an open interval of values that are valid and clear all `limits`."""
+    validity = get_validity(sensor)
+    lower = max([math.nextafter(validity.minimum, -math.inf), *validity.error_codes])
+    upper = math.nextafter(validity.maximum, math.inf)
+    for limit in limits:
+        if limit.condition in ("low", "low_low"):
+            lower = max(lower, -limit.clear_level)
+        else:
+            upper = min(upper, limit.clear_level)
+    return lower, upper

@@ -1,20 +1,32 @@
 """Alarms and events as the API and the notifications present them."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
 
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition, EventType
-from rokstad.alarms.rules import Severity
+from rokstad.alarms.rules import LIMIT_LABELS, Severity
+from rokstad.cluster.actions import OperatorAction
 from rokstad.delivery.views import JsonFloat, convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
 
-_LIMIT_LABELS = {"low_low": "LL", "low": "L", "high": "H", "high_high": "HH"}
+
+@dataclass(slots=True)
+class CommentView:
+    """A request to acknowledge an alarm that was acknowledged already, or had been raised again."""
+
+    user: str
+    recorded_at: datetime
+    comment: str
 
 
 @dataclass(slots=True)
 class AlarmView:
-    """An alarm. `acknowledged_at` is wall-clock time, and the other times are sample times."""
+    """An alarm. `acknowledged_at` and `shelved_until` are the only wall-clock times."""
 
     id: str
     condition: Condition
@@ -40,6 +52,10 @@ class AlarmView:
     acknowledged_by: str | None
     acknowledged_at: datetime | None
     comment: str
+    later_comments: list[CommentView]
+    shelved_by: str | None
+    shelved_until: datetime | None
+    shelf_comment: str
 
 
 @dataclass(slots=True)
@@ -47,7 +63,7 @@ class EventView:
     """An entry of the alarm log. A repeated notification has the same `id`.
 
     `sampled_at` is the sample time at which the alarm was raised or ended, and `value` the reading
-    that raised it.
+    that raised it. `user` and `comment` are those of the operator who caused the event.
     """
 
     id: str
@@ -57,12 +73,34 @@ class EventView:
     sampled_at: datetime | None
     value: JsonFloat | None
     alarm: AlarmView
+    user: str | None
+    comment: str
+    message: str
+
+
+@dataclass(slots=True)
+class ActionView:
+    """An operator's action on the sensors that match all of its selectors."""
+
+    id: str
+    recorded_at: datetime
+    type: str
+    user: str
+    message: str
+    comment: str
+    sensor: str | None
+    kind: str | None
+    link: str | None
+    dam: str | None
+    old: Any
+    new: Any
 
 
 @dataclass(slots=True)
 class AlarmList:
     """The most urgent open alarms, and counts of all by severity and as `unacknowledged`.
 
+    A shelved alarm is counted only as `shelved`.
     `failing_channels` are those whose pending notification has failed more than once.
     """
 
@@ -76,9 +114,11 @@ class AlarmList:
 
 @dataclass(slots=True)
 class EventList:
-    """The newest entries of the alarm log, newest first."""
+    """A page of the alarm log, newest first. `next_cursor` is None on the last page."""
 
     events: list[EventView]
+    actions: list[ActionView] = field(default_factory=list)
+    next_cursor: str | None = None
     unavailable_links: list[str] = field(default_factory=list)
 
 
@@ -90,12 +130,12 @@ def list_dams(alarm: Alarm, sensors: Sequence[SensorInfo]) -> list[str]:
 def create_alarm_view(alarm: Alarm, sensors: Sequence[SensorInfo]) -> AlarmView:
     """Return the view of `alarm`. `sensors` is its link's inventory, indexed by address."""
     sensor = None if alarm.address == LINK_ADDRESS else sensors[alarm.address]
-    acknowledgement = alarm.acknowledgement
+    acknowledgement, shelf = alarm.acknowledgement, alarm.shelf
     return AlarmView(
         id=alarm.id,
         condition=alarm.trigger.condition,
         severity=alarm.trigger.severity,
-        message=_format_message(alarm, sensor.unit if sensor else ""),
+        message=_format_message(alarm, sensor),
         rule=alarm.trigger.rule,
         dams=list_dams(alarm, sensors),
         link=sensors[0].link,
@@ -116,12 +156,20 @@ def create_alarm_view(alarm: Alarm, sensors: Sequence[SensorInfo]) -> AlarmView:
         acknowledged_by=acknowledgement.user if acknowledgement else None,
         acknowledged_at=_convert_time(acknowledgement.wall_time) if acknowledgement else None,
         comment=acknowledgement.comment if acknowledgement else "",
+        later_comments=[
+            CommentView(each.user, _convert_time(each.wall_time), each.comment)
+            for each in alarm.later_comments
+        ],
+        shelved_by=shelf.response.user if shelf else None,
+        shelved_until=_convert_time(shelf.expiry_time) if shelf else None,
+        shelf_comment=shelf.response.comment if shelf else "",
     )
 
 
 def create_event_view(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> EventView:
     """Return the view of `event`. `sensors` is its link's inventory, indexed by address."""
     alarm = create_alarm_view(event.alarm, sensors)
+    response = event.alarm.acknowledgement if event.type == "acknowledged" else event.response
     return EventView(
         id=event.id,
         sequence=event.sequence,
@@ -130,16 +178,24 @@ def create_event_view(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> Event
         sampled_at=_convert_time(event.sample.second) if event.sample else None,
         value=convert_to_json_float(event.sample.value) if event.sample else None,
         alarm=alarm,
+        user=response.user if response else None,
+        comment=response.comment if response else "",
+        message=alarm.message,
     )
+
+
+def create_action_view(action: OperatorAction) -> ActionView:
+    """Return the view of `action`."""
+    fields = msgspec.structs.asdict(action)
+    return ActionView(action.id, _convert_time(fields.pop("wall_time")), **fields)
 
 
 def _convert_time(seconds: float) -> datetime:
     return datetime.fromtimestamp(seconds, UTC)
 
 
-def _format_message(alarm: Alarm, unit: str) -> str:
+def _format_message(alarm: Alarm, sensor: SensorInfo | None) -> str:
     condition, limit, peak = alarm.trigger.condition, alarm.trigger.limit, alarm.peak.value
-    suffix = f" {unit}" if unit else ""
     if alarm.message:
         return alarm.message
     if condition == "drift":
@@ -148,9 +204,16 @@ def _format_message(alarm: Alarm, unit: str) -> str:
         return f"No reading from any sensor of the link for over {limit:.0f} s"
     if condition == "no_data":
         return f"No value for over {limit:.0f} s"
-    assert peak is not None
-    limit_text, peak_text = f"{limit:.10g}{suffix}", f"{round(peak, 2):.10g}{suffix}"
-    if condition == "rate_of_change":
-        limit_text += f" in {alarm.trigger.window_seconds} s"
-        return f"Rate-of-change limit {limit_text} reached, largest change {peak_text}"
-    return f"{_LIMIT_LABELS[condition]} limit {limit_text} reached, peak {peak_text}"
+    assert peak is not None and sensor is not None
+    trigger, bound = alarm.trigger, sensor.error_bound
+    suffix = f" {sensor.unit}" if sensor.unit else ""
+    peak_text = f"{round(peak, math.ceil(-math.log10(bound))):.10g}"
+    if limit is None:
+        return f"The instrument reports invalid values, such as {peak_text}{suffix}"
+    if trigger.compute_level(peak) < trigger.compute_level(limit):
+        peak_text += f" ± {2 * bound if trigger.window_seconds else bound:g}"
+    limit_text, peak_text = f"{limit:.10g}{suffix}", peak_text + suffix
+    if condition in LIMIT_LABELS:
+        return f"{LIMIT_LABELS[condition]} limit {limit_text} reached, peak {peak_text}"
+    limit_text += f" in {trigger.window_seconds} s"
+    return f"Rate-of-change limit {limit_text} reached, largest change {peak_text}"

@@ -12,6 +12,12 @@ from rokstad.cli.output import print_json, print_named_settings
 channel_app = typer.Typer(help="Send alarms by webhook and email.", no_args_is_help=True)
 
 _MinSeverity = Annotated[str, typer.Option(help="advisory, warning or critical.")]
+_ReminderSeconds = Annotated[
+    int | None,
+    typer.Option(
+        help="Between reminders of unacknowledged critical alarms; 0 for none.", show_default="900"
+    ),
+]
 _Dams = Annotated[list[str] | None, typer.Option("--dam", help="Repeatable.", show_default="all")]
 
 
@@ -35,10 +41,18 @@ def set_webhook(
     ca_file: CaFileOption = None,
     min_severity: _MinSeverity = "advisory",
     dams: _Dams = None,
+    reminder_seconds: _ReminderSeconds = None,
 ) -> None:
     """Create or replace a channel that POSTs JSON to URL."""
     fields = {"type": "webhook", "name": name, "url": url, "secret": read_option_file(secret_file)}
-    _set_channel(cluster, ca_file, min_severity=min_severity, dams=dams, **fields)
+    _set_channel(
+        cluster,
+        ca_file,
+        min_severity=min_severity,
+        dams=dams,
+        reminder_seconds=reminder_seconds,
+        **fields,
+    )
 
 
 @channel_app.command("email")
@@ -55,6 +69,7 @@ def set_email(
     ca_file: CaFileOption = None,
     min_severity: _MinSeverity = "advisory",
     dams: _Dams = None,
+    reminder_seconds: _ReminderSeconds = None,
     digest_seconds: Annotated[
         int | None,
         typer.Option(help="Interval between emails in a flood; 0 for none.", show_default="300"),
@@ -76,6 +91,7 @@ def set_email(
         digest_seconds=digest_seconds,
         min_severity=min_severity,
         dams=dams,
+        reminder_seconds=reminder_seconds,
     )
 
 

@@ -1,5 +1,6 @@
-"""The commands that list and acknowledge alarms."""
+"""The commands that list, acknowledge and shelve alarms."""
 
+from pathlib import Path
 from typing import Annotated, Any
 
 import typer
@@ -9,7 +10,7 @@ from rokstad.cli.alarm_rules import rule_app
 from rokstad.cli.api_calls import call_api
 from rokstad.cli.options import ClusterOption, JsonOption, SelectorOption
 from rokstad.cli.output import print_json, print_table
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidInputError, RokstadError
 
 alarm_app = typer.Typer(help="Alarms, their rules and their notifications.", no_args_is_help=True)
 alarm_app.add_typer(rule_app, name="rule")
@@ -56,23 +57,48 @@ def list_events(
     sensor: SelectorOption = None,
     link: SelectorOption = None,
     dam: SelectorOption = None,
+    start: Annotated[str | None, typer.Option(help="RFC 3339, inclusive.")] = None,
+    end: Annotated[str | None, typer.Option(help="RFC 3339, exclusive.")] = None,
+    clock: Annotated[
+        str, typer.Option(help="Select by the time recorded or sampled.")
+    ] = "recorded",
     limit: _Limit = 100,
+    output: Annotated[
+        Path | None, typer.Option(metavar="CSV", help="Export all selected entries.")
+    ] = None,
+    dialect: Annotated[
+        str, typer.Option(help="standard, raw, excel or excel-semicolon.")
+    ] = "standard",
     as_json: JsonOption = False,
 ) -> None:
-    """Show when alarms were raised, cleared and acknowledged, newest first."""
-    parameters = {"sensor": sensor, "link": link, "dam": dam, "limit": limit}
+    """Show the events of alarms and the changes of rules, newest first."""
+    parameters = {
+        "sensor": sensor,
+        "link": link,
+        "dam": dam,
+        "start": start,
+        "end": end,
+        "clock": clock,
+        "limit": limit,
+    }
+    if output is not None:
+        parameters |= {"format": "csv", "dialect": dialect}
+        output.write_bytes(call_api(cluster, "GET", "alarms", "events", params=parameters))
+        return typer.echo(f"Wrote {output}")
     result = call_api(cluster, "GET", "alarms", "events", params=parameters)
     if as_json:
         return print_json(result)
     rows = []
-    for event in result["events"]:
-        alarm, text = event["alarm"], event["type"]
-        if text == "acknowledged":
-            text = f"acknowledged by {alarm['acknowledged_by']}: {alarm['comment']}".rstrip(": ")
-        rows.append(
-            (*_describe_alarm(alarm), f"{event['recorded_at'][:19]}Z", event["sampled_at"], text)
-        )
+    entries = result["events"] + result["actions"]
+    for entry in sorted(entries, key=lambda entry: entry["recorded_at"].rstrip("Z"), reverse=True):
+        text = entry["type"].replace("_", " ")
+        if entry["user"]:
+            text = f"{text} by {entry['user']}: {entry['comment']}".rstrip(": ")
+        subject = _describe_alarm(entry["alarm"]) if "alarm" in entry else _describe_action(entry)
+        rows.append((*subject, f"{entry['recorded_at'][:19]}Z", entry.get("sampled_at"), text))
     print_table(["Id", "Severity", "Source", "Condition", "Logged", "Sample time", "Event"], rows)
+    if result["next_cursor"]:
+        typer.echo("There are older entries; use --limit, --end or --output", err=True)
 
 
 @alarm_app.command("acknowledge")
@@ -89,19 +115,62 @@ def acknowledge_alarms(
 
     if bool(alarm_ids) == (rule is not None):
         raise InvalidInputError("pass either alarm ids or --rule")
+    counts: dict[str, int] = {}
     if not alarm_ids:
         listing = call_api(cluster, "GET", "alarms", params={"limit": MAX_LISTED_COUNT})
         pending = [alarm for alarm in listing["alarms"] if alarm["acknowledged_by"] is None]
-        alarm_ids = [alarm["id"] for alarm in pending if alarm["rule"] == rule]
+        counts = {each["id"]: each["occurrence_count"] for each in pending if each["rule"] == rule}
+        alarm_ids = list(counts)
         if len(listing["alarms"]) == MAX_LISTED_COUNT:
             typer.echo(f"warning: only {MAX_LISTED_COUNT:,} alarms were searched", err=True)
         if not alarm_ids:
             raise InvalidInputError(f"--rule {rule!r} has no unacknowledged alarm")
+    outdated_ids = []
     for index in range(0, len(alarm_ids), MAX_ACKNOWLEDGED_COUNT):
-        body = {"ids": alarm_ids[index : index + MAX_ACKNOWLEDGED_COUNT], "comment": comment}
-        for alarm in call_api(cluster, "POST", "alarms", "acknowledgements", body=body)["alarms"]:
-            user, time = alarm["acknowledged_by"], alarm["acknowledged_at"][:19]
-            typer.echo(f"{alarm['id']} acknowledged by {user} at {time}Z")
+        ids = alarm_ids[index : index + MAX_ACKNOWLEDGED_COUNT]
+        shown_counts = {each: counts[each] for each in counts.keys() & ids}
+        body = {"ids": ids, "occurrence_counts": shown_counts, "comment": comment}
+        result = call_api(cluster, "POST", "alarms", "acknowledgements", body=body)
+        for alarm in result["alarms"]:
+            if (outcome := result["outcomes"][alarm["id"]]) == "raised_again":
+                outdated_ids.append(alarm["id"])
+                continue
+            text = f"acknowledged by {alarm['acknowledged_by']} at {alarm['acknowledged_at'][:19]}Z"
+            if outcome == "already_acknowledged":
+                text = f"was already {text}; your comment is logged"
+            typer.echo(f"{alarm['id']} {text}")
+    if outdated_ids:
+        raise RokstadError(
+            f"raised again meanwhile, and not acknowledged: {' '.join(outdated_ids)}"
+        )
+
+
+@alarm_app.command("shelve")
+def shelve_alarms(
+    cluster: ClusterOption,
+    alarm_ids: Annotated[list[str], typer.Argument(metavar="ID...")],
+    minutes: Annotated[int, typer.Option(min=1, help="Until the shelf expires; at most 7 days.")],
+    comment: Annotated[str, typer.Option(help="The reason, which is logged.")] = "",
+) -> None:
+    """Stop the notifications of alarms for a time. They are still listed and logged."""
+    body = {"ids": alarm_ids, "duration_seconds": 60 * minutes, "comment": comment}
+    for alarm in call_api(cluster, "POST", "alarms", "shelves", body=body)["alarms"]:
+        typer.echo(f"{alarm['id']} shelved until {alarm['shelved_until'][:19]}Z")
+
+
+@alarm_app.command("unshelve")
+def unshelve_alarms(
+    cluster: ClusterOption, alarm_ids: Annotated[list[str], typer.Argument(metavar="ID...")]
+) -> None:
+    """Resume the notifications of shelved alarms."""
+    body = {"ids": alarm_ids, "duration_seconds": 0}
+    for alarm in call_api(cluster, "POST", "alarms", "shelves", body=body)["alarms"]:
+        typer.echo(f"{alarm['id']} unshelved")
+
+
+def _describe_action(action: dict[str, Any]) -> tuple[str, ...]:
+    selectors = filter(None, (action[name] for name in ("sensor", "kind", "link", "dam")))
+    return "", "", ", ".join(selectors), action["message"]
 
 
 def _describe_alarm(alarm: dict[str, Any]) -> tuple[str, ...]:
@@ -109,6 +178,9 @@ def _describe_alarm(alarm: dict[str, Any]) -> tuple[str, ...]:
 
 
 def _get_state(alarm: dict[str, Any]) -> str:
+    if alarm["shelved_until"]:
+        state = _get_state(alarm | {"shelved_until": None})
+        return f"{state}, shelved until {alarm['shelved_until'][:19]}Z"
     if alarm["is_cancelled"]:
         return "cancelled"
     state = "active" if alarm["is_active"] else "cleared"

@@ -17,7 +17,7 @@ def call_api(
     params: Mapping[str, Any] | None = None,
     body: Mapping[str, Any] | list[Any] | None = None,
 ) -> Any:
-    """Request /api/v1/SEGMENTS, and return the JSON body if any. None values are not sent."""
+    """Request /api/v1/SEGMENTS, and return the body, decoded if it is JSON. None is not sent."""
     from rokstad.client import Client
 
     if invalid := [segment for segment in segments if not segment.strip(".") or "/" in segment]:
@@ -28,7 +28,7 @@ def call_api(
     with Client.from_directory(cluster) as client:
         if method != "GET":
             # A failed write is not repeated, so a read first selects a node that can execute it.
-            needs_etcd = segments != ("alarms", "acknowledgements")
+            needs_etcd = segments[-1] not in ("acknowledgements", "shelves")
             client.send_request("GET", "/readyz" if needs_etcd else "/api/v1/session")
         response = client.send_request(
             method,
@@ -36,7 +36,8 @@ def call_api(
             params=_drop_none(params),
             json=body if isinstance(body, list) else _drop_none(body),
         )
-    return response.json() if response.content else None
+    is_json = response.headers.get("Content-Type") == "application/json"
+    return response.json() if is_json and response.content else response.content or None
 
 
 def read_option_file(path: Path | None) -> str | None:

@@ -129,7 +129,7 @@ def _format_csv_fields(dialect: CsvDialect, values: pa.Array) -> pa.StringArray:
             [_escape_csv_text(text, dialect) for text in values.to_pylist()], pa.string()
         )
     if pa.types.is_timestamp(values.type):
-        return _format_timestamps(values, is_rfc_3339=not dialect.is_for_spreadsheets)
+        return _format_timestamps(values, is_rfc_3339=not dialect.is_for_spreadsheets).fill_null("")
     text = _format_numbers(values, null="", quote="")
     return pc.replace_substring(text, ".", ",") if dialect is CsvDialect.EXCEL_SEMICOLON else text
 

@@ -4,8 +4,9 @@ from pathlib import Path
 
 import msgspec
 
-from rokstad.alarms.rules import LimitRule, RateOfChangeRule, Rule
-from rokstad.errors import InvalidInputError, describe_validation_error
+from rokstad.alarms.rule_edits import convert_decoding_error
+from rokstad.alarms.rules import LIMIT_LABELS, LimitRule, RateOfChangeRule, Rule
+from rokstad.errors import InvalidInputError
 from rokstad.simulation.delimited import find_header, normalize_column_name, select_cells
 from rokstad.simulation.number_text import NumberParser
 
@@ -13,7 +14,7 @@ _EXAMPLE_HEADER = ("name", "sensor", "low_low", "low", "high", "high_high")
 _SELECTOR_COLUMNS = ("sensor", "kind", "link", "dam")
 _NUMERIC_COLUMNS = (
     *("low_low", "low", "high", "high_high", "hysteresis"),
-    *("max_change", "window_seconds", "timeout_seconds"),
+    *("max_change", "window_seconds", "timeout_seconds", "persistence_seconds"),
 )
 # Any other unknown column is refused, because it may be a misspelled limit.
 _IGNORED_COLUMNS = ("comment", "comments", "description", "note", "notes", "remarks")
@@ -49,12 +50,14 @@ def _parse_rule(names: list[str], cells: list[str], numbers: NumberParser) -> Ru
         raise InvalidInputError(f"expected {len(names)} cells, got {len(cells)}")
     fields: dict[str, str | float] = {"type": "limit"}
     for name, text in zip(names, map(str.strip, cells), strict=False):
-        if text and name not in _IGNORED_COLUMNS:
+        if name in LIMIT_LABELS and text.lower() == "off":
+            fields[name] = "off"
+        elif text and name not in _IGNORED_COLUMNS:
             fields[name] = numbers.parse_number(name, text) if name in _NUMERIC_COLUMNS else text
     try:
         rule: Rule = msgspec.convert(fields, Rule, strict=False)
     except msgspec.ValidationError as error:
-        raise InvalidInputError(describe_validation_error(error)) from None
+        raise convert_decoding_error(error) from None
     # A forgotten cell or a row of totals would otherwise set limits for the whole fleet.
     selectors = [name for name in names if name in _SELECTOR_COLUMNS]
     if selectors and isinstance(rule, LimitRule | RateOfChangeRule) and not any(rule.scope):

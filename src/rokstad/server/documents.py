@@ -39,10 +39,13 @@ class DocumentHandle(Generic[_Document]):
 
         def edit_configuration(configuration: Configuration) -> Configuration:
             value = edit(self._decode_value(configuration.documents.get(self._key)))
-            documents = configuration.documents | {self._key: msgspec.msgpack.encode(value)}
-            return msgspec.structs.replace(configuration, documents=documents)
+            return self._store_value(configuration, value)
 
         await self._context.update_configuration(edit_configuration)
+
+    def _store_value(self, configuration: Configuration, value: _Document) -> Configuration:
+        documents = configuration.documents | {self._key: msgspec.msgpack.encode(value)}
+        return msgspec.structs.replace(configuration, documents=documents)
 
     def _decode_value(self, data: bytes | None) -> _Document:
         return self._type() if data is None else msgspec.msgpack.decode(data, type=self._type)

@@ -157,18 +157,17 @@ def _collect_alarms(service: AlarmService) -> Iterator[Metric]:
     pending = Counter({(channel.name,): 0 for channel in service.settings.get_value().channels})
     failing, dropped = pending.copy(), []
     for link, worker in service.workers.items():
-        if worker.state is None:
+        if not worker.is_loaded:
             continue
         for severity in SEVERITY_RANKS:
             active[link, severity] = unacknowledged[link, severity] = 0
-        for alarm in worker.open_alarms:
+        for alarm in (each for each in worker.committer.open_alarms if each.shelf is None):
             active[link, alarm.trigger.severity] += alarm.is_active
             unacknowledged[link, alarm.trigger.severity] += alarm.acknowledgement is None
-        log = worker.state.log
-        for channel_name, cursor in log.cursors.items():
-            pending[(channel_name,)] += log.committed_sequence - cursor
+        for channel_name, count in worker.notifier.count_pending_entries().items():
+            pending[(channel_name,)] += count
         failing.update((channel_name,) for channel_name in worker.notifier.failing_channels)
-        dropped.append(([link], log.dropped_notification_count))
+        dropped.append(([link], worker.state.log.dropped_notification_count))
     attempts = service.sender.counts.items()
     alarm_labels = ["link", "severity"]
     for name, description, labels, samples in (

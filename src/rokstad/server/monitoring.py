@@ -3,7 +3,8 @@
 from fastapi import APIRouter
 
 from rokstad.server.alarms.service import AlarmService
-from rokstad.server.api.alarms import create_alarm_router, create_rule_router
+from rokstad.server.api.alarm_rules import create_rule_router
+from rokstad.server.api.alarms import create_alarm_router
 from rokstad.server.api.integrations import create_channel_router, create_mqtt_router
 from rokstad.server.api.tokens import create_token_router
 from rokstad.server.clocks import ClockVoter
@@ -31,7 +32,7 @@ def create_monitoring(
     health = HealthReporter(context, collection, alarms, mqtt)
     routers = [
         create_alarm_router(context, delivery),
-        create_rule_router(alarms.settings, delivery),
+        create_rule_router(context, alarms.settings, delivery),
         create_channel_router(alarms, delivery),
         create_mqtt_router(mqtt.settings),
         create_token_router(context),

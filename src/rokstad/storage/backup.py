@@ -11,6 +11,7 @@ from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Record
 from rokstad.storage.archiver import read_unsealed_blocks
 from rokstad.storage.batches import unpack_records
+from rokstad.storage.blobs import BlobStore
 from rokstad.storage.checksums import open_stored_file
 from rokstad.storage.coverage import subtract_coverage, unpack_coverage
 from rokstad.storage.database import DATABASE_NAME, Database, copy_database
@@ -82,6 +83,8 @@ def merge_store(
         for link in store.archive.get_links():
             _remove_duplicates(store, link, source_names)
             store.rebuild_coverage(link)
+        damaged_blobs = BlobStore(destination).merge_blobs(source)
+        report.damage += [f"{path}: the digest does not match" for path in damaged_blobs]
         _merge_log(log_path, store, report)
     # A segment also lacks its index for a moment while it is installed or removed.
     unindexed_paths &= _find_unindexed_paths(source)

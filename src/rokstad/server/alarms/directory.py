@@ -2,48 +2,62 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Collection
 from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from rokstad.alarms.listing import merge_alarm_lists, merge_event_lists
-from rokstad.alarms.model import get_id_prefix
+from rokstad.alarms.listing import merge_alarm_lists
+from rokstad.alarms.log_query import LogPart, LogQuery, merge_log_parts, parse_log_cursor
+from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, get_id_prefix
+from rokstad.alarms.rules import Rule
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.selection import Selection
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.server.context import NodeContext
 
 CHANNEL = "alarms"
-_READ_TIMEOUT_SECONDS = 2.0
-_WRITE_TIMEOUT_SECONDS = 10.0
+# For a listing of alarms, which an owner has in memory.
+_LISTING_TIMEOUT_SECONDS = 2.0
+# For operations that write, or read the archive.
+_DISK_TIMEOUT_SECONDS = 10.0
 
 _Result = TypeVar("_Result")
 
 
 class ListAlarms(msgspec.Struct, tag=0):
-    """The result is an `AlarmList`."""
+    """The result is an `AlarmList`. With `ended_by`, it has only those that these rules cancel."""
 
     selection: Selection
     limit: int
-
-
-class ListEvents(msgspec.Struct, tag=1):
-    """The result is an `EventList`."""
-
-    selection: Selection
-    limit: int
+    ended_by: tuple[Rule, ...] | None = None
 
 
 class AcknowledgeAlarms(msgspec.Struct, tag=2):
-    """The result is a list of `AlarmView`."""
+    """The result is a list of `AlarmView` with their `AcknowledgementOutcome`."""
 
     alarm_ids: set[str]
     user: str
     comment: str
+    occurrence_counts: dict[str, int] = {}
 
 
-Operation = ListAlarms | ListEvents | AcknowledgeAlarms
+class ShelveAlarms(msgspec.Struct, tag=3):
+    """The result is a list of `AlarmView`. A duration of 0 unshelves."""
+
+    alarm_ids: set[str]
+    user: str
+    comment: str
+    duration_seconds: int
+
+
+class RecordOutage(msgspec.Struct, tag=4):
+    """Logs the events of an alarm that was raised while the link had no owner."""
+
+    events: list[AlarmEvent]
+
+
+Operation = ListAlarms | LogQuery | AcknowledgeAlarms | ShelveAlarms | RecordOutage
 
 
 class Request(msgspec.Struct):
@@ -51,7 +65,7 @@ class Request(msgspec.Struct):
 
     links: list[str]
     operation: Operation
-    version: Literal[1] = 1
+    version: Literal[2] = 2
 
 
 class Response(msgspec.Struct, Generic[_Result]):
@@ -77,27 +91,52 @@ class AlarmDirectory:
         return result
 
     async def list_events(
-        self, links: Collection[str], operation: ListEvents, *, is_partial: bool
+        self, links: Collection[str], query: LogQuery, *, is_partial: bool
     ) -> EventList:
-        """Return the logged events of `links`."""
-        parts, missing = await self._query_owners(links, operation, Response[EventList], is_partial)
-        result = merge_event_lists(parts, operation.limit)
+        """Return a page of the log of `links`."""
+        parts, missing = await self._query_owners(links, query, Response[LogPart], is_partial)
+        result = merge_log_parts(parts, query.limit)
         result.unavailable_links = missing
         return result
 
-    async def acknowledge_alarms(self, operation: AcknowledgeAlarms) -> list[AlarmView]:
-        """Return the alarms as acknowledged. The first acknowledgement of an alarm is kept."""
-        prefixes = {alarm_id.partition("-")[0] for alarm_id in operation.alarm_ids}
-        inventory = self._context.configuration.links
-        links = [link for link in inventory if get_id_prefix(link) in prefixes]
+    async def iterate_events(
+        self, links: Collection[str], query: LogQuery
+    ) -> AsyncIterator[EventList]:
+        """Yield every page of the log of `links`, newest first."""
+        while True:
+            yield (page := await self.list_events(links, query, is_partial=False))
+            if page.next_cursor is None:
+                return
+            query = msgspec.structs.replace(query, before=parse_log_cursor(page.next_cursor))
+
+    async def acknowledge_alarms(
+        self, operation: AcknowledgeAlarms
+    ) -> list[tuple[AlarmView, AcknowledgementOutcome]]:
+        """Return each alarm with its outcome. The first acknowledgement of an alarm is kept."""
+        response_type = Response[list[tuple[AlarmView, AcknowledgementOutcome]]]
+        links = self._find_links(operation.alarm_ids)
+        parts, _ = await self._query_owners(links, operation, response_type, False)
+        results = [result for part in parts for result in part]
+        _require_alarms(operation.alarm_ids, [alarm for alarm, _ in results], "alarm")
+        return results
+
+    async def shelve_alarms(self, operation: ShelveAlarms) -> list[AlarmView]:
+        """Return the alarms as shelved or unshelved."""
+        links = self._find_links(operation.alarm_ids)
         parts, _ = await self._query_owners(links, operation, Response[list[AlarmView]], False)
         alarms = [alarm for part in parts for alarm in part]
-        if unknown := operation.alarm_ids - {alarm.id for alarm in alarms}:
-            raise InvalidInputError(
-                f"no alarm has the id {min(unknown)!r}; "
-                f"{len(alarms)} of {len(operation.alarm_ids)} alarms are acknowledged"
-            )
+        _require_alarms(operation.alarm_ids, alarms, "open alarm")
         return alarms
+
+    async def record_outage(self, link: str, events: list[AlarmEvent]) -> None:
+        """Add `events`, which the channels have been sent, to the log of `link`."""
+        await self._query_owners([link], RecordOutage(events), Response[None], False)
+
+    def _find_links(self, alarm_ids: set[str]) -> list[str]:
+        prefixes = {alarm_id.partition("-")[0] for alarm_id in alarm_ids}
+        return [
+            link for link in self._context.configuration.links if get_id_prefix(link) in prefixes
+        ]
 
     async def _query_owners(
         self,
@@ -127,13 +166,21 @@ class AlarmDirectory:
         return [response.result for response in responses], missing
 
     async def _send_request(self, owner: str, request: Request) -> bytes | None:
-        is_write = isinstance(request.operation, AcknowledgeAlarms)
+        is_listing = isinstance(request.operation, ListAlarms)
         try:
             return await self._context.transport.send_request(
                 owner,
                 CHANNEL,
                 msgspec.msgpack.encode(request),
-                timeout_seconds=_WRITE_TIMEOUT_SECONDS if is_write else _READ_TIMEOUT_SECONDS,
+                timeout_seconds=_LISTING_TIMEOUT_SECONDS if is_listing else _DISK_TIMEOUT_SECONDS,
             )
         except UnavailableError:
             return None
+
+
+def _require_alarms(alarm_ids: set[str], alarms: list[AlarmView], noun: str) -> None:
+    if unknown := alarm_ids - {alarm.id for alarm in alarms}:
+        raise InvalidInputError(
+            f"no {noun} has the id {min(unknown)!r}; "
+            f"the request was applied to {len(alarms)} of {len(alarm_ids)} alarms"
+        )

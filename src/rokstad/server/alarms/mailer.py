@@ -33,7 +33,14 @@ _RELAY_TIMEOUT_SECONDS = WINDOW_SECONDS + SEND_TIMEOUT_SECONDS + 1
 class _Submission(msgspec.Struct):
     channel: EmailChannel
     digest: Digest
-    version: Literal[1] = 1
+    version: Literal[2] = 2
+
+
+class EmailResult(msgspec.Struct, frozen=True):
+    """The wait before a digest may be submitted again, or 0 if all but the deferred have it."""
+
+    delay_seconds: float = 0.0
+    deferred_recipients: list[str] = []
 
 
 class Mailer:
@@ -47,11 +54,11 @@ class Mailer:
     ) -> None:
         self._transport, self._sender, self._get_live_nodes = transport, sender, get_live_nodes
         self._rate_limits: dict[EmailChannel, EmailRateLimit] = {}
-        self._windows: dict[EmailChannel, tuple[list[Digest], asyncio.Task[str | None]]] = {}
+        self._windows: dict[EmailChannel, tuple[list[Digest], asyncio.Task[EmailResult | str]]] = {}
         transport.register_request_handler(_TRANSPORT_CHANNEL, self._handle_submission)
 
-    async def submit_digest(self, channel: EmailChannel, digest: Digest) -> float:
-        """Return 0 once `digest` is sent, or else the seconds after which to submit it again.
+    async def submit_digest(self, channel: EmailChannel, digest: Digest) -> EmailResult:
+        """Send `digest`, unless the rate limit delays it.
 
         If the relay fails, this node sends the email itself, or raises `NotificationError`.
         """
@@ -64,34 +71,33 @@ class Mailer:
                     msgspec.msgpack.encode(_Submission(channel, digest)),
                     timeout_seconds=_RELAY_TIMEOUT_SECONDS,
                 )
-                return msgspec.msgpack.decode(response, type=float)
+                return msgspec.msgpack.decode(response, type=EmailResult)
         return await self._join_window(channel, digest)
 
     async def _handle_submission(self, _peer: str, data: bytes) -> bytes:
         submission = msgspec.msgpack.decode(data, type=_Submission)
-        delay = await self._join_window(submission.channel, submission.digest)
-        return msgspec.msgpack.encode(delay)
+        result = await self._join_window(submission.channel, submission.digest)
+        return msgspec.msgpack.encode(result)
 
-    async def _join_window(self, channel: EmailChannel, digest: Digest) -> float:
+    async def _join_window(self, channel: EmailChannel, digest: Digest) -> EmailResult:
         if channel not in self._windows:
             limit = self._rate_limits.setdefault(channel, EmailRateLimit(channel.digest_seconds))
             if delay := limit.acquire_token(digest.urgency, now=time.monotonic()):
-                return delay
+                return EmailResult(delay)
             self._windows[channel] = [], asyncio.create_task(self._close_window(channel))
         digests, task = self._windows[channel]
         digests.append(digest)
         # The end of one link's ownership must not cancel the email of the others.
-        if error := await asyncio.shield(task):
-            raise NotificationError(error)
-        return 0.0
+        if isinstance(result := await asyncio.shield(task), str):
+            raise NotificationError(result)
+        return result
 
-    async def _close_window(self, channel: EmailChannel) -> str | None:
-        """Send the digests of the window that has just opened. Return the error, if any."""
+    async def _close_window(self, channel: EmailChannel) -> EmailResult | str:
+        """Send the digests of the window that has just opened. Return the result or the error."""
         await asyncio.sleep(WINDOW_SECONDS)
         digests, _ = self._windows.pop(channel)
         try:
-            await self._sender.send_email(channel, merge_digests(digests))
+            return EmailResult(0.0, await self._sender.send_email(channel, merge_digests(digests)))
         except NotificationError as error:
             self._rate_limits[channel].release_token(digests[0].urgency)
             return str(error)
-        return None

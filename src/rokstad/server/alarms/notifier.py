@@ -1,125 +1,269 @@
 """Delivery of a link's committed alarm events to each channel, in order and at least once."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+import contextlib
+import itertools
+import time
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
 
 import structlog
+from msgspec.structs import replace
 
 from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
 from rokstad.alarms.digest import create_digest, get_urgency
 from rokstad.alarms.event_log import EventLog
-from rokstad.alarms.model import AlarmEvent
+from rokstad.alarms.model import Alarm, AlarmEvent
+from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.alarms.views import create_event_view
-from rokstad.processes import run_until_first_result
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.alarms.mailer import Mailer
+from rokstad.server.alarms.mailer import EmailResult, Mailer
 from rokstad.server.alarms.senders import NotificationError, NotificationSender
 from rokstad.server.outbound import compute_retry_delay
 
+# The events of one webhook request.
 _MAX_WEBHOOK_EVENT_COUNT = 500
-# The events that follow a webhook request within this time share the next one.
+# The events that follow a webhook request within this time share the next, unless one is critical.
 _WEBHOOK_INTERVAL_SECONDS = 2.0
 
 _logger = structlog.get_logger()
 
 
-class LinkNotifier:
-    """One task per channel, so that a failing receiver delays no other."""
+@dataclass(frozen=True)
+class Outbox:
+    """A link's events and the means to send them. `request_commit` saves the cursors of `log`."""
 
-    def __init__(
-        self,
-        log: EventLog,
-        sender: NotificationSender,
-        mailer: Mailer,
-        group: asyncio.TaskGroup,
-        *,
-        get_sensors: Callable[[], Sequence[SensorInfo]],
-        request_commit: Callable[[], None],
-    ) -> None:
-        self._log, self._sender, self._mailer, self._group = log, sender, mailer, group
-        self._get_sensors, self._request_commit = get_sensors, request_commit
-        self._tasks: dict[Channel, asyncio.Task[None]] = {}
-        self._committed = asyncio.Event()
-        # The names of the channels whose current notification has failed more than once.
-        self.failing_channels: set[str] = set()
+    log: EventLog
+    sender: NotificationSender
+    mailer: Mailer
+    get_sensors: Callable[[], Sequence[SensorInfo]]
+    get_open_alarms: Callable[[], Iterable[Alarm]]
+    request_commit: Callable[[], None]
+    has_committed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class LinkNotifier:
+    """Tasks in `group` for each channel, so that a failing receiver delays no other."""
+
+    def __init__(self, outbox: Outbox, group: asyncio.TaskGroup) -> None:
+        self._outbox, self._group = outbox, group
+        self._followers: dict[Channel, _ChannelFollower] = {}
+
+    @property
+    def failing_channels(self) -> set[str]:
+        """The names of the channels for which a notification has failed more than once."""
+        return {channel.name for channel, each in self._followers.items() if each.is_failing}
+
+    def count_pending_entries(self) -> dict[str, int]:
+        """Return, by channel name, the log entries that its slowest recipient has not passed."""
+        log = self._outbox.log
+        return {
+            channel.name: log.committed_sequence
+            - min(log.cursors[key] for key in _list_cursor_keys(channel, log))
+            for channel in self._followers
+        }
 
     def set_channels(self, channels: Sequence[Channel]) -> None:
         """Follow `channels`. A changed channel keeps its unsent events and retries at once."""
-        if (names := {channel.name for channel in channels}) != self._log.cursors.keys():
-            self._log.set_channels(names)
-            self._request_commit()
-        for channel in self._tasks.keys() - channels:
-            self._tasks.pop(channel).cancel()
-            self.failing_channels.discard(channel.name)
-        for channel in channels - self._tasks.keys():
-            self._tasks[channel] = self._group.create_task(self._follow_log(channel))
+        log = self._outbox.log
+        keys = {key for channel in channels for key in _list_cursor_keys(channel, log)}
+        if keys != log.cursors.keys():
+            log.set_channels(keys)
+            self._outbox.request_commit()
+        for channel in self._followers.keys() - channels:
+            self._followers.pop(channel).cancel_tasks()
+        for channel in channels - self._followers.keys():
+            self._followers[channel] = _ChannelFollower(channel, self._outbox, self._group)
 
     def notify_commit(self) -> None:
         """Wake the tasks after events were committed."""
-        self._committed.set()
-        self._committed.clear()
+        self._outbox.has_committed.set()
+        self._outbox.has_committed.clear()
 
-    async def _follow_log(self, channel: Channel) -> None:
-        failure_count = 0
-        while channel in self._tasks:
-            if self._log.cursors[channel.name] >= self._log.committed_sequence:
-                await self._committed.wait()
+
+class _ChannelFollower:
+    """Sends one link's events and reminders to one channel.
+
+    A recipient that the SMTP server defers gets a cursor of its own in the log, and is left out of
+    the channel's emails until it has caught up. The others neither wait nor get a repeat.
+    """
+
+    def __init__(self, channel: Channel, outbox: Outbox, group: asyncio.TaskGroup) -> None:
+        self._channel, self._outbox, self._log = channel, outbox, outbox.log
+        self._has_deferral = asyncio.Event()
+        steps = [self._send_events, self._send_deferred_events]
+        self._failure_counts = dict.fromkeys(steps, 0)
+        self._tasks = [group.create_task(self._repeat_step(step)) for step in steps]
+        if channel.reminder_seconds:
+            self._tasks.append(group.create_task(self._send_reminders()))
+
+    @property
+    def is_failing(self) -> bool:
+        return max(self._failure_counts.values()) > 1
+
+    def cancel_tasks(self) -> None:
+        while self._tasks:
+            self._tasks.pop().cancel()
+
+    async def _repeat_step(self, step: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        while self._tasks:
+            try:
+                await step()
+                self._failure_counts[step] = 0
+            except NotificationError as error:
+                self._failure_counts[step] += 1
+                await self._wait_for_retry(error, self._failure_counts[step])
+
+    async def _wait_for_retry(self, error: NotificationError, failure_count: int) -> None:
+        name = self._channel.name
+        _logger.warning(
+            "notification_failed", channel=name, attempt=failure_count, error=str(error)
+        )
+        await asyncio.sleep(compute_retry_delay(failure_count))
+
+    async def _send_events(self) -> None:
+        channel, end = self._channel, self._log.committed_sequence
+        if not (events := self._select_events(self._log.cursors[channel.name])):
+            self._log.advance_cursor(channel.name, end)
+            await self._outbox.has_committed.wait()
+        elif isinstance(channel, WebhookChannel):
+            await self._send_webhook(channel, events)
+        else:
+            await self._send_email(channel, events)
+
+    async def _send_webhook(self, channel: WebhookChannel, events: list[AlarmEvent]) -> None:
+        batch = events[:_MAX_WEBHOOK_EVENT_COUNT]
+        await self._post_events(channel, batch)
+        self._log.advance_cursor(channel.name, batch[-1].sequence + 1)
+        self._outbox.request_commit()
+        if batch == events:
+            await self._pause_sending(_WEBHOOK_INTERVAL_SECONDS, batch[-1].sequence + 1, "warning")
+
+    async def _send_email(self, channel: EmailChannel, events: list[AlarmEvent]) -> None:
+        omitted = _get_deferred_recipients(channel, self._log).keys()
+        recipients = [each for each in channel.recipients if each not in omitted]
+        result, end = await self._mail_events(channel, recipients, events), events[-1].sequence + 1
+        if result.delay_seconds:
+            urgency = max(map(get_urgency, events), key=SEVERITY_RANKS.__getitem__)
+            return await self._pause_sending(result.delay_seconds, end, urgency)
+        for recipient in (*omitted, *result.deferred_recipients):
+            self._log.cursors.setdefault(_get_cursor_key(channel, recipient), events[0].sequence)
+            self._has_deferral.set()
+        self._log.advance_cursor(channel.name, end)
+        self._outbox.request_commit()
+
+    async def _send_deferred_events(self) -> None:
+        """Try once to bring each deferred recipient up to the channel's cursor."""
+        channel, log = self._channel, self._log
+        if not (deferred := _get_deferred_recipients(channel, log)):
+            await self._has_deferral.wait()
+            self._has_deferral.clear()
+            return await asyncio.sleep(compute_retry_delay(1))
+        assert isinstance(channel, EmailChannel)
+        errors, delays = [], []
+        for recipient, key in deferred.items():
+            end = log.cursors[channel.name]
+            events = [each for each in self._select_events(log.cursors[key]) if each.sequence < end]
+            try:
+                # The refusal of an email's only recipient is an error, not a deferral.
+                delays.append((await self._mail_events(channel, [recipient], events)).delay_seconds)
+            except NotificationError as error:
+                errors.append(error)
                 continue
+            if not delays[-1]:
+                log.advance_cursor(key, end)
+                if end >= log.cursors[channel.name]:
+                    del log.cursors[key]
+                self._outbox.request_commit()
+        if errors:
+            raise errors[0]
+        # A more urgent event may end the delay, so the rate limit is asked again meanwhile.
+        await asyncio.sleep(min(*delays, _WEBHOOK_INTERVAL_SECONDS))
+
+    async def _send_reminders(self) -> None:
+        interval = self._channel.reminder_seconds
+        while self._tasks:
+            due_time = get_next_reminder_time(interval, now=time.time())
+            await asyncio.sleep(due_time - time.time())
+            # A reminder that cannot be delivered is replaced by the next.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0.9 * interval):
+                    await self._deliver_reminders(due_time)
+            # The timer's clock may have run slightly ahead of the wall clock.
+            await asyncio.sleep(max(due_time - time.time(), 0) % interval)
+
+    async def _deliver_reminders(self, due_time: float) -> None:
+        channel, sensors = self._channel, self._outbox.get_sensors()
+        recipients = list(channel.recipients) if isinstance(channel, EmailChannel) else []
+        for attempt_count in itertools.count(1):
+            alarms = (
+                each
+                for each in self._outbox.get_open_alarms()
+                if channel.is_subscribed(each, sensors)
+            )
+            sequence = self._log.committed_sequence - 1
+            events = create_reminders(alarms, channel.reminder_seconds, sequence, now=due_time)
             try:
                 if isinstance(channel, WebhookChannel):
-                    await self._send_webhook(channel)
-                else:
-                    await self._send_email(channel)
-                failure_count = 0
+                    return await self._post_events(channel, events)
+                result = await self._mail_events(channel, recipients, events)
             except NotificationError as error:
-                failure_count += 1
-                _logger.warning(
-                    "notification_failed",
-                    channel=channel.name,
-                    attempt=failure_count,
-                    error=str(error),
-                )
-                if failure_count > 1:
-                    self.failing_channels.add(channel.name)
-                await asyncio.sleep(compute_retry_delay(failure_count))
+                await self._wait_for_retry(error, attempt_count)
+                continue
+            if not (result.delay_seconds or (recipients := result.deferred_recipients)):
+                return
+            await asyncio.sleep(result.delay_seconds or compute_retry_delay(attempt_count))
 
-    async def _send_webhook(self, channel: WebhookChannel) -> None:
-        end = self._log.committed_sequence
-        pending = self._select_events(channel, self._log.cursors[channel.name])
-        if batch := pending[:_MAX_WEBHOOK_EVENT_COUNT]:
-            views = [create_event_view(event, self._get_sensors()) for event in batch]
-            await self._sender.send_webhook(channel, views)
-            self._request_commit()
-        self.failing_channels.discard(channel.name)
-        is_complete = len(batch) == len(pending)
-        self._log.advance_cursor(channel.name, end if is_complete else batch[-1].sequence + 1)
-        if batch and is_complete:
-            await asyncio.sleep(_WEBHOOK_INTERVAL_SECONDS)
+    async def _post_events(self, channel: WebhookChannel, events: Sequence[AlarmEvent]) -> None:
+        views = [create_event_view(event, self._outbox.get_sensors()) for event in events]
+        for index in range(0, len(views), _MAX_WEBHOOK_EVENT_COUNT):
+            batch = views[index : index + _MAX_WEBHOOK_EVENT_COUNT]
+            await self._outbox.sender.send_webhook(channel, batch)
 
-    async def _send_email(self, channel: EmailChannel) -> None:
-        end = self._log.committed_sequence
-        if pending := self._select_events(channel, self._log.cursors[channel.name]):
-            digest = create_digest(pending, self._get_sensors())
-            delay = await self._mailer.submit_digest(channel, digest)
-            self.failing_channels.discard(channel.name)
-            if delay:
-                escalation = self._wait_for_higher_urgency(channel, end, digest.urgency)
-                return await run_until_first_result(asyncio.sleep(delay), escalation)
-            self._request_commit()
-        self._log.advance_cursor(channel.name, end)
+    async def _mail_events(
+        self, channel: EmailChannel, recipients: Sequence[str], events: Sequence[AlarmEvent]
+    ) -> EmailResult:
+        if not (recipients and events):
+            return EmailResult()
+        digest = create_digest(events, self._outbox.get_sensors())
+        addressed = replace(channel, recipients=tuple(recipients))
+        return await self._outbox.mailer.submit_digest(addressed, digest)
 
-    async def _wait_for_higher_urgency(
-        self, channel: EmailChannel, start: int, urgency: Severity
-    ) -> None:
-        while all(
-            SEVERITY_RANKS[get_urgency(event)] <= SEVERITY_RANKS[urgency]
-            for event in self._select_events(channel, start)
-        ):
-            start = self._log.committed_sequence
-            await self._committed.wait()
+    async def _pause_sending(self, seconds: float, start: int, urgency: Severity) -> None:
+        """Wait for `seconds`, or until an event from `start` is more urgent than `urgency`."""
+        self._failure_counts[self._send_events] = 0
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                while all(
+                    SEVERITY_RANKS[get_urgency(event)] <= SEVERITY_RANKS[urgency]
+                    for event in self._select_events(start)
+                ):
+                    start = self._log.committed_sequence
+                    await self._outbox.has_committed.wait()
 
-    def _select_events(self, channel: Channel, start: int) -> list[AlarmEvent]:
-        """Return the committed events from sequence number `start` that `channel` subscribes to."""
-        sensors, events = self._get_sensors(), self._log.get_committed_events(start)
-        return [event for event in events if channel.is_subscribed(event.alarm, sensors)]
+    def _select_events(self, start: int) -> list[AlarmEvent]:
+        """Return the committed events from sequence number `start` that the channel gets."""
+        sensors = self._outbox.get_sensors()
+        return [
+            event
+            for event in self._log.get_committed_events(start)
+            if not event.is_silent and self._channel.is_subscribed(event.alarm, sensors)
+        ]
+
+
+def _get_cursor_key(channel: Channel, recipient: str) -> str:
+    return f"{channel.name} {recipient}"
+
+
+def _get_deferred_recipients(channel: Channel, log: EventLog) -> dict[str, str]:
+    """Return the key of each recipient of `channel` that has a cursor of its own."""
+    recipients = channel.recipients if isinstance(channel, EmailChannel) else ()
+    return {
+        each: key for each in recipients if (key := _get_cursor_key(channel, each)) in log.cursors
+    }
+
+
+def _list_cursor_keys(channel: Channel, log: EventLog) -> list[str]:
+    return [channel.name, *_get_deferred_recipients(channel, log).values()]

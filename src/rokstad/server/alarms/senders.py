@@ -69,8 +69,8 @@ class NotificationSender:
             if not response.is_success:
                 raise NotificationError(f"the webhook returned status {response.status_code}")
 
-    async def send_email(self, channel: EmailChannel, digest: Digest | None) -> None:
-        """Send `digest`. It is confirmed if the server accepts at least one recipient."""
+    async def send_email(self, channel: EmailChannel, digest: Digest | None) -> list[str]:
+        """Send `digest` to at least one recipient. Return those that the server has deferred."""
         async with self._track_attempt(channel):
             refused, _ = await aiosmtplib.send(
                 create_email(channel, digest, now=datetime.now(UTC)),
@@ -86,9 +86,11 @@ class NotificationSender:
                 timeout=SEND_TIMEOUT_SECONDS,
             )
         if refused:
-            # A retry would repeat the message to the other recipients without end.
-            _logger.error("email_recipients_refused", channel=channel.name, refused=list(refused))
+            codes = {recipient: response.code for recipient, response in refused.items()}
+            _logger.error("email_recipients_refused", channel=channel.name, refused=codes)
             self.counts[channel.name, "recipient_refused"] += len(refused)
+        # RFC 5321, 4.2.1: a request that failed with a 5yz code should not be repeated.
+        return [recipient for recipient, response in refused.items() if response.code // 100 != 5]
 
     @contextlib.asynccontextmanager
     async def _track_attempt(self, channel: Channel) -> AsyncIterator[None]:

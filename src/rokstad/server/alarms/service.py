@@ -1,32 +1,37 @@
 """The owner's side of the alarms: a worker per owned link, and answers to other nodes."""
 
+import asyncio
 import time
 from collections.abc import Iterable
 
 import msgspec
 
-from rokstad.alarms.listing import list_alarms, list_events
-from rokstad.alarms.model import Acknowledgement, Condition
-from rokstad.alarms.views import create_alarm_view
+from rokstad.alarms.listing import list_alarms
+from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
+from rokstad.alarms.model import Acknowledgement, Condition, Shelf
+from rokstad.alarms.views import AlarmList, create_alarm_view
 from rokstad.cluster.actions import OperatorAction
 from rokstad.cluster.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.errors import UnavailableError
+from rokstad.processes import run_concurrently
+from rokstad.server.alarms.archive import LogArchive
 from rokstad.server.alarms.directory import (
     CHANNEL,
     AcknowledgeAlarms,
     ListAlarms,
-    ListEvents,
+    RecordOutage,
     Request,
     Response,
+    ShelveAlarms,
 )
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.senders import NotificationSender
-from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.alarms.worker import ConditionSource, LinkWorker
+from rokstad.server.alarms.settings import AlarmSettingsHandle
+from rokstad.server.alarms.watchdog import LinkWatchdog
+from rokstad.server.alarms.worker import ConditionSource, LinkWorker, WorkerResources
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
-from rokstad.server.documents import DocumentHandle
 from rokstad.server.link_tasks import LinkTasks
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Request)
@@ -38,19 +43,27 @@ class AlarmService:
     def __init__(
         self, context: NodeContext, collection: CollectionService, delivery: DeliveryService
     ) -> None:
-        self.settings = DocumentHandle(context, "alarms", AlarmSettings)
+        self.settings = AlarmSettingsHandle(context)
         self.sender = NotificationSender()
-        self._mailer = Mailer(context.transport, self.sender, lambda: context.live_nodes)
+        mailer = Mailer(context.transport, self.sender, lambda: context.live_nodes)
         self.workers: dict[str, LinkWorker] = {}
         self._sources: dict[Condition, ConditionSource] = {}
         self._context, self._collection, self._delivery = context, collection, delivery
+        self._archive = LogArchive(context)
+        self._resources = WorkerResources(
+            context, collection, self.settings, self.sender, mailer, self._archive, self._sources
+        )
+        self._watchdog = LinkWatchdog(
+            context, self.settings, self.sender, mailer, self._get_served_links
+        )
+        context.add_listener(self._wake_workers)
         self._tasks = LinkTasks(collection, self._run_worker)
         collection.add_listener(self._handle_event)
         context.transport.register_request_handler(CHANNEL, self._handle_request)
 
     async def run(self) -> None:
         """Run the workers until cancelled."""
-        await self._tasks.run()
+        await run_concurrently(self._tasks.run(), self._archive.run(), self._watchdog.run())
 
     def add_condition_source(self, condition: Condition, get_findings: ConditionSource) -> None:
         """Poll `get_findings`, the only source of `condition`, for each owned link."""
@@ -61,13 +74,20 @@ class AlarmService:
         """Log `action` on a majority of the replicas of `link`, which this node must own."""
         if link not in (workers := self._find_current_workers([link])):
             raise UnavailableError(f"{self._context.name} does not serve the alarms of {link!r}")
-        await workers[link].record_action(action)
+        workers[link].state.log.append_action(action)
+        await workers[link].committer.commit_state()
+
+    def _wake_workers(self) -> None:
+        for worker in self.workers.values():
+            worker.request_step()
+
+    def _get_served_links(self) -> dict[str, str]:
+        workers = self._find_current_workers(self.workers)
+        return {link: worker.committer.action_id for link, worker in workers.items()}
 
     def _handle_event(self, event: LinkEvent) -> None:
         if isinstance(event, OwnershipStarted):
-            self.workers[event.link] = LinkWorker(
-                self._context, self._collection, event.owned, self._sources
-            )
+            self.workers[event.link] = LinkWorker(self._resources, event.owned)
         elif isinstance(event, OwnershipEnded):
             self.workers.pop(event.link, None)
         elif worker := self.workers.get(event.link):
@@ -75,37 +95,72 @@ class AlarmService:
 
     async def _run_worker(self, owned: OwnedLink) -> None:
         get_second = self._delivery.served.links[owned.link].estimate_second
-        worker = self.workers[owned.link]
-        await worker.run(self.sender, self._mailer, self.settings.get_value, get_second)
+        await self.workers[owned.link].run(get_second)
 
     async def _handle_request(self, peer: str, data: bytes) -> bytes:
         request = _REQUEST_DECODER.decode(data)
-        workers = self._find_current_workers(request.links)
-        inventory = self._context.configuration.links
-        result: object
-        match request.operation:
-            case ListAlarms(selection, limit):
-                alarms = {link: worker.open_alarms for link, worker in workers.items()}
-                result = alarm_list = list_alarms(alarms, inventory, selection, limit)
-                for worker in workers.values():
-                    alarm_list.failing_channels += worker.notifier.failing_channels
-            case ListEvents(selection, limit):
-                events = {
-                    link: worker.state.log.get_committed_events()
-                    for link, worker in workers.items()
-                    if worker.state is not None
-                }
-                result = list_events(events, inventory, selection, limit)
-            case AcknowledgeAlarms(alarm_ids, user, comment):
-                acknowledgement = Acknowledgement(user, time.time(), comment)
-                result = [
-                    create_alarm_view(alarm, inventory[link])
-                    for link, worker in workers.items()
-                    if self.workers.get(link) is worker
-                    for alarm in await worker.acknowledge_alarms(alarm_ids, acknowledgement)
-                ]
+        workers, operation = self._find_current_workers(request.links), request.operation
+        result: object = None
+        if isinstance(operation, ListAlarms):
+            result = await self._list_alarms(workers, operation)
+        elif isinstance(operation, LogQuery):
+            result = await self._query_log(workers, operation)
+        elif isinstance(operation, RecordOutage):
+            for worker in workers.values():
+                worker.state.table.add_notified_events(operation.events)
+                await worker.committer.commit_state()
+        else:
+            result = [
+                each
+                for link, worker in workers.items()
+                if self.workers.get(link) is worker
+                for each in await self._apply_response(link, worker, operation)
+            ]
         links = [link for link, worker in workers.items() if self.workers.get(link) is worker]
         return msgspec.msgpack.encode(Response(links, result))
+
+    async def _list_alarms(
+        self, workers: dict[str, LinkWorker], operation: ListAlarms
+    ) -> AlarmList:
+        alarms = {link: worker.committer.open_alarms for link, worker in workers.items()}
+        for link, worker in workers.items():
+            if operation.ended_by is not None and alarms[link]:
+                update = await worker.prepare_update(operation.ended_by)
+                alarms[link] = update.find_ending_alarms(alarms[link])
+        inventory = self._context.configuration.links
+        result = list_alarms(alarms, inventory, operation.selection, operation.limit)
+        for worker in workers.values():
+            result.failing_channels += worker.notifier.failing_channels
+        return result
+
+    async def _query_log(self, workers: dict[str, LinkWorker], query: LogQuery) -> LogPart:
+        scan, inventory, segments = LogScan(query), self._context.configuration.links, []
+        for link, worker in workers.items():
+            scan.add_entries(worker.list_recent_entries(), inventory[link])
+            segments += [(link, segment) for segment in worker.list_segments()]
+            await asyncio.sleep(0)
+        for link, segment in sorted(segments, key=lambda item: -item[1].times["recorded"][1]):
+            if scan.needs_segment(segment):
+                scan.add_entries(
+                    await self._archive.read_segment(link, segment.digest), inventory[link]
+                )
+        return await asyncio.to_thread(scan.create_part)
+
+    async def _apply_response(
+        self, link: str, worker: LinkWorker, operation: AcknowledgeAlarms | ShelveAlarms
+    ) -> list[object]:
+        table, sensors = worker.state.table, self._context.configuration.links[link]
+        response = Acknowledgement(operation.user, time.time(), operation.comment)
+        if isinstance(operation, ShelveAlarms):
+            shelf = Shelf(response, response.wall_time + operation.duration_seconds)
+            alarms = table.shelve_alarms(operation.alarm_ids, shelf)
+            await worker.committer.commit_state()
+            return [create_alarm_view(alarm, sensors) for alarm in alarms]
+        results = table.acknowledge_alarms(
+            operation.alarm_ids, response, operation.occurrence_counts
+        )
+        await worker.committer.commit_acknowledgements()
+        return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]
 
     def _find_current_workers(self, links: Iterable[str]) -> dict[str, LinkWorker]:
         """Return the loaded workers among `links`, except those that may have been replaced."""
@@ -114,6 +169,6 @@ class AlarmService:
             link: worker
             for link in links
             if (worker := self.workers.get(link))
-            and worker.state is not None
+            and worker.is_loaded
             and placements[link].is_quorum(self._collection.get_reachable_replicas(link))
         }

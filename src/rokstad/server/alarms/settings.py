@@ -1,14 +1,26 @@
 """The alarm rules and notification channels in the cluster's configuration."""
 
-from collections.abc import Iterable
-from typing import TypeVar
+import time
+from collections.abc import Iterable, Iterator
+from itertools import chain
+from typing import Literal
+
+import structlog
+from msgspec.structs import replace
 
 from rokstad.alarms.channels import Channel
+from rokstad.alarms.exemptions import list_exemptions, make_exemptions_explicit
+from rokstad.alarms.rule_edits import RuleEdit, list_rule_actions
+from rokstad.alarms.rule_effects import check_rule_change
 from rokstad.alarms.rules import DEFAULT_RULES, Rule
+from rokstad.cluster.actions import record_actions
+from rokstad.cluster.configuration import Configuration, Inventory
 from rokstad.errors import InvalidInputError
-from rokstad.server.documents import Document
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.context import NodeContext
+from rokstad.server.documents import Document, DocumentHandle
 
-_Named = TypeVar("_Named", bound=Rule | Channel)
+_logger = structlog.get_logger()
 
 
 class AlarmSettings(Document, frozen=True):
@@ -16,17 +28,65 @@ class AlarmSettings(Document, frozen=True):
 
     rules: tuple[Rule, ...] = DEFAULT_RULES
     channels: tuple[Channel, ...] = ()
+    # In version 1, a rule inherited no limit from a broader one.
+    version: Literal[1, 2] = 2  # type: ignore[assignment]
+
+    def upgrade_rules(self, inventory: Inventory) -> tuple[Rule, ...]:
+        """Return rules of the current version that have the effect of `rules` on `inventory`."""
+        if self.version == 1:
+            return make_exemptions_explicit(self.rules, iterate_sensors(inventory))
+        return self.rules
 
 
-def find_by_name(items: Iterable[_Named], name: str, noun: str) -> _Named:
-    """Return the rule or channel called `name`, or raise `InvalidInputError`."""
-    for item in items:
-        if item.name == name:
-            return item
-    raise InvalidInputError(f"no {noun} has the name {name[:80]!r}")
+class AlarmSettingsHandle(DocumentHandle[AlarmSettings]):
+    """Access to the settings. Read and change the rules only through its own methods."""
+
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context, "alarms", AlarmSettings)
+        self._rules: tuple[Rule, ...] = ()
+        self._rule_inputs: tuple[AlarmSettings, str] | None = None
+
+    def get_rules(self) -> tuple[Rule, ...]:
+        """Return the rules. They are the same object for as long as they are unchanged."""
+        settings, configuration = self.get_value(), self._context.configuration
+        if (inputs := (settings, configuration.inventory_digest)) != self._rule_inputs:
+            self._rule_inputs, rules = inputs, settings.upgrade_rules(configuration.links)
+            if rules != self._rules:
+                self._rules = rules
+                if rules != settings.rules:
+                    for exemption in list_exemptions(rules, iterate_sensors(configuration.links)):
+                        _logger.warning("alarm_limit_switched_off", message=exemption.message)
+        return self._rules
+
+    async def edit_rules(self, edit: RuleEdit, user: str) -> None:
+        """Validate `edit` against the newest configuration, and commit it with its log entries."""
+        now = time.time()
+
+        def edit_configuration(configuration: Configuration) -> Configuration:
+            settings = self._decode_value(configuration.documents.get(self._key))
+            old_rules = settings.upgrade_rules(configuration.links)
+            new_rules = edit.apply_to(old_rules)
+            check_rule_change(old_rules, new_rules, iterate_sensors(configuration.links))
+            edited = self._store_value(configuration, replace(settings, rules=new_rules, version=2))
+            return record_actions(edited, list_rule_actions(old_rules, new_rules, user, now=now))
+
+        await self._context.update_configuration(edit_configuration)
 
 
-def remove_by_name(items: tuple[_Named, ...], name: str, noun: str) -> tuple[_Named, ...]:
-    """Return `items` without the one called `name`, which must exist."""
-    removed = find_by_name(items, name, noun)
-    return tuple(item for item in items if item is not removed)
+def iterate_sensors(inventory: Inventory) -> Iterator[SensorInfo]:
+    """Yield the installations of all links."""
+    return chain.from_iterable(inventory.values())
+
+
+def find_channel(channels: Iterable[Channel], name: str) -> Channel:
+    """Return the channel called `name`, or raise `InvalidInputError`."""
+    for channel in channels:
+        if channel.name == name:
+            return channel
+    raise InvalidInputError(f"no channel has the name {name[:80]!r}")
+
+
+def remove_channel(channels: tuple[Channel, ...], name: str) -> tuple[Channel, ...]:
+    """Return `channels` without the one called `name`, which must exist."""
+    removed = find_channel(channels, name)
+    return tuple(channel for channel in channels if channel is not removed)

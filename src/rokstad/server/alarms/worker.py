@@ -2,41 +2,49 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from functools import partial
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
 
 import structlog
 
-from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.findings import Finding
-from rokstad.alarms.model import Acknowledgement, Alarm, AlarmEvent, Condition
-from rokstad.alarms.monitor import LinkMonitor, SensorRange
-from rokstad.alarms.rules import find_matched_scopes
-from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState, encode_page
+from rokstad.alarms.model import (
+    ActionEvent,
+    AlarmEvent,
+    Condition,
+    LogEntry,
+)
+from rokstad.alarms.monitor import LinkMonitor
+from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.rules import Rule, find_matched_scopes
+from rokstad.alarms.segments import Segment, list_segments
+from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.views import create_event_view
-from rokstad.cluster.actions import OperatorAction, get_queued_actions, list_later_actions
+from rokstad.cluster.actions import get_queued_actions, list_later_actions
 from rokstad.cluster.events import LinkEvent, OwnedLink, RecordsCommitted
 from rokstad.errors import UnavailableError
 from rokstad.processes import wait_for_event
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, Record, StateRecord
+from rokstad.server.alarms.archive import LogArchive
+from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.mailer import Mailer
-from rokstad.server.alarms.notifier import LinkNotifier
+from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
-from rokstad.server.alarms.settings import AlarmSettings
+from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
-from rokstad.server.link_tasks import write_owned_state
+from rokstad.storage.coverage import SensorRange
+from rokstad.storage.summary import get_horizon
 
 # The period of evaluation while no limit or rate-of-change rule asks for each block at once.
 _TICK_SECONDS = 2.0
-# Without events, a checkpoint only bounds the readings that a successor evaluates again.
-_CHECKPOINT_SECONDS = 30.0
-# A new peak or start of an open alarm causes no event, and becomes visible after this delay.
-_REVISION_DELAY_SECONDS = 2.0
 # A bare majority may never recover and confirm the state, so the wait is bounded.
 _VOUCH_TIMEOUT_SECONDS = 3.0
+# The stored readings that one step evaluates.
 _MAX_CATCH_UP_READINGS = 200_000
+# Beyond this queue length, records are read from the store instead.
 _MAX_QUEUED_RECORDS = 2000
 
 # Returns all current findings of a condition on a link, or None while they are unknown.
@@ -45,32 +53,33 @@ ConditionSource = Callable[[OwnedLink], Iterable[Finding] | None]
 _logger = structlog.get_logger()
 
 
+@dataclass(frozen=True)
+class WorkerResources:
+    """What the workers of a node share."""
+
+    context: NodeContext
+    collection: CollectionService
+    settings: AlarmSettingsHandle
+    sender: NotificationSender
+    mailer: Mailer
+    archive: LogArchive
+    sources: Mapping[Condition, ConditionSource]
+
+
 class LinkWorker:
-    """Feeds the monitor and replicates its state.
+    """Feeds the monitor. `state`, `committer` and `notifier` are unset until `is_loaded`."""
 
-    `state` is None, and `notifier` is unset, until the state is loaded.
-    `open_alarms` is as of the last commit, so nobody sees an alarm that a failover could revert.
-    """
-
-    def __init__(
-        self,
-        context: NodeContext,
-        collection: CollectionService,
-        owned: OwnedLink,
-        sources: Mapping[Condition, ConditionSource],
-    ) -> None:
-        self._sources = sources
-        self.state: LinkAlarmState | None = None
-        self.open_alarms: list[Alarm] = []
-        self._context, self._collection = context, collection
+    def __init__(self, resources: WorkerResources, owned: OwnedLink) -> None:
+        self.is_loaded = False
+        self._resources, self._context = resources, resources.context
         self._owned, self._link = owned, owned.link
         self._records: list[Record] = []
         self._is_behind = self._has_value_rules = True
-        self._commit_deadline = time.monotonic() + _CHECKPOINT_SECONDS
-        self._commit_lock = asyncio.Lock()
-        self._checkpoint = b""
-        self._acknowledgements = AcknowledgementSet(owned.epoch)
         self._wakeup = asyncio.Event()
+
+    def request_step(self) -> None:
+        """Evaluate at once, for example because the configuration has changed."""
+        self._wakeup.set()
 
     def handle_event(self, event: LinkEvent) -> None:
         """Queue the records of `event`, or note that they must be found in the summary."""
@@ -82,76 +91,84 @@ class LinkWorker:
             if self._has_value_rules:
                 self._wakeup.set()
 
-    async def run(
-        self,
-        sender: NotificationSender,
-        mailer: Mailer,
-        get_settings: Callable[[], AlarmSettings],
-        get_second: Callable[[], int],
-    ) -> None:
+    async def run(self, get_second: Callable[[], int]) -> None:
         """Evaluate, commit and notify until cancelled."""
-        state = await self._load_state()
-        sensors, settings = self._get_sensors(), get_settings()
-        max_age, starts = self._context.configuration.max_age, self._owned.summary.series_starts
+        resources, owned, settings = self._resources, self._owned, self._resources.settings
+        state = self.state = await self._load_state()
+        self.committer = StateCommitter(resources.collection, owned, state, self._announce_entries)
+        sensors, rules = self._get_sensors(), settings.get_rules()
         monitor = LinkMonitor(
-            state, sensors, settings.rules, max_age=max_age, series_starts=starts, now=time.time()
+            await self.prepare_update(rules),
+            max_age=self._context.configuration.max_age,
+            series_starts=owned.summary.series_starts,
+            now=time.time(),
+        )
+        outbox = Outbox(
+            state.log,
+            resources.sender,
+            resources.mailer,
+            get_sensors=self._get_sensors,
+            get_open_alarms=lambda: self.committer.open_alarms,
+            request_commit=self._request_commit,
         )
         async with asyncio.TaskGroup() as group:
-            notifier = self.notifier = LinkNotifier(
-                state.log,
-                sender,
-                mailer,
-                group,
-                get_sensors=self._get_sensors,
-                request_commit=self._request_commit,
-            )
-            notifier.set_channels(settings.channels)
-            self.state, self.open_alarms = state, state.table.get_open_alarms()
+            group.create_task(self.committer.archive_log(resources.archive))
+            self.notifier, self.is_loaded = LinkNotifier(outbox, group), True
             while True:
+                self.notifier.set_channels(settings.get_value().channels)
                 try:
-                    if sensors is not self._get_sensors() or settings is not get_settings():
-                        sensors, settings = self._get_sensors(), get_settings()
-                        starts = self._owned.summary.series_starts
-                        monitor.set_rules(
-                            sensors, settings.rules, series_starts=starts, now=time.time()
+                    if sensors is not self._get_sensors() or rules is not settings.get_rules():
+                        sensors, rules = self._get_sensors(), settings.get_rules()
+                        update = await self.prepare_update(rules)
+                        monitor.apply_update(
+                            update, series_starts=owned.summary.series_starts, now=time.time()
                         )
-                        notifier.set_channels(settings.channels)
                         # A successor must not apply the new rules to readings already evaluated.
-                        await self._commit_state(state)
-                    self._has_value_rules = monitor.has_value_rules
-                    if await self._evaluate_queue(monitor):
-                        has_time = self._owned.second is not None
-                        monitor.check_timeouts(get_second(), now=time.time(), is_link_time=has_time)
-                    self._apply_findings(monitor)
-                    self._copy_actions(state)
-                    self._acknowledgements.restore_acknowledgements(state)
-                    if self._is_commit_due(state):
-                        await self._commit_state(state)
+                        await self.committer.commit_state()
+                    await self._run_step(monitor, get_second)
                 except UnavailableError as error:
                     _logger.warning("alarm_evaluation_delayed", link=self._link, error=str(error))
                     self._is_behind = True
                 await wait_for_event(self._wakeup, _TICK_SECONDS)
 
-    async def acknowledge_alarms(
-        self, alarm_ids: Collection[str], acknowledgement: Acknowledgement
-    ) -> list[Alarm]:
-        """Acknowledge on a majority, and return the known alarms among `alarm_ids`."""
-        assert self.state is not None
-        self.state.table.acknowledge_alarms(alarm_ids, acknowledgement)
-        await self._commit_acknowledgements(self.state)
-        await self._commit_state(self.state)
-        logged = [event.alarm for event in self.state.log.get_committed_events()]
-        known = {alarm.id: alarm for alarm in logged + self.open_alarms if alarm.id in alarm_ids}
-        return list(known.values())
+    async def prepare_update(self, rules: Sequence[Rule]) -> RuleUpdate:
+        """Return the update to `rules` and the current inventory, with the newest readings."""
+        update = RuleUpdate(self.state, self._get_sensors(), rules)
+        ranges = list(update.find_newest_ranges())
+        # A damaged block must not keep new rules from taking effect.
+        with suppress(UnavailableError):
+            update.set_newest_blocks(await self._read_blocks(ranges, _count_readings(ranges)))
+        return update
 
-    async def record_action(self, action: OperatorAction) -> None:
-        """Log `action` on a majority."""
-        assert self.state is not None
-        self.state.log.append_action(action)
-        await self._commit_state(self.state)
+    def list_recent_entries(self) -> list[LogEntry]:
+        """Return the log entries in memory, with the actions that are still on their way to it."""
+        queue = get_queued_actions(self._context.configuration)
+        actions = list_later_actions(queue, self.committer.action_id)
+        return [
+            *self.state.log.get_committed_entries(),
+            *(ActionEvent(0, each) for each in actions),
+        ]
+
+    def list_segments(self) -> list[Segment]:
+        """Return the segments of the log that have not expired."""
+        summary = self._owned.summary
+        horizon = get_horizon(summary)
+        return [
+            each for each in list_segments(summary.states.values()) if not each.is_expired(horizon)
+        ]
+
+    async def _run_step(self, monitor: LinkMonitor, get_second: Callable[[], int]) -> None:
+        self.state.table.expire_shelves(now=time.time())
+        if await self._evaluate_queue(monitor):
+            has_time = self._owned.second is not None
+            monitor.check_timeouts(get_second(), now=time.time(), is_link_time=has_time)
+        self._apply_findings(monitor)
+        self._copy_actions(self.state)
+        self.committer.acknowledgements.restore_acknowledgements(self.state)
+        await self.committer.commit_if_due()
 
     def _apply_findings(self, monitor: LinkMonitor) -> None:
-        for condition, get_findings in self._sources.items():
+        for condition, get_findings in self._resources.sources.items():
             if (findings := get_findings(self._owned)) is not None:
                 monitor.apply_findings(condition, findings, now=time.time())
 
@@ -181,7 +198,7 @@ class LinkWorker:
         if self._is_behind:
             records += self._owned.summary.states.values()
         states = [record for record in records if isinstance(record, StateRecord)]
-        self._acknowledgements.merge_records(states)
+        self.committer.acknowledgements.merge_records(states)
         monitor.observe_drift(states, epoch_number=self._owned.epoch.number, now=time.time())
         blocks = [record for record in records if isinstance(record, Block)]
         if self._is_behind:
@@ -205,42 +222,9 @@ class LinkWorker:
         read_blocks = self._context.store.read_blocks
         return await asyncio.to_thread(read_blocks, self._link, ranges, max_readings)
 
-    def _is_commit_due(self, state: LinkAlarmState) -> bool:
-        now = time.monotonic()
-        if state.table.get_open_alarms() != self.open_alarms:
-            self._commit_deadline = min(self._commit_deadline, now + _REVISION_DELAY_SECONDS)
-        has_events = state.log.committed_sequence < state.log.next_sequence
-        return has_events or now >= self._commit_deadline
-
-    async def _commit_acknowledgements(self, state: LinkAlarmState) -> None:
-        saved, owned = self._acknowledgements, self._owned
-        saved.merge_records(owned.summary.states.values())
-        saved.add_alarms(state.table.get_alarms())
-        # Unless a recovered majority vouches, the keys of other epochs may have newer values.
-        obsolete_keys = set(saved.merged_keys) if owned.is_vouched else set()
-        await write_owned_state(self._collection, owned, saved.key, saved.encode_value())
-        for key in sorted(obsolete_keys):
-            await write_owned_state(self._collection, owned, key, b"")
-            saved.merged_keys.discard(key)
-
-    async def _commit_state(self, state: LinkAlarmState) -> None:
-        log, write_state = state.log, partial(write_owned_state, self._collection, self._owned)
-        async with self._commit_lock:
-            self._commit_deadline = time.monotonic() + _CHECKPOINT_SECONDS
-            checkpoint, sequence = state.encode_checkpoint(), log.next_sequence
-            open_alarms = state.table.get_open_alarms()
-            if checkpoint != self._checkpoint:
-                await write_state(CHECKPOINT_KEY, checkpoint)
-            self._checkpoint, self.open_alarms = checkpoint, open_alarms
-            first_sequence, log.committed_sequence = log.committed_sequence, sequence
-            self.notifier.notify_commit()
-            self._log_events(log.get_committed_events(first_sequence))
-            while page := log.get_next_page():
-                await write_state(*encode_page(*page))
-                log.confirm_page(*page)
-
-    def _log_events(self, events: list[AlarmEvent]) -> None:
-        for event in events:
+    def _announce_entries(self, entries: Sequence[LogEntry]) -> None:
+        self.notifier.notify_commit()
+        for event in (each for each in entries if isinstance(each, AlarmEvent)):
             alarm = create_event_view(event, self._get_sensors()).alarm
             _logger.info(
                 f"alarm_{event.type}",
@@ -253,7 +237,7 @@ class LinkWorker:
             )
 
     def _request_commit(self) -> None:
-        self._commit_deadline = time.monotonic()
+        self.committer.request_commit()
         self._wakeup.set()
 
     def _get_sensors(self) -> Sequence[SensorInfo]:

@@ -1,48 +1,61 @@
-"""The routes of alarms, their log and their rules."""
+"""The routes of alarms and their log."""
 
-from typing import Annotated
+from collections.abc import AsyncGenerator
+from typing import Annotated, Literal
 
-import msgspec
-import structlog
-from fastapi import APIRouter, Query, Request, Response, status
+from fastapi import APIRouter, Query, Response
 from msgspec.structs import replace
 from pydantic import BaseModel, ConfigDict, Field
 
-from rokstad.alarms.model import MAX_ACKNOWLEDGED_COUNT, MAX_LISTED_COUNT
-from rokstad.alarms.rules import Rule, find_effective_rules, put_rules, validate_selectors
+from rokstad.alarms.log_export import format_log_header, format_log_page
+from rokstad.alarms.log_query import LogQuery, parse_log_cursor
+from rokstad.alarms.model import MAX_ACKNOWLEDGED_COUNT, MAX_LISTED_COUNT, MAX_SHELF_SECONDS
+from rokstad.alarms.segments import Clock
 from rokstad.alarms.views import AlarmList, EventList
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.text import CsvDialect
+from rokstad.delivery.times import parse_time_range
 from rokstad.server.alarms.directory import (
     AcknowledgeAlarms,
     AlarmDirectory,
     ListAlarms,
-    ListEvents,
+    ShelveAlarms,
 )
-from rokstad.server.alarms.settings import AlarmSettings, remove_by_name
 from rokstad.server.api.authentication import Operator
-from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.limits import Quota
-from rokstad.server.api.parameters import LatestParameters
-from rokstad.server.api.responses import encode_json_response
+from rokstad.server.api.parameters import LatestParameters, RangeParameters
+from rokstad.server.api.responses import ChunkedResponse, encode_json_response
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
-from rokstad.server.documents import DocumentHandle
 
 MAX_CONCURRENT_LISTINGS = 64
 
-_RULE_BODY = JsonBody[Rule](Rule)
-_RULE_LIST_BODY = JsonBody[list[Rule]](Rule, is_list=True)
-_logger = structlog.get_logger()
-
 
 class ListingParameters(LatestParameters):
-    """Parameters of /alarms and /alarms/events."""
+    """Parameters of /alarms."""
 
     limit: int = Field(1000, ge=0, le=MAX_LISTED_COUNT)
 
 
-class AcknowledgementBody(BaseModel):
-    """The alarms to acknowledge, and the comment to log with each."""
+class LogParameters(ListingParameters, RangeParameters):
+    """Parameters of /alarms/events."""
+
+    clock: Clock = Field("recorded", description="The time that `start` and `end` select by.")
+    cursor: str | None = Field(None, description="The `next_cursor` of the previous page.")
+    format: Literal["json", "csv"] = Field("json", description="`csv` has every page.")
+    dialect: CsvDialect = CsvDialect.STANDARD
+
+    def build_query(self) -> LogQuery:
+        start, end = parse_time_range(self.start, self.end)
+        before = None if self.cursor is None else parse_log_cursor(self.cursor)
+        query = LogQuery(
+            self.build_selection(), start=start, end=end, clock=self.clock, before=before
+        )
+        return query if self.format == "csv" else replace(query, limit=self.limit)
+
+
+class _ResponseBody(BaseModel):
+    """The alarms to which an operator responds, and the comment to log with each."""
 
     model_config = ConfigDict(extra="forbid")
 
@@ -52,8 +65,22 @@ class AcknowledgementBody(BaseModel):
     comment: str = Field("", max_length=200)
 
 
+class AcknowledgementBody(_ResponseBody):
+    """An alarm with more occurrences than its entry in `occurrence_counts` is not acknowledged."""
+
+    occurrence_counts: dict[
+        Annotated[str, Field(max_length=64)], Annotated[int, Field(ge=0, lt=1 << 62)]
+    ] = Field({}, max_length=MAX_ACKNOWLEDGED_COUNT)
+
+
+class ShelfBody(_ResponseBody):
+    """A `duration_seconds` of 0 unshelves."""
+
+    duration_seconds: int = Field(ge=0, le=MAX_SHELF_SECONDS)
+
+
 def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIRouter:
-    """Return the routes that list and acknowledge alarms."""
+    """Return the routes that list, acknowledge and shelve alarms."""
     router = APIRouter(prefix="/api/v1/alarms", tags=["alarms"])
     directory = AlarmDirectory(context)
     quota = Quota(MAX_CONCURRENT_LISTINGS, "alarm listings")
@@ -75,67 +102,46 @@ def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIR
         return encode_json_response(result)
 
     @router.get("/events", response_model=EventList)
-    async def list_events(parameters: Annotated[ListingParameters, Query()]) -> Response:
-        """The log of raised, cleared, cancelled and acknowledged alarms, newest first."""
-        operation = ListEvents(parameters.build_selection(), parameters.limit)
+    async def list_events(parameters: Annotated[LogParameters, Query()]) -> Response:
+        """The log of alarm events and of operators' actions such as rule changes, newest first."""
+        query, dialect = parameters.build_query(), parameters.dialect
         with quota.reserve_units():
-            links = await select_links(operation.selection)
-            result = await directory.list_events(links, operation, is_partial=parameters.partial)
-        return encode_json_response(result)
+            links = await select_links(query.selection)
+            if parameters.format == "json":
+                result = await directory.list_events(links, query, is_partial=parameters.partial)
+                return encode_json_response(result)
+            pages = directory.iterate_events(links, query)
+            first_page = await anext(pages)
+
+        async def format_pages(page: EventList | None) -> AsyncGenerator[bytes, None]:
+            with quota.reserve_units():
+                yield format_log_header(dialect)
+                while page:
+                    yield await delivery.query_workers.run_function(format_log_page, page, dialect)
+                    page = await anext(pages, None)
+
+        headers = {"Content-Disposition": 'attachment; filename="alarm-log.csv"'}
+        return ChunkedResponse(format_pages(first_page), "text/csv; charset=utf-8", headers)
 
     @router.post("/acknowledgements")
     async def acknowledge_alarms(caller: Operator, body: AcknowledgementBody) -> Response:
-        """Acknowledge alarms in the name of the caller's token. Repeating it changes nothing."""
-        operation = AcknowledgeAlarms(set(body.ids), caller.name, body.comment)
-        return encode_json_response({"alarms": await directory.acknowledge_alarms(operation)})
+        """Acknowledge alarms in the name of the caller's token. Repeating it changes nothing.
 
-    return router
-
-
-def create_rule_router(
-    settings: DocumentHandle[AlarmSettings], delivery: DeliveryService
-) -> APIRouter:
-    """Return the routes that read and change the alarm rules."""
-    router = APIRouter(prefix="/api/v1/alarms/rules", tags=["alarms"])
-
-    async def store_rules(user: str, rules: list[Rule]) -> None:
-        sensors = (await delivery.get_catalog()).select_installations(Selection())
-        await delivery.query_workers.run_function(validate_selectors, rules, sensors)
-        await settings.update_value(lambda old: replace(old, rules=put_rules(old.rules, rules)))
-        for rule in rules:
-            _logger.info("alarm_rule_set", user=user, rule=msgspec.to_builtins(rule))
-
-    @router.get("")
-    async def list_rules(sensor: str | None = None) -> Response:
-        """All rules, or the most specific one of each type for `sensor`."""
-        rules = sorted(settings.get_value().rules, key=lambda rule: rule.name)
-        if sensor is not None:
-            installations = (await delivery.get_catalog()).select_installations(
-                Selection((sensor,))
-            )
-            rules = find_effective_rules(rules, installations[-1])
-        return encode_json_response({"rules": rules})
-
-    @router.post("", openapi_extra=_RULE_BODY.openapi)
-    async def set_rule(caller: Operator, request: Request) -> Response:
-        """Create a rule, or replace the rule of the same name."""
-        rule = await _RULE_BODY.read_value(request)
-        await store_rules(caller.name, [rule])
-        return encode_json_response(rule)
-
-    @router.patch("", openapi_extra=_RULE_LIST_BODY.openapi)
-    async def set_rules(caller: Operator, request: Request) -> Response:
-        """Create or replace several rules, all or none."""
-        rules = await _RULE_LIST_BODY.read_value(request)
-        await store_rules(caller.name, rules)
-        return encode_json_response({"rules": rules})
-
-    @router.delete("/{name}", status_code=status.HTTP_204_NO_CONTENT)
-    async def delete_rule(caller: Operator, name: str) -> None:
-        """Delete a rule. Its sensors fall back to the next broader rule of its type."""
-        await settings.update_value(
-            lambda value: replace(value, rules=remove_by_name(value.rules, name, "rule"))
+        For the outcomes `already_acknowledged` and `raised_again`, only the comment is logged.
+        """
+        operation = AcknowledgeAlarms(
+            set(body.ids), caller.name, body.comment, body.occurrence_counts
         )
-        _logger.info("alarm_rule_deleted", user=caller.name, rule=name)
+        results = await directory.acknowledge_alarms(operation)
+        outcomes = {alarm.id: outcome for alarm, outcome in results}
+        return encode_json_response(
+            {"alarms": [alarm for alarm, _ in results], "outcomes": outcomes}
+        )
+
+    @router.post("/shelves")
+    async def shelve_alarms(caller: Operator, body: ShelfBody) -> Response:
+        """Stop the notifications of alarms for a time. Their events are still logged."""
+        operation = ShelveAlarms(set(body.ids), caller.name, body.comment, body.duration_seconds)
+        return encode_json_response({"alarms": await directory.shelve_alarms(operation)})
 
     return router

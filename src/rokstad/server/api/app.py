@@ -10,7 +10,7 @@ from fastapi.security import HTTPBearer
 from starlette.middleware.body_limit import RequestBodyLimitMiddleware
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.errors import ConflictError, InvalidFieldError, InvalidInputError, UnavailableError
 from rokstad.server.api.admission import Admission
 from rokstad.server.api.annotations import create_annotation_router
 from rokstad.server.api.authentication import AuthenticationMiddleware
@@ -75,7 +75,10 @@ def create_app(
 
 
 async def _report_invalid_input(_request: Request, error: InvalidInputError) -> JSONResponse:
-    return JSONResponse({"detail": str(error)}, status.HTTP_400_BAD_REQUEST)
+    field = {"field": error.field} if isinstance(error, InvalidFieldError) else {}
+    is_conflict = isinstance(error, ConflictError)
+    status_code = status.HTTP_409_CONFLICT if is_conflict else status.HTTP_400_BAD_REQUEST
+    return JSONResponse({"detail": str(error)} | field, status_code)
 
 
 async def _report_invalid_parameter(

@@ -9,7 +9,7 @@ from rokstad.delivery.selection import Selection
 from rokstad.errors import InvalidInputError
 from rokstad.server.alarms.senders import NotificationError
 from rokstad.server.alarms.service import AlarmService
-from rokstad.server.alarms.settings import AlarmSettings, find_by_name, remove_by_name
+from rokstad.server.alarms.settings import AlarmSettings, find_channel, remove_channel
 from rokstad.server.api.authentication import Admin
 from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.responses import encode_json_response
@@ -54,14 +54,14 @@ def create_channel_router(alarms: AlarmService, delivery: DeliveryService) -> AP
     async def delete_channel(caller: Admin, name: str) -> None:
         """Delete a channel and discard its unsent events."""
         await alarms.settings.update_value(
-            lambda value: replace(value, channels=remove_by_name(value.channels, name, "channel"))
+            lambda value: replace(value, channels=remove_channel(value.channels, name))
         )
         _logger.info("notification_channel_deleted", user=caller.name, channel=name)
 
     @router.post("/{name}/test", status_code=status.HTTP_204_NO_CONTENT)
     async def test_channel(_caller: Admin, name: str) -> None:
         """Send a test notification from the answering node. A failure has status 424."""
-        channel = find_by_name(alarms.settings.get_value().channels, name, "channel")
+        channel = find_channel(alarms.settings.get_value().channels, name)
         try:
             await alarms.sender.send_test_notification(channel)
         except NotificationError as error:

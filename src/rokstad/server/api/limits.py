@@ -25,7 +25,7 @@ MAX_BODY_BYTES = 4 << 20
 # The number of values in a JSON body. Parsing takes about 100 bytes for each.
 MAX_BODY_VALUES = 100_000
 # The number of names in a query string, or of keys in one object of a JSON body.
-MAX_FIELD_COUNT = 256
+MAX_FIELD_COUNT = 1000
 # A consumer that accepts no data for this long is disconnected.
 SEND_TIMEOUT_SECONDS = 60.0
 

@@ -1,0 +1,64 @@
+"""Valid readings, and their changes over a window, from a set of blocks."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from rokstad.arrays import FloatArray
+from rokstad.codec.packing import unpack_symbols
+from rokstad.codec.quantizer import reconstruct_values
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range, add_range
+from rokstad.protocol.records import Block
+from rokstad.protocol.validity import get_validity
+
+
+class BlockHistory:
+    """Blocks of one link, whose `sensors` are indexed by address, as `ranges` is keyed."""
+
+    def __init__(self, blocks: Iterable[Block], sensors: Sequence[SensorInfo]) -> None:
+        self._sensors = sensors
+        self._blocks: dict[int, list[Block]] = defaultdict(list)
+        self.ranges: dict[int, list[Range]] = defaultdict(list)
+        for block in blocks:
+            self._blocks[block.address].append(block)
+            add_range(self.ranges[block.address], block.start, block.end)
+
+    def get_values(self, address: int, start: int, end: int) -> FloatArray:
+        """Return the values of `[start, end)`, with NaN for invalid ones and outside the blocks."""
+        sensor, values = self._sensors[address], np.full(end - start, np.nan)
+        for block in self._blocks[address]:
+            first, last = max(start, block.start), min(end, block.end)
+            if first < last:
+                symbols = unpack_symbols([block.payload])[first - block.start : last - block.start]
+                values[first - start : last - start] = reconstruct_values(
+                    symbols, sensor.error_bound
+                )
+        values[get_validity(sensor).find_invalid(values)] = np.nan
+        return values
+
+    def compute_changes(self, address: int, start: int, end: int, window: int) -> FloatArray:
+        """Return the absolute changes of the values of `[start, end)` over `window` seconds."""
+        later = self.get_values(address, start, end)
+        tolerance = get_pairing_tolerance(self._sensors[address])
+        earlier = self.get_values(address, start - window - tolerance, end - window + tolerance)
+        if tolerance:
+            earlier = _select_nearest_values(earlier, tolerance)
+        with np.errstate(invalid="ignore", over="ignore"):
+            return np.abs(later - earlier)
+
+
+def get_pairing_tolerance(sensor: SensorInfo) -> int:
+    """Return the seconds by which the two readings of a pair may miss their window."""
+    return sensor.interval_seconds // 2
+
+
+def _select_nearest_values(values: FloatArray, tolerance: int) -> FloatArray:
+    """Return the nearest value within `tolerance` of each index that has that margin."""
+    targets = np.arange(tolerance, values.size - tolerance)
+    indices = np.flatnonzero(~np.isnan(values))
+    if not indices.size:
+        return values[targets]
+    nearest = indices[np.searchsorted((indices[:-1] + indices[1:]) / 2, targets)]
+    return np.where(np.abs(nearest - targets) <= tolerance, values[nearest], np.nan)

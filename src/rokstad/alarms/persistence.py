@@ -1,0 +1,127 @@
+"""The persistence time of a rule, for readings that arrive in any order.
+
+A *run* is a range of evaluated seconds with no reading that clears the condition. Its raising
+readings are hidden from the alarm table until the first and the last are far enough apart. The
+alarm then starts at the first, so its history is the same as with no persistence time.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from rokstad.alarms.excursions import Excursion, Signal
+from rokstad.alarms.model import Sample, Trigger
+from rokstad.protocol.ranges import Range, find_gaps
+
+
+class Run(msgspec.Struct, frozen=True, array_like=True):
+    """The seconds `[start, end)`. `samples` has the first, peak and last raising reading."""
+
+    start: int
+    end: int
+    samples: tuple[Sample, Sample, Sample] | None = None
+    is_raised: bool = False
+
+
+class Persistence(NamedTuple):
+    """The seconds from the first to the last raising reading that make `trigger` raise.
+
+    Readings that have not arrived may interrupt a run. So that a backlog cannot hold an alarm back,
+    they are waited for only until the span has grown by `gap_timeout_seconds`.
+    """
+
+    trigger: Trigger
+    min_span_seconds: int
+    gap_timeout_seconds: int
+
+    def filter_signal(
+        self, signal: Signal, runs: list[Run], evaluated: Sequence[Range]
+    ) -> tuple[Signal, list[Run]]:
+        """Return `signal` without the readings of runs that are too short, and the other runs.
+
+        `signal` has just been added to `evaluated`. `runs` holds those next to a gap, and is
+        updated in place.
+        """
+        start, values, is_raising, is_decisive = signal
+        merged: list[Run] = []
+        for run in sorted([*runs, *self._split_signal(signal)], key=lambda run: run.start):
+            is_adjacent = merged and merged[-1].end == run.start
+            merged.append(self._join_runs(merged.pop(), run) if is_adjacent else run)
+        marked = list(self._mark_runs(merged, evaluated, start, start + values.size))
+        runs[:] = [run for run in marked if find_gaps(evaluated, run.start - 1, run.end + 1)]
+        is_clearing, is_shown, values = is_decisive & ~is_raising, is_raising & False, values.copy()
+        raised = [run for run in marked if run.is_raised]
+        for run in raised:
+            part = slice(max(run.start - start, 0), max(run.end - start, 0))
+            is_shown[part] = is_raising[part]
+            if run.samples and not is_shown[part].any():
+                # These seconds can have joined two runs, so they stand in with the run's peak.
+                is_shown[part], values[part] = True, run.samples[1].value
+        return Signal(start, values, is_shown, is_shown | is_clearing), raised
+
+    def _split_signal(self, signal: Signal) -> Iterator[Run]:
+        start, values, is_raising, is_decisive = signal
+        clearing_indices = np.flatnonzero(is_decisive & ~is_raising).tolist()
+        for before, after in pairwise([-1, *clearing_indices, values.size]):
+            if (first := before + 1) == after:
+                continue
+            run = Run(start + first, start + after)
+            if (indices := first + np.flatnonzero(is_raising[first:after])).size:
+                peak_index = indices[np.argmax(self.trigger.compute_level(values[indices]))]
+                head, peak, tail = (
+                    Sample(start + int(index), float(values[index]))
+                    for index in (indices[0], peak_index, indices[-1])
+                )
+                run = replace(run, samples=(head, peak, tail))
+            yield run
+
+    def _join_runs(self, earlier: Run, later: Run) -> Run:
+        samples = earlier.samples or later.samples
+        if earlier.samples and later.samples:
+            peak = self.trigger.select_peak(earlier.samples[1], later.samples[1])
+            samples = earlier.samples[0], peak, later.samples[2]
+        return Run(earlier.start, later.end, samples, earlier.is_raised or later.is_raised)
+
+    def _mark_runs(
+        self, runs: Sequence[Run], evaluated: Sequence[Range], start: int, end: int
+    ) -> Iterator[Run]:
+        """Yield `runs`, marking those that overlap `[start, end)` and have lasted long enough."""
+        chain: Run | None = None
+        for run in runs:
+            # `chain` joins `run` with the earlier runs from which only gaps separate it.
+            if chain and find_gaps(evaluated, chain.end, run.start) == [(chain.end, run.start)]:
+                chain = self._join_runs(chain, run)
+            else:
+                chain = run
+            span = max(_get_span(run), _get_span(chain) - self.gap_timeout_seconds)
+            is_new = run.samples is not None and run.start < end and start < run.end
+            yield replace(run, is_raised=True) if is_new and span >= self.min_span_seconds else run
+
+
+def extend_excursions(excursions: Sequence[Excursion], runs: Sequence[Run]) -> list[Excursion]:
+    """Return `excursions` with the first reading and the peak of the run that contains each."""
+
+    def extend_excursion(excursion: Excursion) -> Excursion:
+        for run in runs:
+            if run.samples and run.start <= excursion.first.second < run.end:
+                return Excursion(run.samples[0], run.samples[1], excursion.end)
+        return excursion
+
+    return list(map(extend_excursion, excursions))
+
+
+def correct_following_reading(following: Sample, runs: Sequence[Run], end: int) -> Sample:
+    """Replace the first shown reading after second `end` by a true one of the same run."""
+    for run in runs:
+        if run.samples and run.start <= following.second < run.end:
+            # A later run is an occurrence of its own. Any other only has to be seen to continue.
+            return run.samples[0] if run.start >= end else run.samples[2]
+    return following
+
+
+def _get_span(run: Run) -> int:
+    return run.samples[2].second - run.samples[0].second if run.samples else 0

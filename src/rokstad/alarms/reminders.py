@@ -1,0 +1,27 @@
+"""Reminders of unacknowledged critical alarms. `now` is wall-clock time.
+
+They are due at the multiples of their interval. So the links of all nodes share one email, and a
+new owner needs no record of earlier reminders.
+"""
+
+from collections.abc import Iterable
+
+from rokstad.alarms.model import Alarm, AlarmEvent
+
+
+def get_next_reminder_time(interval_seconds: int, *, now: float) -> float:
+    """Return the first time after `now` at which reminders are due."""
+    return (now // interval_seconds + 1) * interval_seconds
+
+
+def create_reminders(
+    alarms: Iterable[Alarm], interval_seconds: int, sequence: int, *, now: float
+) -> list[AlarmEvent]:
+    """Return the reminders that are due at `now`. `sequence` is that of the newest log entry."""
+    return [
+        AlarmEvent(sequence, "reminder", now, alarm)
+        for alarm in alarms
+        if alarm.trigger.severity == "critical"
+        and not (alarm.acknowledgement or alarm.shelf)
+        and now - alarm.raise_wall_time >= interval_seconds / 2
+    ]

@@ -1,0 +1,161 @@
+"""Alarms for links that have no owner with a majority, and so cannot raise one themselves.
+
+The reachable node with the lowest name watches all links. It asks the other nodes directly, so it
+needs neither etcd nor a majority. It keeps the alarm in memory and sends it to the channels; once
+the link is served again, its owner adds the alarm to the replicated log.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+import structlog
+
+from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Trigger
+from rokstad.alarms.state import LinkAlarmState
+from rokstad.cluster.actions import get_queued_actions, remove_logged_actions
+from rokstad.errors import UnavailableError
+from rokstad.server.alarms.directory import AlarmDirectory
+from rokstad.server.alarms.mailer import Mailer
+from rokstad.server.alarms.notifier import LinkNotifier, Outbox
+from rokstad.server.alarms.senders import NotificationSender
+from rokstad.server.alarms.settings import AlarmSettingsHandle
+from rokstad.server.calls import Call
+from rokstad.server.context import NodeContext
+
+# The pause between surveys, and the time for which a node's answer is waited for.
+SURVEY_INTERVAL_SECONDS = 3.0
+# The consecutive surveys that must miss a link. They outlast a failover, and a paused watcher.
+_MISSED_SURVEY_COUNT = 8
+# A shorter queue of actions is not worth a commit of the configuration.
+_MIN_REMOVED_ACTIONS = 100
+
+_TRIGGER = Trigger("link_unavailable", "critical", BUILT_IN_RULE)
+# The reply has the id of the last logged action of each link that the node serves.
+_SURVEY = Call[None, dict[str, str]]("alarms/survey", type(None), dict[str, str])
+
+_logger = structlog.get_logger()
+
+
+class LinkWatchdog:
+    """`get_served_links` returns this node's reply to a survey."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        settings: AlarmSettingsHandle,
+        sender: NotificationSender,
+        mailer: Mailer,
+        get_served_links: Callable[[], dict[str, str]],
+    ) -> None:
+        self._context, self._settings = context, settings
+        self._sender, self._mailer = sender, mailer
+        # The wall-clock times of the consecutive surveys that have missed each link.
+        self._miss_times: dict[str, list[float]] = {}
+        self._unavailable_links: set[str] = set()
+
+        async def answer_survey(_request: None) -> dict[str, str]:
+            return get_served_links()
+
+        _SURVEY.register_handler(context.transport, answer_survey)
+
+    async def run(self) -> None:
+        """Survey the links until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
+                is_watcher = await self._is_watcher()
+                # A former watcher still ends the alarms that it has raised.
+                served = await self._survey_links() if is_watcher or self._unavailable_links else {}
+                self._unavailable_links -= served.keys()
+                links = self._context.configuration.placements.keys() if is_watcher else set()
+                self._miss_times = {
+                    link: [*self._miss_times.get(link, ()), time.time()]
+                    for link in links - served.keys() - self._unavailable_links
+                }
+                for link, times in self._miss_times.items():
+                    if len(times) >= _MISSED_SURVEY_COUNT:
+                        self._unavailable_links.add(link)
+                        group.create_task(self._report_outage(link, int(times[0])))
+                if is_watcher:
+                    await self._remove_logged_actions(served)
+
+    async def _is_watcher(self) -> bool:
+        context = self._context
+        if context.name not in (voters := context.configuration.voters):
+            return False
+        lower = sorted(name for name in voters if name < context.name)
+        for nodes in filter(None, (lower[:1], lower[1:])):
+            if await _SURVEY.gather_replies(
+                context.transport, nodes, None, SURVEY_INTERVAL_SECONDS, bool
+            ):
+                return False
+        return True
+
+    async def _survey_links(self) -> dict[str, str]:
+        transport, configuration = self._context.transport, self._context.configuration
+
+        def merge_replies(replies: Mapping[str, dict[str, str]]) -> dict[str, str]:
+            return {link: each for reply in replies.values() for link, each in reply.items()}
+
+        replies = await _SURVEY.gather_replies(
+            transport,
+            configuration.nodes,
+            None,
+            SURVEY_INTERVAL_SECONDS,
+            is_sufficient=lambda each: (
+                merge_replies(each).keys() >= configuration.placements.keys()
+            ),
+        )
+        return merge_replies(replies)
+
+    async def _report_outage(self, link: str, start: int) -> None:
+        context, state = self._context, LinkAlarmState(link, {})
+        log, table = state.log, state.table
+        outbox = Outbox(
+            log,
+            self._sender,
+            self._mailer,
+            get_sensors=lambda: context.configuration.links[link],
+            get_open_alarms=lambda: [alarm for alarm in table.get_alarms() if alarm.is_active],
+            request_commit=lambda: None,
+        )
+        message = (
+            f"{context.name} finds no owner with a majority of replicas: "
+            "the link's readings are not collected or checked"
+        )
+        async with asyncio.TaskGroup() as group:
+            notifier, is_logged = LinkNotifier(outbox, group), False
+            table.raise_alarm(LINK_ADDRESS, _TRIGGER, start, now=time.time(), message=message)
+            _logger.error("link_unavailable", link=link)
+            while not is_logged or any(notifier.count_pending_entries().values()):
+                notifier.set_channels(self._settings.get_value().channels)
+                if link not in self._unavailable_links:
+                    table.clear_alarm(
+                        LINK_ADDRESS, _TRIGGER.condition, int(time.time()), now=time.time()
+                    )
+                log.committed_sequence = log.next_sequence
+                notifier.notify_commit()
+                if not (is_logged or table.active_conditions):
+                    with suppress(UnavailableError):
+                        await AlarmDirectory(context).record_outage(
+                            link, log.get_committed_events()
+                        )
+                        is_logged = True
+                await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
+            notifier.set_channels([])
+
+    async def _remove_logged_actions(self, served: Mapping[str, str]) -> None:
+        """Remove from the configuration's queue the actions that every link has logged."""
+        configuration = self._context.configuration
+        action_ids = list(get_queued_actions(configuration))
+        counts = {action_id: index + 1 for index, action_id in enumerate(action_ids)}
+        count = min(
+            (counts.get(served.get(link, ""), 0) for link in configuration.links), default=0
+        )
+        if count >= _MIN_REMOVED_ACTIONS:
+            with suppress(UnavailableError):
+                await self._context.update_configuration(
+                    lambda newest: remove_logged_actions(newest, action_ids[count - 1])
+                )

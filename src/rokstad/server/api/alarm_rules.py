@@ -1,0 +1,114 @@
+"""The routes of the alarm rules."""
+
+from typing import Annotated
+
+import msgspec
+import structlog
+from fastapi import APIRouter, Query, Request, Response, status
+
+from rokstad.alarms.exemptions import list_exemptions
+from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
+from rokstad.alarms.rule_effects import LimitView, check_rule_change, create_limit_view
+from rokstad.alarms.rules import Rule
+from rokstad.alarms.triggers import TriggerResolver
+from rokstad.delivery.selection import Selection
+from rokstad.server.alarms.directory import AlarmDirectory, ListAlarms
+from rokstad.server.alarms.settings import AlarmSettingsHandle, iterate_sensors
+from rokstad.server.api.authentication import Operator
+from rokstad.server.api.bodies import JsonBody
+from rokstad.server.api.responses import encode_json_response
+from rokstad.server.context import NodeContext
+from rokstad.server.delivery.service import DeliveryService
+
+# The ending alarms that a preview lists. It counts all.
+_MAX_PREVIEWED_ALARMS = 100
+
+_RULE_BODY = JsonBody[Rule](Rule, convert_error=convert_decoding_error)
+_RULE_LIST_BODY = JsonBody[list[Rule]](Rule, is_list=True, convert_error=convert_decoding_error)
+_EDIT_BODY = JsonBody[RuleEdit](RuleEdit, convert_error=convert_decoding_error)
+_Revision = Annotated[
+    str | None,
+    Query(description="Fail with 409 unless the rule has this revision; `new` if it has none."),
+]
+
+_logger = structlog.get_logger()
+
+
+def create_rule_router(
+    context: NodeContext, settings: AlarmSettingsHandle, delivery: DeliveryService
+) -> APIRouter:
+    """Return the routes that read and change the alarm rules."""
+    router = APIRouter(prefix="/api/v1/alarms/rules", tags=["alarms"])
+    run_function = delivery.query_workers.run_function
+
+    async def commit_edit(edit: RuleEdit, user: str) -> None:
+        await settings.edit_rules(edit, user)
+        for name in edit.delete:
+            _logger.info("alarm_rule_deleted", user=user, rule=name)
+        for rule in edit.put:
+            _logger.info("alarm_rule_set", user=user, rule=msgspec.to_builtins(rule))
+
+    @router.get("")
+    async def list_rules(sensor: str | None = None) -> Response:
+        """All rules, or those in force for `sensor` with the origin of each of its limits."""
+        all_rules, body = settings.get_rules(), dict[str, object]()
+        rules, sensors = (
+            sorted(all_rules, key=lambda rule: rule.name),
+            iterate_sensors(context.configuration.links),
+        )
+        if sensor is not None:
+            newest = (await delivery.get_catalog()).select_installations(Selection((sensor,)))[-1]
+            resolver, sensors = TriggerResolver(all_rules), iter([newest])
+            rules, triggers = resolver.find_effective_rules(newest), resolver.get_triggers(newest)
+            body["limits"] = {
+                name: create_limit_view(triggers[name])
+                if name in triggers
+                else LimitView(None, rule.name)
+                for name, rule in resolver.find_limit_origins(newest).items()
+            }
+        body["revisions"] = {rule.name: rule.revision for rule in rules}
+        body["switched_off"] = await run_function(list_exemptions, all_rules, sensors)
+        return encode_json_response({"rules": rules} | body)
+
+    @router.post("", openapi_extra=_RULE_BODY.openapi)
+    async def set_rule(caller: Operator, request: Request, revision: _Revision = None) -> Response:
+        """Create a rule, or replace the rule of the same name."""
+        rule = await _RULE_BODY.read_value(request)
+        revisions = {} if revision is None else {rule.name: revision}
+        await commit_edit(RuleEdit(put=[rule], revisions=revisions), caller.name)
+        return encode_json_response(rule)
+
+    @router.patch("", openapi_extra=_RULE_LIST_BODY.openapi)
+    async def set_rules(caller: Operator, request: Request) -> Response:
+        """Create or replace several rules, all or none."""
+        rules = await _RULE_LIST_BODY.read_value(request)
+        await commit_edit(RuleEdit(put=rules), caller.name)
+        return encode_json_response({"rules": rules})
+
+    @router.post("/preview", openapi_extra=_EDIT_BODY.openapi)
+    async def preview_edit(_caller: Operator, request: Request) -> Response:
+        """Validate an edit without saving it. List the limits that change and alarms that end."""
+        old_rules, inventory = settings.get_rules(), context.configuration.links
+        rules = (await _EDIT_BODY.read_value(request)).apply_to(old_rules)
+        changes = await run_function(
+            check_rule_change, old_rules, rules, iterate_sensors(inventory)
+        )
+        operation = ListAlarms(Selection(), _MAX_PREVIEWED_ALARMS, ended_by=rules)
+        ending = await AlarmDirectory(context).list_alarms(inventory, operation, is_partial=True)
+        return encode_json_response(
+            {
+                "changes": changes,
+                "ending_alarms": ending.alarms,
+                "ending_alarm_count": sum(ending.counts.values())
+                - ending.counts.get("unacknowledged", 0),
+                "unavailable_links": ending.unavailable_links,
+            }
+        )
+
+    @router.delete("/{name}", status_code=status.HTTP_204_NO_CONTENT)
+    async def delete_rule(caller: Operator, name: str, revision: _Revision = None) -> None:
+        """Delete a rule. Its sensors fall back to the broader rules of its type."""
+        revisions = {} if revision is None else {name: revision}
+        await commit_edit(RuleEdit(delete=[name], revisions=revisions), caller.name)
+
+    return router
