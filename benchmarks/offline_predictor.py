@@ -70,7 +70,9 @@ def measure_offline_predictor(directory: Path) -> float:
     """Return the bits per reading of the held-back rows."""
     readings = np.random.default_rng(0).permutation(read_scenario(directory)[1]).astype(np.float64)
     count, row_count = readings.shape
-    lagged = np.array([readings[:, OWN_LAGS - lag : row_count - lag] for lag in range(OWN_LAGS + 1)])
+    lagged = np.array(
+        [readings[:, OWN_LAGS - lag : row_count - lag] for lag in range(OWN_LAGS + 1)]
+    )
     scored_count = int(HELD_BACK_SHARE * row_count)
     fit_rows = lagged.shape[2] - 2 * scored_count
     ranking = np.abs(np.corrcoef(np.diff(readings[:, :fit_rows]))) + np.eye(count)

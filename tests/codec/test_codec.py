@@ -23,6 +23,7 @@ from rokstad.codec.quantizer import (
 from rokstad.codec.search import Search
 from rokstad.codec.self_contained import decode_block, encode_block, get_max_code_size
 from rokstad.prediction.group import Group
+from rokstad.prediction.readings import Readings
 from tests.support.strategies import seeded, symbol_lists
 
 
@@ -98,7 +99,10 @@ def test_profiles_allocate_every_bit(length, bit_count):
 
 @pytest.mark.parametrize("marker", [None, MISSING, ABSENT])
 def test_increments_resolve_an_ambiguous_syndrome(marker):
-    rng, group = np.random.default_rng(1), Group(np.zeros(1, np.int64), 200, 0)
+    rng, group = (
+        np.random.default_rng(1),
+        Group(Readings(np.zeros(1, np.int64), 40, 0), slice(0, 1)),
+    )
     for start in range(0, 400, 40):
         group.observe_block(0, start, quantize_values(rng.normal(5, 0.1, 40)))
     prediction = group.predict_block(0, 400, 440).prediction
@@ -114,7 +118,10 @@ def test_increments_resolve_an_ambiguous_syndrome(marker):
 
 
 def test_paced_bits_resolve_a_late_burst():
-    rng, group = np.random.default_rng(1), Group(np.zeros(1, np.int64), 200, 0)
+    rng, group = (
+        np.random.default_rng(1),
+        Group(Readings(np.zeros(1, np.int64), 40, 0), slice(0, 1)),
+    )
     for start in range(0, 400, 40):
         group.observe_block(0, start, quantize_values(rng.normal(0, 0.03, 40)))
     prediction = group.predict_block(0, 400, 440).prediction

@@ -18,6 +18,7 @@ from rokstad.arrays import (
     allocation_free_kernel,
     inline_kernel,
 )
+from rokstad.codec import factor_path, regression_path
 from rokstad.codec import path_model as path
 from rokstad.codec.activity import measure_change
 from rokstad.codec.hash_tree import absorb_symbol, count_symbol_bits
@@ -111,6 +112,7 @@ def _search(
     parameters: FloatArray,
     initial_state: FloatArray,
     table: Float32Array,
+    is_regression: bool,
     is_resumed: bool,
     node_limit: int,
     symbols: IntArray,
@@ -147,7 +149,10 @@ def _search(
             for lane in range(len(increments)):
                 count += increments[lane, depth, BIT_COUNT]
             metric -= count
-            location, row = path.predict_symbol(side, parameters, state)
+            if is_regression:
+                location, row = regression_path.predict_symbol(side, parameters, state)
+            else:
+                location, row = factor_path.predict_symbol(side, parameters, state)
             link[_HASH], link[_ROW], link[_POSITION] = hash_state, row, position
             link[_ACTIVITY], link[_RUN] = activity, run
             link[_STRIDE], link[_RESIDUE] = stride, residue
@@ -184,13 +189,13 @@ def _search(
             stride, residue = link[_STRIDE], link[_RESIDUE]
 
         # Descend to the child `symbol`, and queue its next sibling.
-        side, link, gain = (
-            sides[np.uint64(depth)],
-            links[np.uint64(node)],
-            parameters[path.SCALE_GAIN],
-        )
+        side, link = sides[np.uint64(depth)], links[np.uint64(node)]
         metric += path.get_transition_cost(side, parameters, state, symbol)
-        state = path.advance_state(table, state, symbol, side, location, row, gain)[0]
+        if is_regression:
+            state = regression_path.advance_state(state, symbol, side, location)
+        else:
+            gain = parameters[factor_path.SCALE_GAIN]
+            state = factor_path.advance_state(table, state, symbol, side, location, row, gain)[0]
         if rank >= 0:
             next_rank = _find_rank(increments, link, location, rank + 1)
             sibling = _get_child(stride, residue, location, next_rank)
@@ -246,7 +251,8 @@ class Search(msgspec.Struct, gc=False):
             lanes.syndrome, lanes.targets, lanes.layout.activity_weight, lanes.layout.paced_bits,
             lanes.increments, lanes.bit_count, self.seed,
             prediction.side, prediction.parameters, prediction.state, prediction.table,
-            self.node_count > 0, min(self.node_limit, MAX_NODES) - self.node_count, symbols,
+            prediction.is_regression, self.node_count > 0,
+            min(self.node_limit, MAX_NODES) - self.node_count, symbols,
             *_get_workspace(threading.get_ident()),
         )  # fmt: skip
         self.node_count += node_count

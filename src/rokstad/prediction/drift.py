@@ -8,7 +8,8 @@ or whose recent mean is. A single spike adds at most one to it, however large.
 import math
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray, allocation_free_kernel
-from rokstad.codec.path_model import MEAN, MISFIT, is_index
+from rokstad.codec.factor_path import FACTOR_VARIANCE, MISFIT
+from rokstad.codec.path_model import MEAN, is_index
 
 # Fields of a sensor's detector. SCORE is the last block's RMS deviation, in standard deviations.
 LEVEL, VARIANCE, _CUSUM, READING_COUNT, IS_DRIFTING, SCORE = range(6)
@@ -51,9 +52,7 @@ def find_departed(detectors: FloatArray) -> BoolArray:
 
 
 @allocation_free_kernel
-def update_detector(
-    detector: FloatArray, symbols: IntArray, side: FloatArray, factor_variances: FloatArray
-) -> None:
+def update_detector(detector: FloatArray, symbols: IntArray, side: FloatArray) -> None:
     """Update `detector` with a verified block."""
     total = count = 0.0
     for time in range(symbols.size):
@@ -61,11 +60,13 @@ def update_detector(
             continue
         deviation = symbols[time] - side[time, MEAN] - detector[LEVEL]
         misfit = min(max(side[time, MISFIT], 1.0), _MAX_MISFIT)
-        variance = detector[VARIANCE] * misfit + _FACTOR_VARIANCE_WEIGHT * factor_variances[time]
+        variance = (
+            detector[VARIANCE] * misfit + _FACTOR_VARIANCE_WEIGHT * side[time, FACTOR_VARIANCE]
+        )
         limit = max(_LIMIT_DEVIATIONS**2 * variance, _MIN_LIMIT_STEPS**2)
         total, count = total + deviation**2 / variance, count + 1
         clipped = min(max(deviation, -math.sqrt(limit)), math.sqrt(limit))
-        share = detector[VARIANCE] / (detector[VARIANCE] + factor_variances[time])
+        share = detector[VARIANCE] / (detector[VARIANCE] + side[time, FACTOR_VARIANCE])
         detector[_SHIFT] += _SHIFT_GAIN * share * (clipped - detector[_SHIFT])
         shift_limit = max(
             _SHIFT_DEVIATIONS**2 * detector[_SHIFT_VARIANCE],

@@ -16,9 +16,9 @@ from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel, inline_
 CONTEXT_SECONDS = 6
 DIFFUSE_PRECISION = 1e-4
 _MAX_MEAN = 2.0**31
-# Rows of a block's trace. A reading's WEIGHT is its inverse variance.
-WEIGHT, WEIGHTED_DEVIATION, IS_DISPUTED, CLEANED = range(4)
-TRACE_ROWS = 4
+# Rows of a block's trace. A reading's WEIGHT is its inverse variance, and its COST is in bits.
+WEIGHT, WEIGHTED_DEVIATION, IS_DISPUTED, CLEANED, COST, STARTS_GAP = range(6)
+TRACE_ROWS = 6
 _get_triangle = cache(np.tril_indices)
 
 
@@ -56,6 +56,24 @@ def add_evidence(evidence: FloatArray, offset: int, loading: FloatArray, trace: 
         for column in range(row + 1):
             add_multiple(evidence[entry, offset:], loading[row] * loading[column], weights)
             entry += 1
+
+
+@allocation_free_kernel
+def add_expected_evidence(
+    evidence: FloatArray, origin: int, loadings: FloatArray, noise: FloatArray, blocks: IntArray
+) -> None:
+    """Add the information of `blocks` [block, (sensor, start, end)] from second `origin` on."""
+    rank = loadings.shape[1]
+    for block in range(len(blocks)):
+        sensor, entry = blocks[block, 0], rank
+        first, end = max(blocks[block, 1] - origin, 0), max(blocks[block, 2] - origin, 0)
+        for row in range(rank):
+            weighted = loadings[sensor, row] / noise[sensor]
+            for column in range(row + 1):
+                target, product = evidence[entry, first:end], weighted * loadings[sensor, column]
+                for time in range(target.size):
+                    target[time] += product
+                entry += 1
 
 
 @allocation_free_kernel

@@ -8,7 +8,8 @@ import numpy as np
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.prediction import drift
 from rokstad.prediction.factor_fit import FactorModel, fit_model
-from rokstad.prediction.history import FIT_SECONDS, History
+from rokstad.prediction.history import History
+from rokstad.prediction.readings import FIT_SECONDS
 from rokstad.prediction.sensor_table import SensorTable
 
 # With fewer rows, a fit estimates levels and noise better than the sensors' online state does.

@@ -1,109 +1,73 @@
-"""The online model of a group of sensors that share factors, around one point in time."""
+"""The online model of a group of sensors around one point in time."""
 
-import math
-from array import array
 from collections.abc import Sequence
 
 import msgspec
-import numpy as np
 
-from rokstad.arrays import Float32Array, FloatArray, IntArray
-from rokstad.codec import path_model as path
-from rokstad.codec.distribution import SHAPE_COUNT, get_table, get_tables
-from rokstad.prediction import drift, sensor_model
-from rokstad.prediction.evidence import (
-    CONTEXT_SECONDS,
-    TRACE_ROWS,
-    WEIGHT,
-    add_evidence,
-    add_scheduled_evidence,
-    compute_evidence,
-    count_evidence_rows,
-)
-from rokstad.prediction.factor_filter import filter_factors
-from rokstad.prediction.factor_fit import FactorModel
-from rokstad.prediction.factor_smoother import smooth_factors
-from rokstad.prediction.fitter import MATURE_ROWS, Fitter
-from rokstad.prediction.history import History
-from rokstad.prediction.sensor_table import SensorTable
-from rokstad.prediction.window import TimeWindow
+from rokstad.arrays import FloatArray, IntArray
+from rokstad.codec.path_model import Prediction
+from rokstad.prediction.factor_predictor import FactorPredictor
+from rokstad.prediction.fitter import MATURE_ROWS
+from rokstad.prediction.history import History, create_trace
+from rokstad.prediction.readings import Readings
+from rokstad.prediction.regression_predictor import RegressionPredictor
+from rokstad.prediction.trials import Trials
 
-# Between checks for a refit: in general, and while the field is steady.
-_CHECK_SECONDS = (6, 18)
-_ACTIVITY_TOLERANCE = 0.02
-_MIN_VOLATILITY, _MAX_VOLATILITY = 0.1, 1e4
+# Between reviews of the models: in general, and while the field is steady.
+_REVIEW_SECONDS = (6, 18)
 
 
 class Estimate(msgspec.Struct, frozen=True, gc=False):
     """A block's prediction, valid until the group changes."""
 
-    prediction: path.Prediction
-    factor_variances: FloatArray
+    prediction: Prediction
 
 
 class Group:
-    """Predicts blocks that start at most `open_seconds` before `head`, the newest block end."""
+    """Predicts the `rows` of `readings`, each from shared factors or by its own regression.
 
-    def __init__(self, phases: IntArray, open_seconds: int, head: int) -> None:
-        sensor_count = len(phases)
-        self.history = History(sensor_count, open_seconds, head)
-        self.sensors = SensorTable(sensor_count, head)
-        self._model: FactorModel | None = None
-        self._is_modelled = [False] * sensor_count
-        self._evidence = TimeWindow(0, 0, head, np.float64(0))
-        self._phases, self._is_active = phases, np.ones(sensor_count, np.bool_)
-        self._forecasts: dict[int, tuple[Float32Array, float]] = {}
-        self._volatility, self._usual_volatility, self._has_settled = 1.0, 1.0, False
-        # After a gap: when the levels will have converged, so that drift detection can resume.
-        self._alignment_second: int | None = None
-        self._shape, self._shape_costs = 1, np.zeros(SHAPE_COUNT)
-        self._check_second, self._fitter = head, Fitter(self.history, self.sensors)
+    A block must start at most `get_open_seconds` before the newest block end.
+    """
+
+    def __init__(self, readings: Readings, rows: slice) -> None:
+        self._readings, self.history = readings, History(readings, rows)
+        self._factors = FactorPredictor(self.history, readings.phases[rows])
+        self._regressions = RegressionPredictor(readings, self.history, rows.start)
+        self._trials = Trials(rows.stop - rows.start)
+        self.sensors = self._factors.sensors
+        # The rows of the regressions while most sensors use them, and otherwise 0.
+        self._regression_rows = 0
+        self._review_second = readings.head
 
     @property
     def is_settled(self) -> bool:
-        """Whether the model has seen enough for its code lengths to be nearly steady."""
-        return self.row_count >= MATURE_ROWS
+        """Whether the model has seen enough of this regime for nearly steady code lengths."""
+        return self.row_count >= MATURE_ROWS and (
+            not self._regression_rows or self.history.is_steady
+        )
 
     @property
     def has_heavy_tails(self) -> bool:
-        """Whether the errors have heavier tails than a Gaussian's."""
-        return self._shape > 0
+        """Whether most sensors' errors have heavier tails than a Gaussian's."""
+        return (self._regressions if self._regression_rows else self._factors).shape.index > 0
 
     @property
     def row_count(self) -> int:
-        """The number of seconds that the model was fitted to."""
-        return self._model.row_count if self._model else 0
+        """The number of seconds that most sensors' predictor was fitted to."""
+        return self._regression_rows or self._factors.row_count
 
-    def move_to(self, head: int) -> None:
-        """Continue at another time, with the same model."""
+    def resume_after_jump(self) -> None:
+        """Follow the readings to a distant time."""
+        head = self._readings.head
         self.history.move_to(head)
-        self._evidence.move_to(head)
-
-    def jump_to(self, head: int) -> None:
-        """Continue at a distant time, to which the levels may have wandered."""
-        self.move_to(head)
-        self._alignment_second = head + self.history.open_seconds
-        state_second = head - self.history.open_seconds // 4
-        self.sensors.state_seconds = array("q", [state_second]) * len(self._phases)
+        self._factors.jump_to(head)
         # The first blocks lack neighbours, and their cost would pass for a change of regime.
-        self._check_second = head + self.history.open_seconds // 3
-        self._fitter.postpone_fit(self.row_count // 3)
+        self._review_second = head + self._readings.recent_seconds // 3
 
     def predict_block(self, index: int, start: int, end: int) -> Estimate | None:
         """Return the prediction from the neighbours known now, or None without a model."""
-        if self._model is None or not self._is_modelled[index]:
-            return None
-        self._extend_to(end)
-        moments = self._infer_factors(
-            self._evidence.values, start - self._evidence.origin, index, end - start
-        )
-        state = self.sensors.states[index].copy()
-        if self.sensors.state_seconds[index] != start:
-            state[path.MEDIUM_AVERAGE :] = 0.0
-        side, table = self._build_side(index, start, moments), get_table(self._shape)
-        return Estimate(
-            path.Prediction(side, self.sensors.parameters[index], state, table), moments[1]
-        )
+        prediction = self._prepare_predictor(index, end).predict_block(index, start, end)
+        return Estimate(prediction) if prediction else None
 
     def forecast_entropies(
         self, index: int, start: int, end: int, *, is_typical: bool = False
@@ -112,158 +76,72 @@ class Group:
 
         A forecast that `is_typical` ignores the gusts within this block, so it suits later ones.
         """
-        if self._model is None or not self._is_modelled[index]:
-            return None
-        self._extend_to(end)
-        if index not in self._forecasts:
-            evidence = np.zeros((len(self._evidence.values), CONTEXT_SECONDS + end - start))
-            loadings, weights = self._model.state_loadings, self._is_active / self._model.noise
-            add_scheduled_evidence(evidence, loadings, weights, self._phases, index, end)
-            moments = self._infer_factors(evidence, CONTEXT_SECONDS, index, end - start)
-            self._forecasts[index] = moments[1].astype(np.float32), self._volatility
-        moments = np.zeros((2, end - start))
-        moments[1], volatility = self._forecasts[index]
-        growth = (self._usual_volatility if is_typical else self._volatility) / volatility
-        side = self._build_side(index, start, moments, growth, is_pooled=is_typical)
-        return sensor_model.compute_entropies(side, get_table(self._shape), math.nan)
+        return self._prepare_predictor(index, end).forecast_entropies(index, start, end, is_typical)
 
     def compute_entropies(
         self, index: int, start: int, end: int, expected: Sequence[tuple[int, int, int]] = ()
     ) -> FloatArray | None:
         """Return each symbol's entropy, given known blocks and `expected` (index, start, end)."""
-        if self._model is None or not self._is_modelled[index]:
-            return None
-        self._extend_to(end)
-        first = start - CONTEXT_SECONDS
-        evidence = self._evidence.get_columns(first, end).copy()
-        for other, other_start, other_end in expected:
-            if (count := min(end, other_end) - max(first, other_start)) > 0:
-                trace = np.zeros((TRACE_ROWS, count))
-                trace[WEIGHT] = 1 / self._model.noise[other]
-                loading = self._model.state_loadings[other]
-                add_evidence(evidence, max(0, other_start - first), loading, trace)
-        moments = self._infer_factors(evidence, CONTEXT_SECONDS, index, end - start)
-        side = self._build_side(index, start, moments)
-        level = self.sensors.states[index, path.LEVEL]
-        return sensor_model.compute_entropies(side, get_table(self._shape), level)
+        return self._prepare_predictor(index, end).compute_entropies(index, start, end, expected)
 
     def observe_block(
         self, index: int, start: int, symbols: IntArray, estimate: Estimate | None = None
     ) -> float | None:
         """Learn from verified `symbols`. Return their code length, or None without a model."""
         end = start + len(symbols)
-        self._extend_to(end)
-        cost = None
-        if estimate := estimate or self.predict_block(index, start, end):
-            cost = self._learn_block(index, start, symbols, estimate)
+        predictor = self._prepare_predictor(index, end)
+        prediction = estimate.prediction if estimate else predictor.predict_block(index, start, end)
+        if prediction:
+            cost, trace = predictor.learn_block(index, start, symbols, prediction)
             self.history.record_cost(cost / len(symbols))
+            if prediction.is_regression:
+                self._factors.weigh_trace(index, trace)
+            if self._trials.is_running(index) or self._trials.claim_trial(index, len(symbols)):
+                self._run_trial(index, start, symbols, cost)
         else:
-            self.history.store_symbols(index, start, symbols)
-            self.sensors.state_seconds[index] = max(self.sensors.state_seconds[index], end)
-        if end >= self._check_second:
-            self._check_second = end + _CHECK_SECONDS[self.is_settled and self.history.is_steady]
-            self._shape = int(self._shape_costs.argmin()) if self._shape_costs.any() else 1
-            self._shape_costs *= 0.98
-            self._usual_volatility *= (self._volatility / self._usual_volatility) ** 0.15
-            self._update_active_sensors()
-            if self._model and self._alignment_second is not None and end >= self._alignment_second:
-                self.sensors.align_references(self._model)
-                self._alignment_second = None
-            self.refit_if_due()
-        return cost
-
-    def refit_if_due(self) -> None:
-        """Fit a new model if the present one is failing, or if enough new seconds are complete."""
-        if fit := self._fitter.fit_if_due(self._model):
-            self._install_model(*fit)
-
-    def _extend_to(self, end: int) -> None:
-        if end > self.history.head:
-            self.move_to(end)
-
-    def _infer_factors(
-        self, evidence: FloatArray, offset: int, index: int, length: int
-    ) -> FloatArray:
-        assert self._model is not None
-        transition, loading = self._model.transition, self._model.state_loadings[index]
-        infer = smooth_factors if self._model.needs_smoother else filter_factors
-        moments = np.empty((2, length))
-        infer(evidence, offset, transition, self._volatility, loading, moments)
-        return moments
-
-    def _build_side(
-        self,
-        index: int,
-        start: int,
-        moments: FloatArray,
-        growth: float = 1.0,
-        is_pooled: bool = False,
-    ) -> FloatArray:
-        activity, side = self.history.activity, np.empty((moments.shape[1], path.SIDE_COLUMNS))
-        statistics, offset = self.sensors.statistics[index], start - activity.origin
-        sensor_model.build_side(
-            moments, growth, statistics, activity.values, offset, is_pooled, side
-        )
-        return side
-
-    def _update_active_sensors(self) -> None:
-        active_from = self.history.head - self.history.open_seconds // 2
-        is_active = np.frombuffer(self.sensors.state_seconds, np.int64) >= active_from
-        if np.count_nonzero(is_active != self._is_active) > _ACTIVITY_TOLERANCE * len(is_active):
-            self._is_active = is_active
-            self._forecasts.clear()
-
-    def _learn_block(self, index: int, start: int, symbols: IntArray, estimate: Estimate) -> float:
-        assert self._model is not None
-        prediction = estimate.prediction
-        side, parameters, state = prediction.side, prediction.parameters, prediction.state
-        activity, end = self.history.activity, start + len(symbols)
-        trace = np.zeros((TRACE_ROWS, len(symbols)))
-        cost, score, information = sensor_model.learn_block(
-            symbols, side, parameters, state, self.sensors.statistics[index], get_tables(),
-            self._shape, self._shape_costs, activity.values, start - activity.origin, trace,
-        )  # fmt: skip
-        if end > self.sensors.state_seconds[index]:
-            self.sensors.states[index], self.sensors.state_seconds[index] = state, end
-            if self._has_settled and self._alignment_second is None:
-                drift.update_detector(
-                    self.sensors.detectors[index], symbols, side, estimate.factor_variances
-                )
-        volatility = self._volatility * math.exp(score / (60 + information))
-        self._volatility = min(max(volatility, _MIN_VOLATILITY), _MAX_VOLATILITY)
+            cost, trace = None, create_trace(symbols)
         self.history.store_trace(index, start, trace)
-        offset = start - self._evidence.origin
-        add_evidence(self._evidence.values, offset, self._model.state_loadings[index], trace)
+        self._factors.add_trace(index, start, trace)
+        if end >= self._review_second:
+            self.review_models()
         return cost
 
-    def _install_model(
-        self, model: FactorModel, previous: FactorModel | None, recent: FloatArray
-    ) -> None:
-        """Express the sensors' levels and the open evidence in the factors of `model`."""
-        is_reliable = self.sensors.find_reliable()
-        self.sensors.adopt_model(
-            model, previous, recent, is_reliable, is_after_gap=self._alignment_second is not None
-        )
-        if previous is None:
-            self._volatility = self._usual_volatility = 1.0
-            self.history.clear_misfit()
-        if (
-            previous is None
-            or previous.transition.shape != model.transition.shape
-            or not 0.5 < self._volatility < 2
-        ):
-            self._forecasts.clear()
+    def store_symbols(self, index: int, start: int, symbols: IntArray) -> None:
+        """Keep past `symbols` for later fits, as far as the readings reach back."""
+        self._prepare_predictor(index, start + len(symbols))
+        first = max(start, self._readings.head - self._readings.length)
+        self.history.store_trace(index, first, create_trace(symbols[first - start :]))
 
-        levels = self.sensors.states[:, path.LEVEL]
-        head, length = self.history.head, self.history.open_seconds + CONTEXT_SECONDS
-        deviations = self.history.get_readings(head - length, head) - levels[:, None]
-        noise = np.maximum(model.noise, self.sensors.statistics[:, sensor_model.NOISE])
-        weights = ~np.isnan(deviations) * (is_reliable / noise)[:, None]
-        self._evidence = TimeWindow(
-            count_evidence_rows(len(model.transition)), length, head, np.float64(0)
-        )
-        self._evidence.values[:, :length] = compute_evidence(
-            model.state_loadings, weights, np.nan_to_num(deviations)
-        )
-        self._model, self._is_modelled = model, np.isfinite(model.noise).tolist()
-        self._has_settled |= self.is_settled
+    def review_models(self) -> None:
+        """Fit the factors again if that is due, and update the group's properties."""
+        is_calm = self.is_settled and self.history.is_steady
+        self._review_second = self.history.head + _REVIEW_SECONDS[is_calm]
+        uses_regression = self._trials.uses_regression
+        if self._factors.review_model(uses_regression):
+            self._trials.raise_rates()
+        self._regressions.shape.review_costs()
+        is_majority = 2 * sum(uses_regression) > len(uses_regression)
+        self._regression_rows = self._regressions.count_rows() if is_majority else 0
+
+    def _prepare_predictor(self, index: int, end: int) -> FactorPredictor | RegressionPredictor:
+        """Return a sensor's predictor, with its windows extended to `end`."""
+        readings = self._readings
+        if end > readings.head:
+            readings.move_to(end)
+        if readings.head > self.history.head:
+            self.history.move_to(readings.head)
+            self._factors.move_to(readings.head)
+        return self._regressions if self._trials.uses_regression[index] else self._factors
+
+    def _run_trial(self, index: int, start: int, symbols: IntArray, cost: float) -> None:
+        """Code a block with the predictor that its sensor does not use, and compare the costs."""
+        trials, regressions = self._trials, self._regressions
+        has_regression = trials.uses_regression[index] or trials.is_running(index)
+        if not (has_regression or regressions.add_sensor(index, start)):
+            return
+        other = self._factors if trials.uses_regression[index] else regressions
+        if prediction := other.predict_block(index, start, start + len(symbols)):
+            other_cost = other.learn_block(index, start, symbols, prediction)[0]
+            trials.record_saving(index, cost - other_cost, len(symbols))
+        if not (trials.uses_regression[index] or trials.is_running(index)):
+            regressions.remove_sensor(index)

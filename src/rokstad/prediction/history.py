@@ -6,12 +6,16 @@ from rokstad.arrays import BoolArray, Float32Array, FloatArray, IntArray, alloca
 from rokstad.codec.quantizer import INDEX_LIMIT
 from rokstad.prediction.evidence import (
     CLEANED,
+    COST,
+    STARTS_GAP,
     TRACE_ROWS,
     WEIGHT,
     WEIGHTED_DEVIATION,
 )
+from rokstad.prediction.readings import Readings
 from rokstad.prediction.sensor_model import (
     ACTIVITY_ROWS,
+    GAP_STARTS,
     MISFIT,
     MISFIT_WEIGHT,
     READING_COUNT,
@@ -19,7 +23,6 @@ from rokstad.prediction.sensor_model import (
 )
 from rokstad.prediction.window import TimeWindow
 
-FIT_SECONDS = 1500
 # A second is usable once this share of the sensors that were active around it is known.
 _USABLE_SHARE = 0.85
 # The regime has changed once the bits per reading in excess of the baseline plus _CHANGE_BITS sum
@@ -32,6 +35,8 @@ _TRANSITION_SECONDS, _YOUNG_REGIME_SECONDS = 40, 110
 _COST_MEMORY_BLOCKS = (0.25, 16, 4)
 # Without a model, a spike is this many median deviations from its block's median, or more.
 _SPIKE_DEVIATIONS = 15
+# In bits. One sensor's outlier must not pass for a change of regime.
+_MAX_COUNTED_COST = 10.0
 
 
 def _remove_spikes(readings: FloatArray) -> FloatArray:
@@ -45,28 +50,34 @@ def _remove_spikes(readings: FloatArray) -> FloatArray:
     return np.where(is_index & (deviations < limit), readings, np.nan)
 
 
+def create_trace(symbols: IntArray) -> FloatArray:
+    """Return the trace of a block that no model has predicted."""
+    trace = np.zeros((TRACE_ROWS, len(symbols)))
+    trace[CLEANED] = _remove_spikes(symbols.astype(np.float64))
+    return trace
+
+
 @allocation_free_kernel
 def _store_trace(
-    trace: FloatArray, readings: Float32Array, activity: FloatArray, index: int, offset: int
+    trace: FloatArray, readings: Float32Array, activity: FloatArray, offset: int, column: int
 ) -> None:
     for time in range(trace.shape[1]):
-        if not np.isnan(readings[index, offset + time]):
+        activity[GAP_STARTS, column + time] += trace[STARTS_GAP, time]
+        if not np.isnan(readings[offset + time]):
             trace[WEIGHT, time] = trace[WEIGHTED_DEVIATION, time] = 0.0
         elif not np.isnan(trace[CLEANED, time]):
-            readings[index, offset + time] = trace[CLEANED, time]
-            activity[READING_COUNT, offset + time] += 1
+            readings[offset + time] = trace[CLEANED, time]
+            activity[READING_COUNT, column + time] += 1
+            activity[TOTAL_COST, column + time] += min(trace[COST, time], _MAX_COUNTED_COST)
 
 
 class History:
-    """Readings in quantizer steps, and per-second activity, up to `head`.
+    """The `rows` of `readings` that belong to one group, and its per-second activity."""
 
-    Readings are float32. Its rounding above 2**24 steps can only make a prediction less exact.
-    """
-
-    def __init__(self, sensor_count: int, open_seconds: int, head: int) -> None:
-        self.head, self.open_seconds = head, open_seconds
-        self._length = max(FIT_SECONDS, open_seconds + 8)
-        self._readings = TimeWindow(sensor_count, self._length, head, np.float32(np.nan))
+    def __init__(self, readings: Readings, rows: slice) -> None:
+        self.head = head = readings.head
+        self.recent_seconds, self._length = readings.recent_seconds, readings.length
+        self._readings, self._rows, sensor_count = readings.window, rows, rows.stop - rows.start
         self.activity = TimeWindow(ACTIVITY_ROWS, self._length, head, np.float64(0))
         self.regime_start = head - self._length - _TRANSITION_SECONDS
         self.recent_cost = self._usual_cost = self._peak_cost = 0.0
@@ -84,25 +95,19 @@ class History:
         if head < self.head:
             self.regime_start = head - self._length - _TRANSITION_SECONDS
         self.head = head
-        self._readings.move_to(head)
         self.activity.move_to(head)
 
     def get_readings(self, start: int, end: int) -> Float32Array:
         """Return a view [sensor, second], with NaN for unknown readings."""
-        return self._readings.get_columns(start, end)
+        return self._readings.get_columns(start, end)[self._rows]
 
     def store_trace(self, index: int, start: int, trace: FloatArray) -> None:
         """Store the cleaned readings of a learned block. Those already known lose their weight."""
-        offset = start - self._readings.origin
-        _store_trace(trace, self._readings.values, self.activity.values, index, offset)
-
-    def store_symbols(self, index: int, start: int, symbols: IntArray) -> None:
-        """Store a block that ends by `head`, as far as the window reaches back."""
-        skipped = max(0, self._readings.origin - start)
-        symbols = symbols[skipped:]
-        trace = np.zeros((TRACE_ROWS, len(symbols)))
-        trace[CLEANED] = _remove_spikes(symbols.astype(np.float64))
-        self.store_trace(index, start + skipped, trace)
+        readings, activity = self._readings, self.activity
+        series = readings.values[self._rows.start + index]
+        _store_trace(
+            trace, series, activity.values, start - readings.origin, start - activity.origin
+        )
 
     def record_cost(self, bits_per_reading: float) -> None:
         """Average the costs of blocks, so that a steady field is not searched for a change."""
@@ -114,8 +119,8 @@ class History:
 
     def forget_sensors(self, is_forgotten: BoolArray) -> None:
         """Drop the readings of some sensors, except their last few blocks."""
-        end = self.head - self.open_seconds // 2
-        self._readings.get_columns(self._readings.origin, end)[is_forgotten] = np.nan
+        end = self.head - self.recent_seconds // 2
+        self.get_readings(self._readings.origin, end)[is_forgotten] = np.nan
 
     def clear_misfit(self) -> None:
         """Forget the misfit, which was relative to a model that is no longer in use."""
@@ -127,7 +132,7 @@ class History:
         start = self.regime_start + min(spare_seconds, _TRANSITION_SECONDS)
         start = max(start, self.head - self._length)
         counts = self.activity.get_columns(self.head - self._length, self.head)[READING_COUNT]
-        threshold = max(1.0, _USABLE_SHARE * counts[-self.open_seconds :].max())
+        threshold = max(1.0, _USABLE_SHARE * counts[-self.recent_seconds :].max())
         return self.get_readings(start, self.head), counts[start - self.head :] >= threshold
 
     def find_change(self) -> tuple[int, float] | None:

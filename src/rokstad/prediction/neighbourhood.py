@@ -4,12 +4,14 @@ import copy
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import accumulate, pairwise
 
 import numpy as np
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.prediction.group import Group
+from rokstad.prediction.readings import Readings, get_open_seconds, get_recent_seconds
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid, get_block_length
@@ -17,8 +19,10 @@ from rokstad.protocol.schedule import BlockGrid, get_block_length
 # More sensors than this add little to a prediction, and each owner must process them all.
 MAX_SHARED_SENSORS = 360
 _MIN_GROUP_SENSORS, _MAX_GROUP_SENSORS = 32, 512
-_OPEN_BLOCKS, _MIN_OPEN_SECONDS = 7, 200
-_REPLAYED_BLOCKS = 3
+# A new model is fitted to this many stored seconds, besides the recent ones.
+_STORED_FIT_SECONDS = 600
+# Of the recent seconds. It is three blocks per sensor, unless blocks are short.
+_REPLAYED_SHARE = 0.43
 _MAX_TRACKS = 3
 # A backlog's model may be replaced after this many look-ups per sensor that did not use it.
 _IDLE_LOOKUPS = 4
@@ -68,81 +72,107 @@ def _plan_groups(sensors: Sequence[SensorInfo]) -> list[list[SensorInfo]]:
     return groups
 
 
+class _Track:
+    """The groups of a neighbourhood around one point in time."""
+
+    def __init__(self, readings: Readings, group_sizes: Sequence[int]) -> None:
+        self.readings = readings
+        bounds = pairwise(accumulate(group_sizes, initial=0))
+        self.groups = [Group(readings, slice(*pair)) for pair in bounds]
+
+    def copy_to(self, head: int) -> "_Track":
+        """Return a copy that continues at a distant `head`."""
+        track = copy.deepcopy(self)
+        track.readings.move_to(head)
+        for group in track.groups:
+            group.resume_after_jump()
+        return track
+
+
 class _Tracks:
-    """Copies of one group's model: one follows the present, and the others follow backlogs."""
+    """One track follows the newest link. The others follow links that are far behind it."""
 
-    def __init__(self, phases: IntArray, open_seconds: int) -> None:
-        self._phases, self._open_seconds = phases, open_seconds
-        self._last_uses: dict[Group, int] = {}
+    def __init__(self, phases: IntArray, group_sizes: Sequence[int], block_length: int) -> None:
+        self._phases, self._group_sizes, self._block_length = phases, group_sizes, block_length
+        self._open_seconds = get_open_seconds(block_length)
+        self._last_uses: dict[_Track, int] = {}
         self._lookup_count = 0
-        self._newest_first: list[Group] = []
+        self._newest_first: list[_Track] = []
 
-    def find_group(self, start: int, end: int) -> Group | None:
+    def find_track(self, start: int, end: int) -> _Track | None:
         self._lookup_count += 1
-        if end - start > self._open_seconds:
+        if end - start > self._open_seconds or _is_single_reading(start, end):
             return None
-        # Where two models could serve, the newer one does, so that they never split the sensors.
-        for group in self._newest_first:
-            if end - self._open_seconds <= group.history.head <= start + self._open_seconds:
-                self._last_uses[group] = self._lookup_count
-                return group
-        if created := self._create_group(end):
+        # Where two tracks could serve, the newer one does, so that they never split the sensors.
+        for track in self._newest_first:
+            if end - self._open_seconds <= track.readings.head <= start + self._open_seconds:
+                self._last_uses[track] = self._lookup_count
+                return track
+        if created := self._create_track(end):
             self._last_uses[created] = self._lookup_count
-            self._newest_first = sorted(self._last_uses, key=lambda group: -group.history.head)
+            self._newest_first = sorted(self._last_uses, key=lambda track: -track.readings.head)
         return created
 
-    def _create_group(self, head: int) -> Group | None:
+    def _create_track(self, head: int) -> _Track | None:
         if not self._newest_first:
-            return Group(self._phases, self._open_seconds, head)
+            return _Track(Readings(self._phases, self._block_length, head), self._group_sizes)
         newest = self._newest_first[0]
-        source = min(self._last_uses, key=lambda group: abs(group.history.head - head))
-        # A model of their own for a backlog's stragglers would split the sensors between two.
-        if source is not newest and 0 < source.history.head - head < 2 * self._open_seconds:
+        source = min(self._last_uses, key=lambda track: abs(track.readings.head - head))
+        # A track of their own for a backlog's stragglers would split the sensors between two.
+        if source is not newest and 0 < source.readings.head - head < 2 * self._open_seconds:
             return None
         idle_before = self._lookup_count - _IDLE_LOOKUPS * len(self._phases)
         self._last_uses = {
-            group: last_use
-            for group, last_use in self._last_uses.items()
-            if group is newest or last_use >= idle_before
+            track: last_use
+            for track, last_use in self._last_uses.items()
+            if track is newest or last_use >= idle_before
         }
-        if len(self._last_uses) >= _MAX_TRACKS and head < newest.history.head:
+        if len(self._last_uses) >= _MAX_TRACKS and head < newest.readings.head:
             return None
-        group = copy.deepcopy(source)
-        group.jump_to(head)
-        return group
+        return source.copy_to(head)
+
+
+def _is_single_reading(start: int, end: int) -> bool:
+    """Return whether a block is one reading, as is fetched far ahead of a backlog."""
+    return end - start == 1
 
 
 class Neighbourhood:
     """The models of one neighbourhood in one process. They are recomputed, never replicated."""
 
     def __init__(self, links: Mapping[str, Sequence[SensorInfo]], max_age: int) -> None:
-        self._block_length = get_block_length(max_age)
-        self.open_seconds = max(_OPEN_BLOCKS * self._block_length, _MIN_OPEN_SECONDS)
-        self.history_seconds = 600 + self.open_seconds
-        self._members: dict[str, dict[int, tuple[_Tracks, int]]] = {link: {} for link in links}
+        self._block_length = length = get_block_length(max_age)
+        self.open_seconds = get_open_seconds(length)
+        self.history_seconds = _STORED_FIT_SECONDS + get_recent_seconds(length)
+        # By link and address: the number of the sensor's group, and its index there.
+        self._members: dict[str, dict[int, tuple[int, int]]] = {link: {} for link in links}
         self._unprocessed: list[tuple[str, Block]] = []
         self._grids = {
             link: BlockGrid(link, len(sensors), max_age) for link, sensors in links.items()
         }
-        for members in _plan_groups([sensor for link in sorted(links) for sensor in links[link]]):
-            phases = [
-                self._grids[sensor.link].positions[sensor.address].phase for sensor in members
-            ]
-            tracks = _Tracks(np.array(phases), self.open_seconds)
+        groups = _plan_groups([sensor for link in sorted(links) for sensor in links[link]])
+        phases = []
+        for number, members in enumerate(groups):
             for index, sensor in enumerate(members):
-                self._members[sensor.link][sensor.address] = tracks, index
+                self._members[sensor.link][sensor.address] = number, index
+                phases.append(self._grids[sensor.link].positions[sensor.address].phase)
+        self._tracks = _Tracks(np.array(phases), list(map(len, groups)), length)
 
     def find_group(self, link: str, address: int, start: int, end: int) -> tuple[Group | None, int]:
         """Return the group that can model a sensor's `[start, end)`, and its index there."""
         if self._unprocessed:
             self._process_history()
-        tracks, index = self._members[link][address]
-        return tracks.find_group(start, end), index
+        number, index = self._members[link][address]
+        track = self._tracks.find_track(start, end)
+        return track.groups[number] if track else None, index
 
     def load_history(self, link: str, blocks: Sequence[Block]) -> None:
         """Take stored blocks in any order. They are processed when a model is next needed."""
         self._unprocessed += [
-            (link, block) for block in blocks if block.address in self._members[link]
+            (link, block)
+            for block in blocks
+            if block.address in self._members[link]
+            and not _is_single_reading(block.start, block.end)
         ]
 
     def observe_blocks(self, link: str, blocks: Sequence[Block]) -> None:
@@ -161,7 +191,7 @@ class Neighbourhood:
         """
         runs, self._unprocessed = self._unprocessed, []
         replay_start = max(run.end for _, run in runs)
-        replay_start -= self.open_seconds * _REPLAYED_BLOCKS // _OPEN_BLOCKS
+        replay_start -= int(_REPLAYED_SHARE * get_recent_seconds(self._block_length))
         unfitted: dict[Group, None] = {}
         replayed = []
         for link, run in runs:
@@ -171,14 +201,13 @@ class Neighbourhood:
             boundary = self._grids[link].get_boundary(address, max(run.start, replay_start))
             group, index = self.find_group(link, address, replay_start, replay_start)
             if group and run.start < boundary:
-                group.move_to(max(group.history.head, replay_start))
-                group.history.store_symbols(index, run.start, symbols[: boundary - run.start])
+                group.store_symbols(index, run.start, symbols[: boundary - run.start])
                 unfitted[group] = None
             for first in range(boundary, run.end, self._block_length):
                 start, end = max(first, run.start), min(first + self._block_length, run.end)
                 replayed.append((end, address, link, symbols[start - run.start : end - run.start]))
         for group in unfitted:
-            group.refit_if_due()
+            group.review_models()
         for end, address, link, symbols in sorted(replayed, key=lambda item: item[:2]):
             group, index = self.find_group(link, address, end - len(symbols), end)
             if group:

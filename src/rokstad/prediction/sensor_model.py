@@ -12,6 +12,7 @@ from rokstad.arrays import (
     inline_kernel,
     kernel,
 )
+from rokstad.codec import factor_path
 from rokstad.codec import path_model as path
 from rokstad.codec.distribution import (
     ENTROPY,
@@ -23,30 +24,30 @@ from rokstad.codec.distribution import (
     SCALE_INFORMATION,
     SUMMARY,
 )
-from rokstad.codec.quantizer import MISSING
+from rokstad.prediction import gaps
 from rokstad.prediction.evidence import (
     CLEANED,
     CONTEXT_SECONDS,
+    COST,
     IS_DISPUTED,
     WEIGHT,
     WEIGHTED_DEVIATION,
 )
 
-# Fields of a sensor's statistics. NOISE is its innovation variance before quantization, and
+# Fields of a sensor's statistics, after those of `gaps`.
+# NOISE is its innovation variance before quantization, and
 # FACTOR_SCALE multiplies the variance that the factor filter reports. JUMP_RATE is the recent
 # share of readings that were too far from their prediction for the search to reach.
-NOISE, FACTOR_SCALE, JUMP_RATE, INFORMATION = range(4)
-_PRESENT, _GAP_STARTS, _MISSING, _GAP_ENDS, _GRAM = range(4, 9)
-STATISTICS_SIZE = _GRAM + path.FEATURE_COUNT * (path.FEATURE_COUNT + 1)
+NOISE, FACTOR_SCALE, JUMP_RATE, INFORMATION, _GRAM = range(gaps.COUNT_FIELDS, gaps.COUNT_FIELDS + 5)
+STATISTICS_SIZE = _GRAM + factor_path.FEATURE_COUNT * (factor_path.FEATURE_COUNT + 1)
 MIN_NOISE, _MAX_NOISE = 0.008, 1e12
 # Rows of a group's activity array. MISFIT / MISFIT_WEIGHT estimates by how much the noise
 # variance of all sensors exceeded its usual value in that second.
-MISFIT, MISFIT_WEIGHT, READING_COUNT, TOTAL_COST, _SPIKE_VOTES, _MARKER_STARTS = range(6)
+MISFIT, MISFIT_WEIGHT, READING_COUNT, TOTAL_COST, _SPIKE_VOTES, GAP_STARTS = range(6)
 ACTIVITY_ROWS = 6
 
-INITIAL_PARAMETERS = (0.0,) * path.FEATURE_COUNT + (0.2, 12.0, 0.6, 1.6)
+INITIAL_PARAMETERS = (*gaps.INITIAL_COSTS, 0.2) + (0.0,) * factor_path.FEATURE_COUNT
 _MISFIT_PRIOR_WEIGHT = 100.0
-_MAX_COUNTED_COST = 10.0
 _DISPUTE_VOTES = 1.3
 _MAX_SHARP_ROW = int(INDICES_PER_OCTAVE * math.log2(0.3 / MIN_SCALE))
 _JUMP_DISTANCE, JUMP_MEMORY_READINGS = 8.0, 200
@@ -55,10 +56,15 @@ _HIDDEN_JUMP_VARIANCE = 20.0
 # This much of a sensor's predictable residual counts as noise. The rest may be an error of the
 # factors, which only the residuals can correct.
 _OWN_SHARE = 0.3
-# With this quadratic term, `estimate_log2` is exact to 0.008.
-_LOG2_CURVATURE = 0.347
 _RIDGE, _SWEEP_COUNT = 6.0, 6
 _GRAM_DECAY = 0.975
+
+
+@inline_kernel
+def get_marker_cost(activity: FloatArray, column: int) -> float:
+    """Return the code length in bits of a gap's start, given those of the neighbours."""
+    others, markers = activity[READING_COUNT, column] + 2, activity[GAP_STARTS, column] + 1e-9
+    return path.estimate_log2(1 + others / markers**2)
 
 
 @allocation_free_kernel
@@ -92,17 +98,13 @@ def build_side(
             uncertain *= 1 + (growth - 1) * uncertain / (uncertain + 1)
             # The factor error grows with the neighbours' noise, unless the prior dominates it.
             variance = misfit * noise + uncertain + (misfit - 1) * min(uncertain, noise)
-            side[time, path.MEAN], side[time, path.MISFIT] = moments[0, time], misfit
-            octaves = path.estimate_log2(variance / MIN_SCALE**2)
-            fraction = octaves - math.floor(octaves)
-            octaves += _LOG2_CURVATURE * fraction * (1 - fraction)
-            side[time, path.SCALE_INDEX] = INDICES_PER_OCTAVE / 2 * octaves
-            side[time, path.UNCERTAINTY] = uncertain / (
+            side[time, path.MEAN], side[time, factor_path.MISFIT] = moments[0, time], misfit
+            side[time, path.SCALE_INDEX] = path.get_scale_index(variance)
+            side[time, factor_path.FACTOR_VARIANCE] = moments[1, time]
+            side[time, factor_path.UNCERTAINTY] = uncertain / (
                 uncertain + misfit * noise + QUANTIZER_VARIANCE
             )
-            others = activity[READING_COUNT, offset + time] + 2
-            markers = activity[_MARKER_STARTS, offset + time] + 1e-9
-            side[time, path.MARKER_COST] = path.estimate_log2(1 + others / markers**2)
+            side[time, path.MARKER_COST] = get_marker_cost(activity, offset + time)
 
 
 @kernel
@@ -126,16 +128,16 @@ def compute_entropies(side: FloatArray, table: Float32Array, level: float) -> Fl
 
 
 @inline_kernel
-def _solve_coefficients(statistics: FloatArray, parameters: FloatArray) -> None:
+def _solve_coefficients(statistics: FloatArray, coefficients: FloatArray) -> None:
     """Improve the ridge regression on the features by Gauss-Seidel sweeps."""
     for _ in range(_SWEEP_COUNT):
-        for row in range(path.FEATURE_COUNT):
-            base = _GRAM + row * (path.FEATURE_COUNT + 1)
-            value = statistics[base + path.FEATURE_COUNT] - _RIDGE * parameters[row]
-            for column in range(path.FEATURE_COUNT):
-                value -= statistics[base + column] * parameters[column]
-            parameters[row] += value / (statistics[base + row] + _RIDGE)
-            parameters[row] = min(max(parameters[row], -3.0), 3.0)
+        for row in range(factor_path.FEATURE_COUNT):
+            base = _GRAM + row * (factor_path.FEATURE_COUNT + 1)
+            value = statistics[base + factor_path.FEATURE_COUNT] - _RIDGE * coefficients[row]
+            for column in range(factor_path.FEATURE_COUNT):
+                value -= statistics[base + column] * coefficients[column]
+            coefficients[row] += value / (statistics[base + row] + _RIDGE)
+            coefficients[row] = min(max(coefficients[row], -3.0), 3.0)
 
 
 @inline_kernel
@@ -143,23 +145,30 @@ def _update_parameters(
     statistics: FloatArray, parameters: FloatArray, state: FloatArray, uncertainty: float
 ) -> None:
     """Move what the path learned during a block into the sensor's lasting parameters."""
-    octaves = min(max(2 * state[path.SCALE_OFFSET] / INDICES_PER_OCTAVE, -30.0), 30.0)
-    state[path.SCALE_OFFSET] = state[path.FACTOR_LAG_1] = state[path.FACTOR_LAG_2] = 0.0
+    octaves = min(max(2 * state[factor_path.SCALE_OFFSET] / INDICES_PER_OCTAVE, -30.0), 30.0)
+    state[factor_path.SCALE_OFFSET] = state[factor_path.FACTOR_LAG_1] = state[
+        factor_path.FACTOR_LAG_2
+    ] = 0.0
     statistics[NOISE] = min(max(statistics[NOISE] * 2**octaves, MIN_NOISE), _MAX_NOISE)
     statistics[FACTOR_SCALE] = statistics[FACTOR_SCALE] ** 0.97 * 2 ** (octaves * uncertainty)
-    _solve_coefficients(statistics, parameters)
+    _solve_coefficients(statistics, parameters[factor_path.COEFFICIENTS :])
     # A large change of scale means that the sensor's dynamics have changed too.
     decay = _GRAM_DECAY if abs(octaves) < 2 else 0.2
     for index in range(INFORMATION, STATISTICS_SIZE):
         statistics[index] *= decay
-    parameters[path.SCALE_GAIN] = (
+    parameters[factor_path.SCALE_GAIN] = (
         INDICES_PER_OCTAVE / math.log(2) / (40 + statistics[INFORMATION] / 2)
     )
-    gap_start = (statistics[_GAP_STARTS] + 0.02) / (statistics[_PRESENT] + 100)
-    gap_end = (statistics[_GAP_ENDS] + 0.5) / (statistics[_MISSING] + 1.5)
-    parameters[path.GAP_START_COST] = -math.log2(gap_start)
-    parameters[path.GAP_END_COST] = -math.log2(gap_end)
-    parameters[path.GAP_CONTINUE_COST] = -math.log2(1 - gap_end)
+
+
+@inline_kernel
+def record_error(
+    tables: Float32Array, shape: int, shape_costs: FloatArray, row: int, error: float
+) -> float:
+    """Add the code length of `error` to every shape's total, and return that under `shape`."""
+    for index in range(shape_costs.size):
+        shape_costs[index] += path.get_error_cost(tables[index], row, error)
+    return path.get_error_cost(tables[shape], row, error)
 
 
 @allocation_free_kernel
@@ -188,37 +197,30 @@ def learn_block(
         symbol, mean, uncertainty = (
             symbols[time],
             side[time, path.MEAN],
-            side[time, path.UNCERTAINTY],
+            side[time, factor_path.UNCERTAINTY],
         )
-        location, row = path.predict_symbol(side[time], parameters, state)
-        features, level = path.get_features(state, uncertainty), state.level
-        total_cost += min(path.get_transition_cost(side[time], parameters, state, symbol), 16.0)
-        is_after_index = state.previous < path.AFTER_MISSING
-        is_after_gap = state.previous == path.AFTER_MISSING
-        statistics[_MISSING if is_after_gap else _PRESENT] += 1
-        statistics[_GAP_ENDS if is_after_gap else _GAP_STARTS] += (
-            symbol == MISSING
-        ) != is_after_gap
-        state, residual, score = path.advance_state(
-            table, state, symbol, side[time], location, row, parameters[path.SCALE_GAIN]
+        location, row = factor_path.predict_symbol(side[time], parameters, state)
+        features, level = factor_path.get_features(state, uncertainty), state[factor_path.LEVEL]
+        total_cost += gaps.record_transition(
+            side, parameters, state, symbol, statistics, trace, time
+        )
+        state, residual, score = factor_path.advance_state(
+            table, state, symbol, side[time], location, row, parameters[factor_path.SCALE_GAIN]
         )
         if not path.is_index(symbol):
-            trace[CLEANED, time], outlier_run = np.nan, 0
-            activity[_MARKER_STARTS, offset + time] += is_after_index
+            outlier_run = 0
             continue
 
         error, precision = symbol - location, table[row, SUMMARY, INVERSE_DEVIATION] ** 2
-        cost = path.get_error_cost(table, row, error)
-        total_cost += cost
-        for index in range(shape_costs.size):
-            shape_costs[index] += path.get_error_cost(tables[index], row, error)
+        trace[COST, time] = record_error(tables, shape, shape_costs, row, error)
+        total_cost += trace[COST, time]
 
         # An isolated outlier is a spike, which must not reach the factor analysis.
-        trace[CLEANED, time], squared_distance = symbol, error**2 * precision
+        squared_distance = error**2 * precision
         is_outlier = squared_distance > OUTLIER_DISTANCE**2
         is_jump = squared_distance > _JUMP_DISTANCE**2 and not outlier_run
         statistics[JUMP_RATE] += (is_jump - statistics[JUMP_RATE]) / JUMP_MEMORY_READINGS
-        if squared_distance > path.FAULT_DISTANCE**2:
+        if squared_distance > factor_path.FAULT_DISTANCE**2:
             trace[CLEANED, time] = np.nan
         if outlier_run == 1 and not is_outlier and uncertainty < 0.7:
             trace[CLEANED, time - 1] = previous_location
@@ -235,17 +237,18 @@ def learn_block(
         outlier_run, previous_location = outlier_run + 1 if is_outlier else 0, location
 
         robustness = min(1.0, 6 / (squared_distance + 1e-9))
-        for first in range(path.FEATURE_COUNT):
-            base = _GRAM + first * (path.FEATURE_COUNT + 1)
+        for first in range(factor_path.FEATURE_COUNT):
+            base = _GRAM + first * (factor_path.FEATURE_COUNT + 1)
             weighted = features[first] * precision * robustness
-            for second in range(path.FEATURE_COUNT):
+            for second in range(factor_path.FEATURE_COUNT):
                 statistics[base + second] += weighted * features[second]
-            statistics[base + path.FEATURE_COUNT] += weighted * residual
+            statistics[base + factor_path.FEATURE_COUNT] += weighted * residual
 
         # The scale score is attributed to the common noise and to the factors by their shares.
         information, share = table[row, SUMMARY, SCALE_INFORMATION] / 2, 1 - uncertainty**2
-        activity[MISFIT, offset + time] += share * side[time, path.MISFIT] * (information + score)
-        activity[TOTAL_COST, offset + time] += min(cost, _MAX_COUNTED_COST)
+        activity[MISFIT, offset + time] += (
+            share * side[time, factor_path.MISFIT] * (information + score)
+        )
         activity[MISFIT_WEIGHT, offset + time] += share * information
         statistics[INFORMATION] += 2 * information
         volatility_score += uncertainty**4 * score
@@ -264,7 +267,6 @@ def learn_block(
         )
 
     path.store_state(stored_state, state)
-    if state.previous == path.AFTER_ABSENT:
-        stored_state[path.PREVIOUS] = path.AFTER_INLIER
+    gaps.finish_block(statistics, parameters, stored_state)
     _update_parameters(statistics, parameters, stored_state, mean_uncertainty)
     return total_cost, volatility_score, volatility_information

@@ -6,6 +6,7 @@ from array import array
 import numpy as np
 
 from rokstad.arrays import BoolArray, FloatArray
+from rokstad.codec import factor_path
 from rokstad.codec import path_model as path
 from rokstad.codec.distribution import QUANTIZER_VARIANCE
 from rokstad.prediction import drift, sensor_model
@@ -27,7 +28,7 @@ class SensorTable:
     def __init__(self, sensor_count: int, head: int) -> None:
         self.states = np.zeros((sensor_count, path.STATE_SIZE))
         self.state_seconds = array("q", [head]) * sensor_count
-        self.parameters = np.zeros((sensor_count, path.PARAMETER_COUNT))
+        self.parameters = np.zeros((sensor_count, factor_path.PARAMETER_COUNT))
         self.statistics = np.zeros((sensor_count, sensor_model.STATISTICS_SIZE))
         self.detectors = np.zeros((sensor_count, drift.DETECTOR_SIZE))
 
@@ -49,7 +50,7 @@ class SensorTable:
         Levels wander unobserved, and a new origin of the factors shifts them all along the
         loadings. A sensor that has moved far more than the others keeps its old reference.
         """
-        shifts = self.states[:, path.LEVEL] - self.detectors[:, drift.LEVEL]
+        shifts = self.states[:, factor_path.LEVEL] - self.detectors[:, drift.LEVEL]
         residuals, is_known = np.zeros(len(shifts)), np.ones((len(shifts), 1), np.bool_)
         deviations = np.sqrt(model.noise)
         for _ in range(_ROBUST_ITERATIONS):
@@ -67,6 +68,7 @@ class SensorTable:
         previous: FactorModel | None,
         recent: FloatArray,
         is_reliable: BoolArray,
+        is_idle: BoolArray,
         *,
         is_after_gap: bool,
     ) -> None:
@@ -74,12 +76,12 @@ class SensorTable:
 
         While `is_after_gap`, no drift reference is reset.
         """
-        levels, is_modelled = self.states[:, path.LEVEL], np.isfinite(model.noise)
+        levels, is_modelled = self.states[:, factor_path.LEVEL], np.isfinite(model.noise)
         new_levels, variances = _estimate_levels(model, model.centers, recent, is_reliable)
         is_reset = is_modelled
         if previous is not None:
             noise_limits = _MAX_NOISE_RATIO * np.fmax(variances, model.noise)
-            is_new = is_modelled & np.isinf(previous.noise)
+            is_new = is_modelled & (np.isinf(previous.noise) | is_idle)
             is_reset = is_new | (self.statistics[:, sensor_model.NOISE] > noise_limits)
             # The online levels are more exact than a mean of rounded readings, so only the
             # difference between the two models is applied.
@@ -117,7 +119,8 @@ class SensorTable:
         )
 
     def _reset_rows(self, is_reset: BoolArray, noise: FloatArray) -> None:
-        self.states[is_reset, path.MEDIUM_AVERAGE :] = 0.0
+        self.states[is_reset, factor_path.MEDIUM_AVERAGE :] = 0.0
+        self.states[is_reset, path.PREVIOUS] = path.AFTER_INLIER
         self.parameters[is_reset] = sensor_model.INITIAL_PARAMETERS
         self.statistics[is_reset] = 0.0
         self.statistics[is_reset, sensor_model.FACTOR_SCALE] = 1.0

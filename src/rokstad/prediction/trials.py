@@ -1,0 +1,56 @@
+"""Which of its two predictors each sensor of a group uses.
+
+Running both would double the CPU time, so the other one runs only during a trial. A trial is a
+sequential test on the code lengths of the same blocks. Trials become more frequent while they
+change sensors' predictors, and rarer while they do not.
+"""
+
+# A trial ends once either predictor has saved this many bits.
+_DECISIVE_BITS = 14.0
+# Per reading, what the other predictor must save. It also ends trials between equals.
+_MIN_SAVING_BITS = 0.04
+# Trials per reading, of the regression and of the factors. Starting a regression takes about as
+# much CPU time as predicting 2,000 readings.
+_MIN_RATES = (1 / 60_000, 1 / 4000)
+# After a new start of the factor model.
+_INITIAL_RATE = 1 / 1000
+# At this rate, nearly every block starts a trial.
+_MAX_RATE = 1 / 20
+# A rate grows while more than a quarter of its trials succeed.
+_SUCCESS_FACTOR, _FAILURE_FACTOR = 8.0, 0.5
+
+
+class Trials:
+    """`uses_regression` has each sensor's choice. The others use the factor model."""
+
+    def __init__(self, sensor_count: int) -> None:
+        self.uses_regression = [False] * sensor_count
+        self._savings: dict[int, float] = {}
+        # Both are indexed by `uses_regression`.
+        self._rates, self._credits = [_INITIAL_RATE] * 2, [0.0] * 2
+
+    def raise_rates(self) -> None:
+        """Compare the predictors again soon, since one of them has changed."""
+        self._rates = [max(rate, _INITIAL_RATE) for rate in self._rates]
+
+    def is_running(self, index: int) -> bool:
+        """Return whether a sensor's trial has started and not ended."""
+        return index in self._savings
+
+    def claim_trial(self, index: int, reading_count: int) -> bool:
+        """Count a block of a sensor without a trial, and return whether it should start one."""
+        choice = self.uses_regression[index]
+        credit = self._credits[choice] + reading_count * self._rates[choice]
+        self._credits[choice] = credit % 1
+        return credit >= 1
+
+    def record_saving(self, index: int, saved_bits: float, reading_count: int) -> None:
+        """Add what the other predictor saved on a block. That may end the sensor's trial."""
+        total = self._savings.pop(index, 0.0) + saved_bits - _MIN_SAVING_BITS * reading_count
+        if abs(total) < _DECISIVE_BITS:
+            self._savings[index] = total
+            return
+        choice, is_success = self.uses_regression[index], total > 0
+        rate = self._rates[choice] * (_SUCCESS_FACTOR if is_success else _FAILURE_FACTOR)
+        self._rates[choice] = min(max(rate, _MIN_RATES[choice]), _MAX_RATE)
+        self.uses_regression[index] = choice != is_success
