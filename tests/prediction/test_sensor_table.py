@@ -25,6 +25,7 @@ def test_reference_of_a_stuck_sensor_ignores_the_change_of_its_loadings():
         create_model(loadings),
         recent,
         table.find_reliable(),
+        np.zeros(20, bool),
         is_after_gap=False,
     )
     assert table.detectors[0, drift.LEVEL] == pytest.approx(0, abs=0.01)
