@@ -151,6 +151,40 @@ def compute_means(readings: FloatArray) -> FloatArray:
     return np.where(counts, np.nansum(readings, axis=1) / np.maximum(counts, 1), np.nan)
 
 
+def fit_noise(readings: FloatArray) -> FloatArray:
+    """Return the `noise` that a new model of `readings` would have."""
+    return _fit_loadings(readings, ~np.isnan(readings), None)[1]
+
+
+def _fit_centers(
+    loadings: FloatArray, noise: FloatArray, readings: FloatArray
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return the centers, the factors around them, and the inverse covariance of their errors."""
+    # Only nearly complete sensors share one mean of the factors.
+    is_known = ~np.isnan(readings)
+    coverage = is_known.mean(axis=1)
+    dense_noise = np.where(coverage >= 0.95 * np.median(coverage), noise, np.inf)
+    centers = compute_means(readings)
+    factors = estimate_factors(loadings, dense_noise, readings - centers[:, None], is_known)
+    factor_means = is_known @ factors.T / np.maximum(is_known.sum(axis=1), 1)[:, None]
+    centers = np.nan_to_num(centers) - (loadings * factor_means).sum(axis=1)
+    return centers, factors, (loadings.T / dense_noise) @ loadings + 1e-3 * np.eye(len(factors))
+
+
+def recenter_model(model: FactorModel, readings: FloatArray) -> FactorModel:
+    """Return `model` as if it had been fitted to `readings`. Only its centers change."""
+    centers = _fit_centers(model.loadings, model.noise, readings)[0]
+    noise = np.where(np.isnan(readings).all(axis=1), np.inf, model.noise)
+    return model._replace(centers=centers, noise=noise, row_count=readings.shape[1])
+
+
+def measure_noise(model: FactorModel, readings: FloatArray) -> FloatArray:
+    """Return each sensor's residual variance in `readings` at whatever level, or NaN."""
+    centers, factors, _ = _fit_centers(model.loadings, model.noise, readings)
+    residuals = readings - centers[:, None] - model.loadings @ factors
+    return np.maximum(compute_means(residuals**2) / (1 - len(factors) / len(centers)), _MIN_NOISE)
+
+
 def fit_model(
     window: Float32Array, is_usable: BoolArray, previous: FactorModel | None
 ) -> FactorModel:
@@ -158,18 +192,8 @@ def fit_model(
     columns = np.flatnonzero(is_usable)
     columns = columns[len(columns) % max(1, len(columns) // _SEGMENT_SECONDS) :]
     readings = window.take(columns, axis=1).astype(np.float64)
-    is_known = ~np.isnan(readings)
-    loadings, noise = _fit_loadings(readings, is_known, previous)
-    rank = loadings.shape[1]
-
-    # Only nearly complete sensors share one mean of the factors.
-    coverage = is_known.mean(axis=1)
-    dense_noise = np.where(coverage >= 0.95 * np.median(coverage), noise, np.inf)
-    centers = compute_means(readings)
-    factors = estimate_factors(loadings, dense_noise, readings - centers[:, None], is_known)
-    factor_means = is_known @ factors.T / np.maximum(is_known.sum(axis=1), 1)[:, None]
-    centers = np.nan_to_num(centers) - (loadings * factor_means).sum(axis=1)
-    information = (loadings.T / dense_noise) @ loadings + 1e-3 * np.eye(rank)
+    loadings, noise = _fit_loadings(readings, ~np.isnan(readings), previous)
+    centers, factors, information = _fit_centers(loadings, noise, readings)
     dynamics = fit_dynamics(factors, information, columns[2:] - columns[:-2] == 2)
     readout, transition, needs_smoother = choose_inference(*dynamics, information, len(loadings))
     return FactorModel(

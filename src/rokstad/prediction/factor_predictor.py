@@ -168,10 +168,11 @@ class FactorPredictor:
         if self._model:
             add_evidence(self._evidence.values, offset, self._model.state_loadings[index], trace)
 
-    def review_model(self, is_idle: Sequence[bool]) -> bool:
+    def review_model(self, is_idle: Sequence[bool], *, is_needed: bool) -> bool:
         """Fit again if that is due. Return whether a new model replaced all that was learned.
 
         A sensor that `is_idle` is not predicted from the factors, so its online state is stale.
+        Only a model that `is_needed` spends CPU time on following a change quickly.
         """
         self.shape.review_costs()
         self._usual_volatility *= (self._volatility / self._usual_volatility) ** 0.15
@@ -180,7 +181,7 @@ class FactorPredictor:
         if self._model and alignment_second is not None and self._history.head >= alignment_second:
             self.sensors.align_references(self._model)
             self._alignment_second = None
-        if fit := self._fitter.fit_if_due(self._model):
+        if fit := self._fitter.fit_if_due(self._model, is_needed=is_needed):
             self._install_model(*fit, np.array(is_idle))
         return fit is not None and fit.previous is None
 

@@ -7,9 +7,10 @@ import numpy as np
 
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.prediction import drift
-from rokstad.prediction.factor_fit import FactorModel, fit_model
+from rokstad.prediction.factor_fit import FactorModel, fit_model, recenter_model
 from rokstad.prediction.history import History
 from rokstad.prediction.readings import FIT_SECONDS
+from rokstad.prediction.recovery import Recovery
 from rokstad.prediction.sensor_table import SensorTable
 
 # With fewer rows, a fit estimates levels and noise better than the sensors' online state does.
@@ -41,19 +42,22 @@ class Fitter:
         self._lowest_cost = math.inf
         # After a change of regime: the bits per reading under the model from before it.
         self._outdated_cost: float | None = None
+        self._recovery: Recovery | None = None
 
     def postpone_fit(self, seconds: int) -> None:
         """Schedule the next fit `seconds` after the newest block."""
         self._fit_second, self._lowest_cost = self._history.head, math.inf
         self._due_second = self._fit_second + seconds
 
-    def fit_if_due(self, current: FactorModel | None) -> Fit | None:
-        """Fit a new model if `current` is failing, or if enough new seconds are complete."""
+    def fit_if_due(self, current: FactorModel | None, *, is_needed: bool) -> Fit | None:
+        """Fit a new model if `current` is failing, or if enough new seconds are complete.
+
+        Unless the model `is_needed` by most sensors, it follows changes only as its window slides.
+        """
         history = self._history
-        if change := history.find_change():
-            history.regime_start, self._outdated_cost = change
-            self._due_second = history.head
-        if history.head < self._due_second and not self._has_deteriorated():
+        if current and is_needed:
+            self._follow_regime(current)
+        if history.head < self._due_second and not (is_needed and self._has_deteriorated()):
             return None
         # The past of a sensor that has left its neighbours would distort its present loadings.
         is_drifting = drift.find_departed(self._sensors.detectors)
@@ -65,9 +69,12 @@ class Fitter:
         if len(columns) < _MIN_FIT_ROWS:
             return None
         is_continued = current and current.row_count >= MATURE_ROWS and self._outdated_cost is None
-        previous = current if is_continued else None
+        previous, recovery = current if is_continued else None, self._recovery
         try:
-            model = fit_model(readings, is_usable, previous)
+            if recovery and recovery.is_restored and len(columns) < MATURE_ROWS:
+                model = recenter_model(recovery.model, readings[:, columns].astype(np.float64))
+            else:
+                model = fit_model(readings, is_usable, previous)
         except np.linalg.LinAlgError:
             # Degenerate readings cost bits under the old model, but must not stop collection.
             self.postpone_fit(_MIN_FIT_ROWS)
@@ -78,6 +85,18 @@ class Fitter:
         share = 0.0 if is_forgotten.any() else model.row_count / FIT_SECONDS
         self.postpone_fit(int(model.row_count * (_REFIT_GROWTH + _LATE_GROWTH * share)))
         return Fit(model, previous, readings[:, columns[-_LEVEL_ROWS:]].astype(np.float64))
+
+    def _follow_regime(self, current: FactorModel) -> None:
+        """Begin a new regime where the cost has risen, or where a disturbance has ended."""
+        history = self._history
+        if change := history.find_change():
+            if not (self._recovery and self._recovery.is_disturbed):
+                self._recovery = Recovery(history, current)
+            history.regime_start, self._outdated_cost = change
+            self._due_second = history.head
+        elif self._recovery and (end := self._recovery.find_end(current)) is not None:
+            history.regime_start, self._outdated_cost = end, math.inf
+            self._due_second = history.head
 
     def _has_deteriorated(self) -> bool:
         """Return whether the cost has risen so far since the last fit that an early one may pay."""

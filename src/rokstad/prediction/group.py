@@ -10,6 +10,7 @@ from rokstad.prediction.factor_predictor import FactorPredictor
 from rokstad.prediction.fitter import MATURE_ROWS
 from rokstad.prediction.history import History, create_trace
 from rokstad.prediction.readings import Readings
+from rokstad.prediction.recovery import DISTURBANCE_SECONDS
 from rokstad.prediction.regression_predictor import RegressionPredictor
 from rokstad.prediction.trials import Trials
 
@@ -38,6 +39,8 @@ class Group:
         # The rows of the regressions while most sensors use them, and otherwise 0.
         self._regression_rows = 0
         self._review_second = readings.head
+        # Until this second, sensors that take to the regression may do so for a disturbance.
+        self._disturbance_end: int | None = None
 
     @property
     def is_settled(self) -> bool:
@@ -61,6 +64,7 @@ class Group:
         head = self._readings.head
         self.history.move_to(head)
         self._factors.jump_to(head)
+        self._disturbance_end = None
         # The first blocks lack neighbours, and their cost would pass for a change of regime.
         self._review_second = head + self._readings.recent_seconds // 3
 
@@ -83,6 +87,12 @@ class Group:
     ) -> FloatArray | None:
         """Return each symbol's entropy, given known blocks and `expected` (index, start, end)."""
         return self._prepare_predictor(index, end).compute_entropies(index, start, end, expected)
+
+    def estimate_jump_probability(self, index: int, length: int) -> float:
+        """Return the probability that `length` readings have a jump beyond the search's reach."""
+        if self._trials.uses_regression[index]:
+            return 0.0
+        return self._factors.sensors.estimate_jump_probability(index, length)
 
     def observe_block(
         self, index: int, start: int, symbols: IntArray, estimate: Estimate | None = None
@@ -114,11 +124,21 @@ class Group:
 
     def review_models(self) -> None:
         """Fit the factors again if that is due, and update the group's properties."""
-        is_calm = self.is_settled and self.history.is_steady
-        self._review_second = self.history.head + _REVIEW_SECONDS[is_calm]
-        uses_regression = self._trials.uses_regression
-        if self._factors.review_model(uses_regression):
-            self._trials.raise_rates()
+        history, trials = self.history, self._trials
+        uses_regression, regime_start = trials.uses_regression, history.regime_start
+        is_needed = trials.usual_regression_share <= 0.5
+        if self._factors.review_model(uses_regression, is_needed=is_needed):
+            trials.raise_rates()
+        if history.regime_start != regime_start:
+            self._disturbance_end = self._disturbance_end or history.head + DISTURBANCE_SECONDS
+            # The factors learn a new regime sooner, since all sensors' readings train them.
+            for index in trials.restore_factors():
+                self._regressions.remove_sensor(index)
+        is_calm = self._factors.row_count >= MATURE_ROWS and history.is_steady
+        self._review_second = history.head + _REVIEW_SECONDS[is_calm]
+        if not history.is_rising and history.head >= (self._disturbance_end or history.head):
+            self._disturbance_end = None
+            trials.save_choices()
         self._regressions.shape.review_costs()
         is_majority = 2 * sum(uses_regression) > len(uses_regression)
         self._regression_rows = self._regressions.count_rows() if is_majority else 0

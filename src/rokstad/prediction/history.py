@@ -81,14 +81,18 @@ class History:
         self.activity = TimeWindow(ACTIVITY_ROWS, self._length, head, np.float64(0))
         self.regime_start = head - self._length - _TRANSITION_SECONDS
         self.recent_cost = self._usual_cost = self._peak_cost = 0.0
+        self._block_count = 0
         self._cost_gains = [min(1 / (blocks * sensor_count), 1.0) for blocks in _COST_MEMORY_BLOCKS]
 
     @property
     def is_steady(self) -> bool:
         """Whether recent blocks have cost about as much as those before them."""
-        return (
-            self._peak_cost - _CHANGE_BITS <= self.recent_cost < self._usual_cost + _CHANGE_BITS / 3
-        )
+        return not self.is_rising and self.recent_cost >= self._peak_cost - _CHANGE_BITS
+
+    @property
+    def is_rising(self) -> bool:
+        """Whether recent blocks have cost clearly more than usual."""
+        return self.recent_cost >= self._usual_cost + _CHANGE_BITS / 3
 
     def move_to(self, head: int) -> None:
         """Make `head` the newest block end."""
@@ -112,8 +116,11 @@ class History:
     def record_cost(self, bits_per_reading: float) -> None:
         """Average the costs of blocks, so that a steady field is not searched for a change."""
         recent_gain, usual_gain, peak_gain = self._cost_gains
+        self._block_count += 1
         self.recent_cost += recent_gain * (bits_per_reading - self.recent_cost)
-        self._usual_cost += usual_gain * (bits_per_reading - self._usual_cost)
+        self._usual_cost += max(usual_gain, 1 / self._block_count) * (
+            bits_per_reading - self._usual_cost
+        )
         excess = self._peak_cost - self.recent_cost
         self._peak_cost -= excess * peak_gain if excess > 0 else excess
 
@@ -136,10 +143,9 @@ class History:
         return self.get_readings(start, self.head), counts[start - self.head :] >= threshold
 
     def find_change(self) -> tuple[int, float] | None:
-        """Return the second since which readings cost far more or far less, and their cost."""
+        """Return the second since which readings cost far more, and their cost."""
         if self.is_steady:
             return None
-        has_fallen = self.recent_cost < self._peak_cost - _CHANGE_BITS
         is_usable = self.get_fit_window()[1]
         start, columns = self.head - len(is_usable), np.flatnonzero(is_usable)
         if len(columns) < _MIN_BASELINE_SECONDS:
@@ -150,10 +156,6 @@ class History:
         settled = costs[min(_MIN_BASELINE_SECONDS, len(costs) - _MIN_SETTLED_SECONDS) :]
         baseline = settled.sum() / max(np.count_nonzero(settled), 1)
         cusum = np.cumsum(np.minimum(settled[::-1] - (baseline + _CHANGE_BITS), _CHANGE_BITS))
-        if cusum.max() < _CHANGE_CUSUM and has_fallen and len(costs) > _MIN_BASELINE_SECONDS:
-            # A disturbance has ended. Its readings would degrade every fit for FIT_SECONDS.
-            newest = costs[_MIN_BASELINE_SECONDS:][::-1]
-            cusum = np.cumsum((baseline - _CHANGE_BITS - newest) * (newest > 0))
         duration = int(cusum.argmax()) + 1
         if cusum[duration - 1] < _CHANGE_CUSUM:
             return None

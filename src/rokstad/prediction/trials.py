@@ -25,9 +25,29 @@ class Trials:
 
     def __init__(self, sensor_count: int) -> None:
         self.uses_regression = [False] * sensor_count
+        self._usual_choices = self.uses_regression.copy()
         self._savings: dict[int, float] = {}
         # Both are indexed by `uses_regression`.
         self._rates, self._credits = [_INITIAL_RATE] * 2, [0.0] * 2
+
+    @property
+    def usual_regression_share(self) -> float:
+        """The share of sensors that used the regression at the last `save_choices`."""
+        return sum(self._usual_choices) / len(self._usual_choices)
+
+    def save_choices(self) -> None:
+        """Take the present choices as those that suit the undisturbed field."""
+        self._usual_choices = self.uses_regression.copy()
+
+    def restore_factors(self) -> list[int]:
+        """Return the sensors that have left the factors since `save_choices` to them."""
+        pairs = enumerate(zip(self.uses_regression, self._usual_choices, strict=True))
+        indices = [index for index, (choice, usual) in pairs if choice and not usual]
+        for index in indices:
+            self.uses_regression[index] = False
+            self._savings.pop(index, None)
+        self._rates[False] = _INITIAL_RATE
+        return indices
 
     def raise_rates(self) -> None:
         """Compare the predictors again soon, since one of them has changed."""
