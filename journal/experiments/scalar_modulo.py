@@ -11,9 +11,10 @@ import numba
 import numpy as np
 from msgspec.structs import astuple
 
+from rokstad.codec.factor_path import SCALE_GAIN, advance_state, predict_symbol
 from rokstad.codec.hash_tree import Layout, encode_lane
 from rokstad.codec.lanes import Lanes
-from rokstad.codec.path_model import SCALE_GAIN, advance_state, load_state, predict_symbol
+from rokstad.codec.path_model import load_state
 from rokstad.codec.quantizer import INDEX_LIMIT, quantize_values
 from rokstad.codec.search import Search
 from rokstad.codec.self_contained import encode_block
