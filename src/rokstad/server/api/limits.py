@@ -24,7 +24,9 @@ MAX_HEADER_BYTES = 64 << 10
 MAX_BODY_BYTES = 4 << 20
 # The number of values in a JSON body. Parsing takes about 100 bytes for each.
 MAX_BODY_VALUES = 100_000
-# The number of names in a query string, or of keys in one object of a JSON body.
+# The number of names in a query string. The framework scans the whole string for each.
+MAX_PARAMETER_COUNT = 32
+# The number of keys in one object of a JSON body.
 MAX_FIELD_COUNT = 1000
 # A consumer that accepts no data for this long is disconnected.
 SEND_TIMEOUT_SECONDS = 60.0

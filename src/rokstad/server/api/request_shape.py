@@ -11,7 +11,7 @@ from fastapi import HTTPException, Request, status
 from fastapi.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from rokstad.server.api.limits import MAX_BODY_VALUES, MAX_FIELD_COUNT
+from rokstad.server.api.limits import MAX_BODY_VALUES, MAX_FIELD_COUNT, MAX_PARAMETER_COUNT
 
 # The closing quote is optional, so that an unterminated string is scanned only once.
 _JSON_STRING_PATTERN = re.compile(r'"(?:[^"\\]++|\\.)*+"?', re.DOTALL)
@@ -35,8 +35,8 @@ class RequestShapeMiddleware:
                     chunks.clear()
             return message
 
-        if (name_count := len(Request(scope).query_params)) > MAX_FIELD_COUNT:
-            detail = f"a request has at most {MAX_FIELD_COUNT} parameters, got {name_count}"
+        if (name_count := len(Request(scope).query_params)) > MAX_PARAMETER_COUNT:
+            detail = f"a request has at most {MAX_PARAMETER_COUNT} parameters, got {name_count}"
             await JSONResponse({"detail": detail}, status.HTTP_400_BAD_REQUEST)(
                 scope, receive, send
             )
