@@ -63,6 +63,8 @@ def test_shelf_silences_recurrences_across_failover_until_it_expires():
     harness.commit_state()
     events = [(each.type, each.is_silent) for each in harness.state.log.get_committed_events(2)]
     assert events == [("shelved", False), ("cleared", True), ("raised", True), ("unshelved", False)]
+    sent = [each for each in harness.state.log.get_committed_events() if not each.is_silent]
+    assert [create_event_view(each, harness.sensors).sequence for each in sent] == [0, 1, 2, 3]
     (alarm,) = harness.get_open_alarms()
     assert (alarm.is_active, alarm.acknowledgement, alarm.shelf) == (True, None, None)
 
@@ -76,5 +78,5 @@ def test_reminders_are_for_critical_alarms_that_nobody_has_responded_to():
     table.acknowledge_alarms({ids[0]}, RESPONSE)
     table.shelve_alarms({ids[1]}, Shelf(RESPONSE, NOW + 9999))
     for delay, expected in ((10, []), (900, ids[2:])):
-        events = create_reminders(table.get_open_alarms(), 900, 0, now=NOW + delay)
+        events = create_reminders(table.get_open_alarms(), 900, now=NOW + delay)
         assert [event.alarm.id for event in events] == expected

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from rokstad.codec.quantizer import ERROR_BOUND
 from tests.faults.cluster import NODES, Cluster
 from tests.faults.history import Notification
 from tests.support.receivers import WebhookServer
@@ -51,6 +52,8 @@ def list_notifications(webhook: WebhookServer) -> list[Notification]:
             event["sampled_at"],
         )
         for event in webhook.get_events()
+        # These do not come from a link's log, and have no sequence number.
+        if event["type"] != "reminder" and event["alarm"]["condition"] != "link_unavailable"
     ]
 
 
@@ -68,7 +71,7 @@ def count_occurrences(cluster: Cluster) -> dict[str, int]:
     readings = cluster.api.query_readings(NODES[0], RULE["link"], 0, None).readings
     for sensor in workload.get_sensors(RULE["link"]):
         values = np.sort(readings[readings["sensor"] == sensor], order="second")["value"]
-        is_raising = values >= RULE["high"]
+        is_raising = values >= RULE["high"] - ERROR_BOUND
         states = is_raising[is_raising | (values < RULE["high"] - RULE["hysteresis"])]
         if count := np.count_nonzero(np.diff(states.astype(int), prepend=0) == 1):
             counts[workload.sensor_ids[sensor]] = int(count)

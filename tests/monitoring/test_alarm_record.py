@@ -170,6 +170,7 @@ def test_last_node_reports_the_link_and_the_whole_log_survives(run, tmp_path):
         "raised",
     ]
     assert after[-len(before) :] == before
+    assert {each["id"] for each in webhook.get_events()} <= {row["id"] for row in after}
     cluster.wait_until(
         lambda: list_segment_files(cluster.get_data_directory("node-00")) == segments
     )

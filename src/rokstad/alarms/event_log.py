@@ -5,6 +5,8 @@ from collections.abc import Collection, Iterable, Mapping
 from itertools import count
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from rokstad.alarms.model import ActionEvent, AlarmEvent, LogEntry
 from rokstad.cluster.actions import OperatorAction
 
@@ -47,13 +49,15 @@ class EventLog:
         return self._events[-1].sequence + 1 if self._events else 0
 
     def append_event(self, event: AlarmEvent) -> None:
-        """Add an uncommitted `event`, whose sequence number must be `next_sequence`."""
-        assert event.sequence == self.next_sequence
-        self._events.append(event)
+        """Number `event`, and add it as uncommitted."""
+        silent_count = self._count_silent_entries() + event.is_silent
+        self._events.append(replace(event, sequence=self.next_sequence, silent_count=silent_count))
 
     def append_action(self, action: OperatorAction) -> None:
         """Add an uncommitted entry for `action`."""
-        self._events.append(ActionEvent(self.next_sequence, action))
+        self._events.append(
+            ActionEvent(self.next_sequence, action, self._count_silent_entries() + 1)
+        )
 
     def get_committed_events(self, start: int = 0) -> list[AlarmEvent]:
         """Return the alarm events among `get_committed_entries(start)`."""
@@ -105,6 +109,9 @@ class EventLog:
                 self.dropped_notification_count += max(0, page_end - cursor)
                 self.cursors[name] = max(cursor, page_end)
         self._pages.append((events[-1].sequence + 1, slot))
+
+    def _count_silent_entries(self) -> int:
+        return self._events[-1].silent_count if self._events else 0
 
     def _get_paged_sequence(self) -> int:
         return self._pages[-1][0] if self._pages else 0

@@ -186,12 +186,16 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     response: Acknowledgement | None = None
     # Whether the event is only logged, and sent to no channel.
     is_silent: bool = False
+    # The silent events and the actions in the log, up to and including this entry.
+    silent_count: int = 0
 
     @property
     def id(self) -> str:
         """The key for deduplication. After a rollback, another event can have the same sequence."""
         second = self.sample.second if self.sample else int(self.wall_time)
-        return f"{self.alarm.id}-{self.sequence}-{self.type}-{second}"
+        # An outage is sent from a temporary log, and keeps its id in that of the link.
+        is_outage = self.sample and self.alarm.trigger.condition == "link_unavailable"
+        return f"{self.alarm.id}-{0 if is_outage else self.sequence}-{self.type}-{second}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -200,6 +204,7 @@ class ActionEvent:
 
     sequence: int
     action: OperatorAction
+    silent_count: int = 0
 
 
 LogEntry = AlarmEvent | ActionEvent

@@ -15,11 +15,11 @@ def get_next_reminder_time(interval_seconds: int, *, now: float) -> float:
 
 
 def create_reminders(
-    alarms: Iterable[Alarm], interval_seconds: int, sequence: int, *, now: float
+    alarms: Iterable[Alarm], interval_seconds: int, *, now: float
 ) -> list[AlarmEvent]:
-    """Return the reminders that are due at `now`. `sequence` is that of the newest log entry."""
+    """Return the reminders that are due at `now`."""
     return [
-        AlarmEvent(sequence, "reminder", now, alarm)
+        AlarmEvent(0, "reminder", now, alarm)
         for alarm in alarms
         if alarm.trigger.severity == "critical"
         and not (alarm.acknowledgement or alarm.shelf)

@@ -277,10 +277,7 @@ class AlarmTable:
         if response is None or (newest and newest.id == alarm.id):
             self._put_alarm(alarm)
         is_silent |= alarm.shelf is not None and response is None
-        sequence = self._log.next_sequence
-        self._log.append_event(
-            AlarmEvent(sequence, event_type, now, alarm, sample, response, is_silent)
-        )
+        self._log.append_event(AlarmEvent(0, event_type, now, alarm, sample, response, is_silent))
 
     def _put_alarm(self, alarm: Alarm) -> None:
         address, condition = alarm.address, alarm.trigger.condition

@@ -64,6 +64,7 @@ class EventView:
 
     `sampled_at` is the sample time at which the alarm was raised or ended, and `value` the reading
     that raised it. `user` and `comment` are those of the operator who caused the event.
+    `sequence` numbers the events that the link's owners offer to the channels, without gaps.
     """
 
     id: str
@@ -172,7 +173,7 @@ def create_event_view(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> Event
     response = event.alarm.acknowledgement if event.type == "acknowledged" else event.response
     return EventView(
         id=event.id,
-        sequence=event.sequence,
+        sequence=max(event.sequence - event.silent_count, 0),
         type=event.type,
         recorded_at=_convert_time(event.wall_time),
         sampled_at=_convert_time(event.sample.second) if event.sample else None,

@@ -1,6 +1,7 @@
 """The simulate command."""
 
 from functools import partial
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -19,6 +20,12 @@ def run_simulation(
     side_information: Annotated[
         bool, typer.Option(help="Predict each sensor from its neighbours.")
     ] = True,
+    rules_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--rules", metavar="CSV", help="Apply these alarm rules, and write DIR/alarms.parquet."
+        ),
+    ] = None,
     report: Annotated[bool, typer.Option(help="Write DIR/report.html.")] = True,
     compare: Annotated[
         bool | None,
@@ -29,11 +36,13 @@ def run_simulation(
     ] = None,
 ) -> None:
     """Run a scenario from a cold start, in one process and in virtual time."""
+    from rokstad.importer.rule_file import load_scenario_rules
     from rokstad.simulation.report.page import write_report
     from rokstad.simulation.scenario import load_scenario
     from rokstad.simulation.simulate import simulate_scenario
 
     scenario, comparison = load_scenario(scenario_path), None
+    rules = load_scenario_rules(rules_path, scenario.sensors) if rules_path else ()
     reading_count = scenario.row_count * len(scenario.sensors)
     if compare is None:
         compare = report and reading_count <= _MAX_COMPARED_READINGS
@@ -45,7 +54,7 @@ def run_simulation(
             max_age=max_age,
             report_progress=partial(progress.advance, task),
         )
-        summary = simulate(output_directory, has_side_information=side_information)
+        summary = simulate(output_directory, has_side_information=side_information, rules=rules)
         if compare and side_information:
             progress.reset(task, description="Simulating without side information")
             comparison = simulate(output_directory / "comparison", has_side_information=False)

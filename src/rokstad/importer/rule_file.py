@@ -1,12 +1,15 @@
 """Reading of alarm rules from a table whose columns are the fields of a rule."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 
-from rokstad.alarms.rule_edits import convert_decoding_error
-from rokstad.alarms.rules import LIMIT_LABELS, LimitRule, RateOfChangeRule, Rule
+from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
+from rokstad.alarms.rule_effects import check_rule_change
+from rokstad.alarms.rules import DEFAULT_RULES, LIMIT_LABELS, LimitRule, RateOfChangeRule, Rule
 from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.simulation.delimited import find_header, normalize_column_name, select_cells
 from rokstad.simulation.number_text import NumberParser
 
@@ -42,6 +45,17 @@ def read_rules(path: Path) -> list[Rule]:
             ) from None
     if not rules:
         raise InvalidInputError(f"{path}: the file has no data rows")
+    return rules
+
+
+def load_scenario_rules(path: Path, sensors: Iterable[SensorInfo]) -> tuple[Rule, ...]:
+    """Return the rules that a new cluster of `sensors` would have after importing `path`."""
+    edit = RuleEdit(put=read_rules(path))
+    try:
+        rules = edit.apply_to(DEFAULT_RULES)
+        check_rule_change(DEFAULT_RULES, rules, sensors)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from None
     return rules
 
 

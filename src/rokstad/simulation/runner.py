@@ -1,6 +1,6 @@
 """Runs fields against their collectors in one process, in virtual time, with one ideal replica."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import pyarrow as pa
 
@@ -13,7 +13,8 @@ from rokstad.delivery.stream import OrderedStream
 from rokstad.prediction.neighbourhood import Neighbourhood, plan_neighbourhoods
 from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import LinkSummary, Record
+from rokstad.protocol.records import Block, LinkSummary, Record
+from rokstad.storage.coverage import SensorRange
 from rokstad.storage.store import Store
 from rokstad.storage.summary import merge_records
 
@@ -64,6 +65,13 @@ class LocalLink:
             has_more = delta.has_more and bool(delta.blocks)
             if delta.blocks:
                 yield self._stream.apply_deltas({self._link: delta})
+
+    def read_blocks(self, ranges: Sequence[SensorRange]) -> list[Block]:
+        """Return the verified part of `ranges`."""
+        if not ranges:
+            return []
+        self._write_records()
+        return self._store.read_blocks(self._link, ranges)
 
     def _write_records(self) -> None:
         self._store.write({self._link: self._unwritten})

@@ -1,13 +1,15 @@
 """Runs a scenario from a cold start until every reading is acknowledged, and writes its files."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+from rokstad.alarms.rules import Rule
 from rokstad.errors import RokstadError
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MICROSECONDS, LinkConfig
+from rokstad.simulation.alarm_log import LocalAlarms, write_alarm_events
 from rokstad.simulation.field import create_field
 from rokstad.simulation.outputs import SCHEMAS, RunWriter
 from rokstad.simulation.runner import create_local_links
@@ -33,11 +35,16 @@ def simulate_scenario(
     *,
     max_age: int = DEFAULT_MAX_AGE,
     has_side_information: bool = True,
+    rules: Sequence[Rule] = (),
     report_progress: Callable[[int], None] = lambda reading_count: None,
 ) -> dict[str, Any]:
-    """Write the run's files and return its summary. `report_progress` gets each delivered count."""
+    """Write the run's files and return its summary. `report_progress` gets each delivered count.
+
+    Alarms are evaluated only if there are `rules`.
+    """
     configs = build_link_configs(scenario, max_age)
     links = create_local_links(configs, scenario.start, has_side_information=has_side_information)
+    alarms = {link: LocalAlarms(links[link], configs[link], rules) for link in links if rules}
     fields = {link: create_field(scenario, config) for link, config in configs.items()}
     summary, drift_reports = RunSummary(max_age), []
     quiet_from = scenario.start + max(
@@ -66,6 +73,8 @@ def simulate_scenario(
                 log = field.drain_log()
                 writer.write_log(field.config, log)
                 summary.add_log(field.config, log)
+                if rules:
+                    alarms[link].add_records(field.second, step.records, {})
                 if log.acknowledgements and field.is_finished:
                     del fields[link]
                 elif field.second > quiet_from + _STALL_SECONDS:
@@ -73,4 +82,5 @@ def simulate_scenario(
         counters = {link: local.collector.get_status().counters for link, local in links.items()}
         document = {**summary.build_document(counters), "drift_reports": drift_reports}
         writer.write_summary(document)
+    write_alarm_events(alarms.values(), output_directory)
     return document

@@ -203,8 +203,7 @@ class _ChannelFollower:
                 for each in self._outbox.get_open_alarms()
                 if channel.is_subscribed(each, sensors)
             )
-            sequence = self._log.committed_sequence - 1
-            events = create_reminders(alarms, channel.reminder_seconds, sequence, now=due_time)
+            events = create_reminders(alarms, channel.reminder_seconds, now=due_time)
             try:
                 if isinstance(channel, WebhookChannel):
                     return await self._post_events(channel, events)

@@ -1,0 +1,46 @@
+"""`rokstad simulate --rules`."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from rokstad.errors import InvalidInputError
+from rokstad.simulation.scenario import ScenarioSettings
+from tests.simulation.test_simulate import invoke_simulate, write_values
+from tests.support.link import START
+
+RULES = (
+    "name,sensor,type,low_low,high_high,max_change,window_seconds\n"
+    "step,0,,,12\nfault,1,,-5\nramp,2,rate_of_change,,,5,150\n"
+)
+
+
+def simulate_rules(directory, text):
+    values = np.zeros((400, 4))
+    values[100:300, 0], values[200, 1], values[390:, 2] = 12.03, -7999, 6
+    write_values(directory, values, ScenarioSettings())
+    (directory / "rules.csv").write_text(text)
+    invoke_simulate(directory, directory / "run", "--rules", str(directory / "rules.csv"))
+    return pq.read_table(directory / "run/alarms.parquet").to_pylist()
+
+
+def test_events_have_the_times_of_their_samples(tmp_path):
+    rows = [row for row in simulate_rules(tmp_path, RULES) if row["rule"] != "default-drift"]
+    events = [
+        (row["sensor_id"], row["sampled_at"].timestamp() - START, row["condition"], row["type"])
+        for row in rows
+    ]
+    assert sorted(events) == [
+        ("0", 100, "high_high", "raised"),
+        ("0", 300, "high_high", "cleared"),
+        ("1", 200, "invalid_value", "raised"),
+        ("1", 201, "invalid_value", "cleared"),
+        ("2", 390, "rate_of_change", "raised"),
+    ]
+    assert all(0 < (row["recorded_at"] - row["sampled_at"]).total_seconds() <= 120 for row in rows)
+
+
+def test_rules_that_a_cluster_would_refuse_are_refused_before_the_run(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"rules\.csv: no sensor matches rule 'a'"):
+        simulate_rules(tmp_path, "name,sensor,high\na,9,1\n")
+    assert not (tmp_path / "run").exists()
