@@ -107,30 +107,3 @@ def test_slow_sensors_raise_only_after_a_missed_sample():
     assert harness.get_events() == [("raised", "no_data")]
     run_sensors(7200, 7500, [])
     assert harness.get_events() == [("raised", "no_data"), ("raised", "dead_link")]
-
-
-def test_drift_that_began_and_ended_since_the_checkpoint_is_raised_once():
-    harness = MonitorHarness(DEFAULT_RULES)
-    harness.report_drift(100, is_drifting=True)
-    harness.report_drift(200, is_drifting=False)
-    for _ in range(2):
-        harness.fail_over()
-        assert harness.get_events() == [("raised", "drift"), ("cleared", "drift")]
-
-
-@pytest.mark.parametrize("has_checkpoint", [True, False])
-@pytest.mark.parametrize("is_confirmed", [True, False])
-def test_inherited_drift_alarm_stays_active_only_if_new_owner_confirms_it(
-    is_confirmed, has_checkpoint
-):
-    harness = MonitorHarness(DEFAULT_RULES)
-    run_link(harness, 0, 100, {0: 1.0})
-    harness.report_drift(100, is_drifting=True)
-    if has_checkpoint:
-        harness.commit_state()
-    harness.fail_over()
-    if is_confirmed:
-        harness.report_drift(150, is_drifting=True)
-    run_link(harness, 100, 1100, {0: 1.0})
-    expected = [("raised", "drift")] + [("cleared", "drift")] * (not is_confirmed)
-    assert harness.get_events() == expected

@@ -150,13 +150,11 @@ def test_collector_and_its_pending_writes_survive_a_replica_set_change():
         assert count_stored_readings(cluster, "A") > count_stored_readings(cluster, "B")
         begin_change(cluster, writer="B", joining="F", leaving="E")
         cluster.wait_until(lambda: cluster.get_owned_link() is None)
-        owned.collector.state.drifting.add(0)
         reconnect_nodes()
         cluster.run_for(10)
         successor = cluster.get_owned_link()
         assert successor.epoch.number == owned.epoch.number + 2
         assert successor.collector is owned.collector
-        assert successor.summary.states["drift/0/start"].revision[0] > owned.epoch.number
 
 
 def test_collector_is_replaced_if_another_owner_intervened():

@@ -17,12 +17,12 @@ from rokstad.alarms.table import AlarmTable
 from rokstad.alarms.views import create_alarm_view, create_event_view
 from rokstad.cluster.configuration import hash_token
 from rokstad.cluster.configuration_copy import AcceptorState
-from rokstad.cluster.drift_records import decode_drift_reports
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, reconstruct_values
 from rokstad.collector import risk
 from rokstad.delivery.cursor import decode_cursor
 from rokstad.devices.file_flash import Installation, open_flash
+from rokstad.drift.state import decode_state
 from rokstad.protocol.rates import Mode
 from rokstad.server.alarms.settings import AlarmSettings
 from rokstad.server.control.configuration_encoding import decode_compressed
@@ -113,7 +113,9 @@ def test_alarms_their_log_and_drift_reports(store):
     assert_has_fields(events, RESPONSES["alarms/events"]["events"][::-1])
     assert state.log.cursors.keys() == {"hook", "mail"}
     assert state.progress.evaluated == {sensor.address: [(START, END)] for sensor in SENSORS}
-    assert 1 in {report.address for _, report in decode_drift_reports(records.values())}
+    active = [each for each in alarms if each.trigger.condition == "drift" and each.is_active]
+    departures = {(each.address, each.start) for each in decode_state(records)}
+    assert departures == {(alarm.address, alarm.started_at) for alarm in active} != set()
 
 
 def test_acknowledgements_can_be_restored(store):

@@ -9,13 +9,11 @@ from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState, encode_page
-from rokstad.cluster.drift_records import encode_drift_reports
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
-from rokstad.collector.status import DriftReport
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import add_range
-from rokstad.protocol.records import Block, StateRecord
+from rokstad.protocol.records import Block
 
 NOW = 1_800_000_000.0
 
@@ -32,9 +30,7 @@ class MonitorHarness:
         self.rules, self.sensors = rules, create_sensors(sensor_count, **sensor_fields)
         self.blocks: list[Block] = []
         self.records: dict[str, bytes] = {}
-        self.drift_records: dict[str, StateRecord] = {}
         self.series_starts: dict[int, int] = {}
-        self.epoch_number = 0
         self.has_archive, self.segments = True, []
         self.fail_over()
 
@@ -46,10 +42,6 @@ class MonitorHarness:
             max_age=60,
             series_starts=self.series_starts,
             now=NOW,
-        )
-        self.epoch_number += 1
-        self.monitor.observe_drift(
-            self.drift_records.values(), epoch_number=self.epoch_number, now=NOW
         )
         self.evaluate_stored_blocks()
 
@@ -80,12 +72,6 @@ class MonitorHarness:
             self._evaluate_blocks(blocks)
         else:
             self.monitor.evaluate_blocks(blocks, now=NOW)
-
-    def report_drift(self, second: int, *, is_drifting: bool) -> None:
-        reports = [DriftReport(0, second, is_drifting)]
-        (record,) = encode_drift_reports(reports, self.epoch_number, second)
-        self.drift_records[record.key] = record
-        self.monitor.observe_drift([record], epoch_number=self.epoch_number, now=NOW)
 
     def commit_state(self) -> None:
         log = self.state.log

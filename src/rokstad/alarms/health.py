@@ -1,4 +1,4 @@
-"""Evaluation of the dead-link, no-data and drift rules."""
+"""Evaluation of the dead-link and no-data rules."""
 
 from collections.abc import Sequence
 
@@ -9,16 +9,12 @@ from rokstad.alarms.model import LINK_ADDRESS, Trigger
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import LinkTriggers, select_triggers
 from rokstad.arrays import FloatArray
-from rokstad.collector.status import DriftReport
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import find_gaps
 
-# A new owner's predictor starts afresh and would never end a drift that it did not report.
-INHERITED_DRIFT_SECONDS = 900
-
 
 class HealthEvaluator:
-    """Detects silence and drift during one ownership of a link. `now` is wall-clock time.
+    """Detects silence during one ownership of a link. `now` is wall-clock time.
 
     A sensor's silence is measured against the link's newest reading, not against the clock. That
     reference stops when the link dies, so a dead link raises no alarm for its sensors.
@@ -29,18 +25,12 @@ class HealthEvaluator:
         self._max_age = max_age
         self._dead_link_trigger: Trigger | None = None
         self._no_data_triggers: dict[int, Trigger] = {}
-        self._drift_triggers: dict[int, Trigger] = {}
         # A longer pause between the link's blocks is an outage.
         self._max_pause_seconds = 2 * max_age
         # The first checked second of each clock, by `is_link_time`.
         self._first_seconds: dict[bool, int] = {}
-        self._inherited_end = self._checked_end = self._progress.newest_end
+        self._checked_end = self._progress.newest_end
         self._next_silence_check: int | None = None
-        self._inherited_drifts = {
-            address
-            for address, conditions in self._table.active_conditions.items()
-            if "drift" in conditions
-        }
 
     def set_triggers(self, sensors: Sequence[SensorInfo], triggers: LinkTriggers) -> None:
         """Adopt `triggers`, with timeouts that allow for `max_age` and the sampling intervals."""
@@ -48,7 +38,6 @@ class HealthEvaluator:
             address: self._extend_timeout(trigger, sensors[address].interval_seconds)
             for address, trigger in select_triggers(triggers, "no_data").items()
         }
-        self._drift_triggers = select_triggers(triggers, "drift")
         interval = min((s.interval_seconds for s in sensors if s.valid_until is None), default=1)
         trigger = triggers[LINK_ADDRESS].get("dead_link")
         self._dead_link_trigger = self._extend_timeout(trigger, interval) if trigger else None
@@ -88,16 +77,6 @@ class HealthEvaluator:
                 # Otherwise the sensor sampled throughout, and only its radio was silent.
                 self._table.correct_end(alarm, return_second)
 
-    def observe_drift(self, report: DriftReport, *, is_inherited: bool, now: float) -> None:
-        """Raise or clear a drift alarm. `is_inherited` says that an earlier owner reported it."""
-        self._inherited_drifts.discard(report.address)
-        if not report.is_drifting:
-            self._table.clear_alarm(report.address, "drift", report.second, now=now)
-        elif trigger := self._drift_triggers.get(report.address):
-            self._table.raise_alarm(report.address, trigger, report.second, now=now)
-            if is_inherited:
-                self._inherited_drifts.add(report.address)
-
     def check_timeouts(self, second: int, *, now: float, is_link_time: bool) -> None:
         """Raise and clear the alarms that depend on the time `second`."""
         self._check_link(self._first_seconds.setdefault(is_link_time, second), second, now)
@@ -106,11 +85,6 @@ class HealthEvaluator:
             return
         self._checked_end = newest_end
         self._check_sensors(newest_end, now)
-        since = max(self._inherited_end or 0, self._progress.resumed_at)
-        if newest_end - since > INHERITED_DRIFT_SECONDS:
-            for address in sorted(self._inherited_drifts):
-                self._table.clear_alarm(address, "drift", newest_end, now=now)
-            self._inherited_drifts.clear()
 
     def _extend_timeout(self, trigger: Trigger, interval_seconds: int) -> Trigger:
         """Count from when the next sample is due. A healthy one may be twice `max_age` late."""

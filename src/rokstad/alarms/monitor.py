@@ -11,16 +11,15 @@ from rokstad.alarms.history import BlockHistory, get_pairing_tolerance
 from rokstad.alarms.model import Condition
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.values import ValueEvaluator
-from rokstad.cluster.drift_records import decode_drift_reports
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_runs
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
-from rokstad.protocol.records import Block, StateRecord
+from rokstad.protocol.records import Block
 from rokstad.storage.coverage import SensorRange
 
 
 class LinkMonitor:
-    """Updates `state` from blocks, drift reports and link time. `now` is wall-clock time."""
+    """Updates `state` from blocks, findings and link time. `now` is wall-clock time."""
 
     def __init__(
         self, update: RuleUpdate, *, max_age: int, series_starts: Mapping[int, int], now: float
@@ -108,16 +107,6 @@ class LinkMonitor:
             history = BlockHistory([*history_blocks, *blocks], self._sensors)
             for address in sorted(rate_triggers.keys() & history.ranges.keys()):
                 self._values.evaluate_changes(address, history, now=now)
-
-    def observe_drift(
-        self, records: Iterable[StateRecord], *, epoch_number: int, now: float
-    ) -> None:
-        """Apply the new drift reports among `records`. `epoch_number` is the current owner's."""
-        for revision, report in decode_drift_reports(records):
-            applied = self._progress.drift_revisions.get(report.address)
-            if applied is None or revision > applied:
-                self._progress.drift_revisions[report.address] = revision
-                self._health.observe_drift(report, is_inherited=revision[0] < epoch_number, now=now)
 
     def apply_findings(
         self, condition: Condition, findings: Iterable[Finding], *, now: float

@@ -34,7 +34,7 @@ class Progress(msgspec.Struct, array_like=True):
     evaluated: dict[int, list[Range]] = {}
     compared: dict[int, ComparedRanges] = {}
     boundaries: dict[int, dict[Condition, RangeBoundaries]] = {}
-    # The revision of the last drift report that was applied.
+    # Unused. Version 1 has this field at this position.
     drift_revisions: dict[int, Revision] = {}
     # For a sensor whose newest seconds have no value: the second since which it has had none.
     silent_since: dict[int, int] = {}

@@ -28,7 +28,7 @@ def call_api(
     with Client.from_directory(cluster) as client:
         if method != "GET":
             # A failed write is not repeated, so a read first selects a node that can execute it.
-            needs_etcd = segments[-1] not in ("acknowledgements", "shelves")
+            needs_etcd = segments[-1] not in ("acknowledgements", "shelves", "acceptances")
             client.send_request("GET", "/readyz" if needs_etcd else "/api/v1/session")
         response = client.send_request(
             method,

@@ -12,6 +12,7 @@ from rokstad.cli.backup import back_up_node, restore_node
 from rokstad.cli.cluster import cluster_app
 from rokstad.cli.demo import run_demo
 from rokstad.cli.devices import provision_link, start_gateway, start_sensor
+from rokstad.cli.drift import drift_app
 from rokstad.cli.generate import generate_field
 from rokstad.cli.import_files import import_files
 from rokstad.cli.instruments import instrument_app
@@ -43,6 +44,7 @@ _COMMANDS_BY_TOPIC: dict[str, dict[str, Callable[..., None] | typer.Typer]] = {
         "export": export_readings,
         "tail": follow_readings,
         "alarm": alarm_app,
+        "drift": drift_app,
         "instrument": instrument_app,
         "annotation": annotation_app,
         "mqtt": mqtt_app,

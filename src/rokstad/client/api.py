@@ -14,7 +14,14 @@ import pyarrow as pa
 
 from rokstad.client.failover import NodePool, ResponseFile
 from rokstad.client.settings import load_client_settings
-from rokstad.client.tables import GAP_SCHEMA, LATEST_SCHEMA, SENSOR_SCHEMA, build_table
+from rokstad.client.tables import (
+    DEPARTURE_SCHEMA,
+    DRIFT_POINT_SCHEMA,
+    GAP_SCHEMA,
+    LATEST_SCHEMA,
+    SENSOR_SCHEMA,
+    build_table,
+)
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationType
 from rokstad.delivery.grids import CalendarUnit
@@ -33,6 +40,7 @@ from rokstad.delivery.schemas import (
     get_result_schema,
 )
 from rokstad.delivery.times import convert_to_datetime
+from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
 from rokstad.errors import InvalidInputError, UnavailableError
 
 # A datetime, RFC 3339 text or Unix seconds. A time with no offset is UTC.
@@ -98,6 +106,14 @@ class ResultBatch:
 
     readings: pa.RecordBatch
     remaining_row_count: int | None
+
+
+@dataclass(frozen=True)
+class ExpectedValues:
+    """A sensor's expected values and residuals, and the weights of its neighbours by id."""
+
+    series: pa.Table
+    neighbours: dict[str, float]
 
 
 class Client:
@@ -285,6 +301,26 @@ class Client:
     def undo_annotation(self, annotation_id: str) -> None:
         """Undo a flag or a note."""
         self.send_request("DELETE", f"/api/v1/annotations/{quote(annotation_id, safe='')}")
+
+    def get_departures(self, **selectors: Unpack[Selectors]) -> pa.Table:
+        """Return the sensors that depart from their expected values."""
+        body = self._get_json("drift", DepartureList, _build_parameters(selectors))
+        return build_table(body.departures, DEPARTURE_SCHEMA)
+
+    def read_expected_values(
+        self, sensor: str, *, start: Time = None, end: Time = None, step: int = 60
+    ) -> ExpectedValues:
+        """Return what a sensor's neighbours predict for it, per `step` seconds."""
+        parameters = _build_parameters({"sensor": sensor}, start, end) | {"step": step}
+        body = self._get_json("drift/series", DriftSeries, parameters)
+        neighbours = {each.sensor_id: each.weight for each in body.neighbours}
+        return ExpectedValues(build_table(body.series, DRIFT_POINT_SCHEMA), neighbours)
+
+    def accept_departures(self, *, comment: str = "", **selectors: Unpack[Selectors]) -> pa.Table:
+        """Accept the new behaviour of each `sensor`, or else each `link`'s link-wide change."""
+        body = _build_parameters(selectors) | {"comment": comment}
+        accepted = self._send_change("POST", "drift/acceptances", body, AcceptedList).accepted
+        return build_table(accepted, DEPARTURE_SCHEMA)
 
     def get_links(self) -> list[views.LinkView]:
         """Return the placement and health of every link."""

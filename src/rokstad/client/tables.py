@@ -51,6 +51,21 @@ GAP_SCHEMA = pa.schema(
         "state": pa.string(),
     }
 )
+DEPARTURE_SCHEMA = pa.schema(
+    {
+        "sensor_id": pa.string(),
+        "dam": pa.string(),
+        "link": pa.string(),
+        "since": TIMESTAMP_TYPE,
+        "is_link_wide": pa.bool_(),
+        "residual": pa.float64(),
+        "unit": pa.string(),
+    }
+)
+DRIFT_POINT_SCHEMA = pa.schema(
+    {"timestamp": TIMESTAMP_TYPE}
+    | dict.fromkeys(("measured", "expected", "residual", "tolerance"), pa.float64())
+)
 
 
 def build_table(rows: Sequence[object], schema: pa.Schema) -> pa.Table:

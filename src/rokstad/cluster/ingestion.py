@@ -13,7 +13,6 @@ from rokstad.cluster.coverage import (
     find_missing_coverage,
     list_sensor_ranges,
 )
-from rokstad.cluster.drift_records import encode_drift_reports
 from rokstad.cluster.gateway_session import GatewaySession
 from rokstad.cluster.publication import Publisher
 from rokstad.cluster.quorum import QuorumWriter
@@ -21,7 +20,6 @@ from rokstad.cluster.reconciliation import Reconciler
 from rokstad.cluster.runtime import LinkContext
 from rokstad.cluster.side_information import SideInformation
 from rokstad.collector.link import LinkCollector
-from rokstad.collector.status import DriftReport
 from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.ranges import add_range
 from rokstad.protocol.records import LostRange, Record, SeriesStart
@@ -83,10 +81,6 @@ class Ingestion:
             return
         state = self._collector.state
         self._owned.collector, self._owned.second = self._collector, state.second
-        # A drift alarm expires unless the current epoch has reported its drift.
-        if reports := [DriftReport(each, state.second, True) for each in sorted(state.drifting)]:
-            repeated = encode_drift_reports(reports, self._owned.epoch.number, state.second)
-            self._submit_write([*repeated], lambda: None)
 
     def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
         if self.session is None:
@@ -177,9 +171,6 @@ class Ingestion:
                 )
             else:
                 records.append(record)
-        if step.drift_reports:
-            epoch_number = self._owned.epoch.number
-            records += encode_drift_reports(step.drift_reports, epoch_number, tick.second)
         session.mark_processed(tick.second, has_records=bool(records))
         if records:
             self._submit_write(records, partial(self._confirm_tick, collector, session, records))

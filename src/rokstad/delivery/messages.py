@@ -81,6 +81,8 @@ class SensorReport(_Message):
     status: SensorStatus | None
     series_start: int | None
     age: int | None
+    is_drifting: bool | None = None
+    drift_score: float | None = None
 
 
 class LatestReport(_Message):
@@ -116,7 +118,7 @@ class LinkReport(_Message):
     status: LinkStatus | None
     gateway_idle_seconds: float | None
     age: int | None
-    drifting_count: int
+    drifting_count: int | None
 
 
 class NodeReport(_Message):

@@ -46,7 +46,7 @@ def build_sensor_list(
             view.is_stale = None if report.age is None else _is_late(report.age, max_age)
             if status := report.status:
                 view.mode, view.rate_version = status.mode, status.rate_version
-                view.is_drifting, view.drift_score = status.is_drifting, status.drift_score
+            view.is_drifting, view.drift_score = report.is_drifting, report.drift_score
         if earlier := by_id.get(sensor.sensor_id):
             view.series_start = earlier.series_start or view.series_start
         by_id[sensor.sensor_id] = view

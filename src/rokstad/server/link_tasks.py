@@ -1,11 +1,27 @@
 """Tasks that last for one ownership of a link."""
 
 import asyncio
+import time
 from collections.abc import Callable, Coroutine
 
 from rokstad.cluster.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.errors import UnavailableError
 from rokstad.server.collection import CollectionService
+from rokstad.server.context import NodeContext
+
+# A bare majority may never recover and confirm the state, so the wait for that is bounded.
+_VOUCH_TIMEOUT_SECONDS = 3.0
+# The period at which a new owner checks whether its state is current.
+_POLL_SECONDS = 0.05
+
+
+async def wait_for_current_state(context: NodeContext, owned: OwnedLink) -> None:
+    """Wait until the configuration is current, and briefly until `owned` is vouched for."""
+    while not context.is_configuration_current:  # noqa: ASYNC110
+        await asyncio.sleep(_POLL_SECONDS)
+    deadline = time.monotonic() + _VOUCH_TIMEOUT_SECONDS
+    while not owned.is_vouched and time.monotonic() < deadline:  # noqa: ASYNC110
+        await asyncio.sleep(_POLL_SECONDS)
 
 
 async def write_owned_state(

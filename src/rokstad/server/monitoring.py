@@ -5,6 +5,7 @@ from fastapi import APIRouter
 from rokstad.server.alarms.service import AlarmService
 from rokstad.server.api.alarm_rules import create_rule_router
 from rokstad.server.api.alarms import create_alarm_router
+from rokstad.server.api.drift import create_drift_router
 from rokstad.server.api.integrations import create_channel_router, create_mqtt_router
 from rokstad.server.api.tokens import create_token_router
 from rokstad.server.clocks import ClockVoter
@@ -12,6 +13,7 @@ from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.dashboard.routes import create_lookup_router, create_page_router
 from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.drift.service import DriftService
 from rokstad.server.health import HealthReporter
 from rokstad.server.installations import InstallationService
 from rokstad.server.key_service import KeyService
@@ -26,6 +28,7 @@ def create_monitoring(
     alarms = AlarmService(context, collection, delivery)
     alarms.add_condition_source("clock_disagreement", ClockVoter(context).get_findings)
     mqtt = MqttService(context, collection, delivery)
+    drift = DriftService(context, collection, delivery, alarms)
     keys = KeyService(context)
     installations = InstallationService(context, delivery)
     alarms.add_condition_source("backlog_wait", installations.list_overdue_backlogs)
@@ -35,9 +38,10 @@ def create_monitoring(
         create_rule_router(context, alarms.settings, delivery),
         create_channel_router(alarms, delivery),
         create_mqtt_router(mqtt.settings),
+        create_drift_router(context, delivery),
         create_token_router(context),
         create_metrics_router(context, collection, alarms, mqtt, keys, health),
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]
-    return [alarms, mqtt, keys, installations], routers
+    return [alarms, drift, mqtt, keys, installations], routers

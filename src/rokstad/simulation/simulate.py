@@ -10,6 +10,7 @@ from rokstad.errors import RokstadError
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MICROSECONDS, LinkConfig
 from rokstad.simulation.alarm_log import LocalAlarms, write_alarm_events
+from rokstad.simulation.drift_log import DriftLog
 from rokstad.simulation.field import create_field
 from rokstad.simulation.outputs import SCHEMAS, RunWriter
 from rokstad.simulation.runner import create_local_links
@@ -46,7 +47,7 @@ def simulate_scenario(
     links = create_local_links(configs, scenario.start, has_side_information=has_side_information)
     alarms = {link: LocalAlarms(links[link], configs[link], rules) for link in links if rules}
     fields = {link: create_field(scenario, config) for link, config in configs.items()}
-    summary, drift_reports = RunSummary(max_age), []
+    summary, drift = RunSummary(max_age), DriftLog(group_by_link(scenario.sensors))
     quiet_from = scenario.start + max(
         (event.start + event.duration for event in scenario.events), default=0
     )
@@ -62,25 +63,18 @@ def simulate_scenario(
                     summary.add_readings(link, readings, field.second * MICROSECONDS)
                     report_progress(readings.num_rows)
                     quiet_from = max(quiet_from, field.second)
-                drift_reports += [
-                    {
-                        "sensor_id": field.config.sensors[report.address].sensor_id,
-                        "second": field.second - scenario.start,
-                        "is_drifting": report.is_drifting,
-                    }
-                    for report in step.drift_reports
-                ]
+                drift.add_records(link, field.second - scenario.start, step.records)
                 log = field.drain_log()
                 writer.write_log(field.config, log)
                 summary.add_log(field.config, log)
                 if rules:
-                    alarms[link].add_records(field.second, step.records, {})
+                    alarms[link].add_records(field.second, step.records, drift.findings[link])
                 if log.acknowledgements and field.is_finished:
                     del fields[link]
                 elif field.second > quiet_from + _STALL_SECONDS:
                     raise RokstadError(f"link {link!r} delivered nothing for {_STALL_SECONDS} s")
         counters = {link: local.collector.get_status().counters for link, local in links.items()}
-        document = {**summary.build_document(counters), "drift_reports": drift_reports}
+        document = {**summary.build_document(counters), **drift.build_document()}
         writer.write_summary(document)
     write_alarm_events(alarms.values(), output_directory)
     return document

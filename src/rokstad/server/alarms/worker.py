@@ -35,13 +35,12 @@ from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.link_tasks import wait_for_current_state
 from rokstad.storage.coverage import SensorRange
 from rokstad.storage.summary import get_horizon
 
 # The period of evaluation while no limit or rate-of-change rule asks for each block at once.
 _TICK_SECONDS = 2.0
-# A bare majority may never recover and confirm the state, so the wait is bounded.
-_VOUCH_TIMEOUT_SECONDS = 3.0
 # The stored readings that one step evaluates.
 _MAX_CATCH_UP_READINGS = 200_000
 # Beyond this queue length, records are read from the store instead.
@@ -183,11 +182,7 @@ class LinkWorker:
             state.progress.action_id = actions[-1].id
 
     async def _load_state(self) -> LinkAlarmState:
-        while not self._context.is_configuration_current:
-            await wait_for_event(self._wakeup, _TICK_SECONDS)
-        deadline = time.monotonic() + _VOUCH_TIMEOUT_SECONDS
-        while not self._owned.is_vouched and (remaining := deadline - time.monotonic()) > 0:
-            await wait_for_event(self._wakeup, remaining)
+        await wait_for_current_state(self._context, self._owned)
         values = {key: record.value for key, record in self._owned.summary.states.items()}
         return LinkAlarmState(self._link, values)
 
@@ -199,7 +194,6 @@ class LinkWorker:
             records += self._owned.summary.states.values()
         states = [record for record in records if isinstance(record, StateRecord)]
         self.committer.acknowledgements.merge_records(states)
-        monitor.observe_drift(states, epoch_number=self._owned.epoch.number, now=time.time())
         blocks = [record for record in records if isinstance(record, Block)]
         if self._is_behind:
             self._is_behind = False

@@ -3,8 +3,9 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from rokstad.cluster.events import (
     LinkEvent,
@@ -23,6 +24,15 @@ from rokstad.server.context import NodeContext
 _SILENCE_FACTOR = 10
 
 
+class DriftVerdicts(Protocol):
+    """What drift surveillance has found on a link. `drifting_since` is by address."""
+
+    @property
+    def drifting_since(self) -> Mapping[int, int]: ...
+
+    def get_score(self, address: int) -> float | None: ...
+
+
 @dataclass
 class ServedLink:
     """An owned link, with a clock that keeps running while its gateway is silent."""
@@ -31,6 +41,8 @@ class ServedLink:
     source: LinkSource
     latest: LatestSamples
     has_quorum: bool = True
+    # None until the link's drift state is loaded.
+    drift: DriftVerdicts | None = None
     _sampled_second: int | None = None
     _sampled_at: float = field(default_factory=time.monotonic)
 

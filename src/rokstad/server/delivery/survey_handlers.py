@@ -155,14 +155,13 @@ class SurveyHandlers:
         owned, now = served.owned, served.estimate_second()
         addresses = [sensor.address for sensor in owned.sensors if sensor.valid_until is None]
         delays = (_measure_delay(owned, address, now) for address in addresses)
-        drifting = owned.collector.state.drifting if owned.collector else set()
         return LinkReport(
             epoch=owned.epoch.number,
             is_recovered=owned.is_vouched,
             status=owned.collector.get_status() if owned.collector else None,
             gateway_idle_seconds=served.sample_idle_seconds(),
             age=max((delay for delay in delays if delay is not None), default=None),
-            drifting_count=len(drifting.intersection(addresses)),
+            drifting_count=len(served.drift.drifting_since) if served.drift else None,
         )
 
 
@@ -183,6 +182,8 @@ def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, Senso
             statuses[address] if address < len(statuses) else None,
             owned.summary.series_starts.get(address),
             _measure_delay(owned, address, now),
+            is_drifting=address in served.drift.drifting_since if served.drift else None,
+            drift_score=served.drift.get_score(address) if served.drift else None,
         )
     return reports
 

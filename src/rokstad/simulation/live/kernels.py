@@ -13,6 +13,7 @@ from numba.core import event
 
 from rokstad.codec.hash_tree import Layout
 from rokstad.codec.lanes import Lanes
+from rokstad.drift.warm_up import call_drift_kernels
 from rokstad.prediction.evidence import CONTEXT_SECONDS
 from rokstad.prediction.factor_smoother import smooth_factors
 from rokstad.processes import start_process
@@ -80,6 +81,7 @@ def compile_kernels() -> None:
         event.install_listener("numba:compile", _CompilerLock(lock)),
     ):
         _simulate_link()
+        call_drift_kernels()
 
 
 def _simulate_link() -> None:

@@ -1,0 +1,1 @@
+"""Drift surveillance: measured values against those that a sensor's neighbours predict. No I/O."""

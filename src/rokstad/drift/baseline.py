@@ -1,0 +1,123 @@
+"""A group's short-term model, fitted to its recent means."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from rokstad.arrays import BoolArray, FloatArray, IntArray, kernel
+from rokstad.drift.factors import MIN_GROUP_SIZE, compute_components, compute_noise_edge
+
+# The newest rows are not learned from, so that a departure is reported before it is learned.
+GUARD_ROWS = 9
+# A sensor's level is the median of this many of its rows.
+LEVEL_ROWS = 18
+# The usual distance in rows between a level's median row and the rows that it is compared with.
+LEVEL_AGE_ROWS = 24
+# The standard deviation of rounding, in quantizer steps. It does not average out in a still field.
+MIN_SCALE_STEPS = 0.29
+# With a level's age, its error grows like a random walk, but this fraction may grow linearly.
+_TREND_FRACTION = 1 / 3
+# The largest number of factors besides the common mode.
+_MAX_RANK = 16
+# The common mode must move by about this many quantizer steps before gains are learned from it.
+_GAIN_PRIOR_STEPS = 3.0
+# The common mode's least prior standard deviation, in quantizer steps: a still field may move.
+_COMMON_PRIOR_STEPS = 10.0
+# The least ratio of a sensor's noise to its signal, which keeps the estimate well-conditioned.
+_MIN_NOISE_RATIO = 1e-5
+
+
+@dataclass
+class Baseline:
+    """A sensor's expected value is `levels + loadings @ factors`, with noise `scales`.
+
+    Factor 0 is the common mode. `levels` is NaN for a sensor outside the model, and was
+    measured around the row `level_rows`.
+    """
+
+    loadings: FloatArray
+    scales: FloatArray
+    levels: FloatArray
+    level_rows: FloatArray
+
+    def compute_scales(self, rows: IntArray) -> FloatArray:
+        """Return [rows, sensors] of noise. It grows with a level's age, as after an outage."""
+        ages = np.abs(rows[:, None] - self.level_rows) / LEVEL_AGE_ROWS
+        scales: FloatArray = self.scales * np.maximum(np.sqrt(ages), _TREND_FRACTION * ages).clip(
+            min=1.0
+        )
+        return scales
+
+    def update_levels(self, rows: IntArray, values: FloatArray, factors: FloatArray) -> None:
+        """Measure the levels in `values`, which is in time order, before each sensor's guard."""
+        _update_levels(rows, values - factors @ self.loadings.T, self.levels, self.level_rows)
+
+
+def fit_baseline(
+    row: int, values: FloatArray, is_measured: BoolArray, scales: FloatArray, step: float
+) -> tuple[Baseline, FloatArray]:
+    """Return the model of [rows, sensors] of `values` that end at `row`, and each row's factors.
+
+    Where `is_measured` is false, `values` has an imputed value or NaN. A sensor with no
+    measured value is left out. `step` is the group's typical quantizer step.
+    """
+    counts = is_measured.sum(axis=0)
+    means = np.where(is_measured, values, 0.0).sum(axis=0) / np.where(counts, counts, np.nan)
+    centered = values - means
+    centered[np.isnan(centered)] = 0.0
+    level_rows = np.full(len(scales), float(row))
+    if (sensor_count := int(np.count_nonzero(counts))) < MIN_GROUP_SIZE:
+        return Baseline(np.empty((len(scales), 0)), scales, means, level_rows), values[:, :0]
+
+    weights = counts / np.maximum(scales, np.median(scales)) ** 2
+    common = centered @ weights / weights.sum()
+    centered -= np.outer(common, counts > 0)
+    gain_penalty = len(values) * (_GAIN_PRIOR_STEPS * step) ** 2
+    gains = common @ centered / (common @ common + gain_penalty)
+    whitened = ((centered - np.outer(common, gains)) / scales)[:, counts > 0]
+    max_rank = min(_MAX_RANK, (sensor_count - 2) // 2, len(values) // 4)
+    components = compute_components(whitened, max_rank)
+    is_factor = np.linalg.norm(whitened.T @ components, axis=0) > compute_noise_edge(whitened)
+    factors = np.column_stack([common, components[:, is_factor] * np.sqrt(len(values))])
+
+    # Each sensor is regressed on its measured rows alone, so a new one needs no imputed past.
+    design = np.column_stack([np.ones(len(values)), factors])
+    size = design.shape[1]
+    products = (design[:, :, None] * design[:, None, :]).reshape(len(values), -1)
+    grams = (is_measured.T.astype(np.float64) @ products).reshape(-1, size, size)
+    grams += np.diag(0.01 * (design**2).mean(axis=0))
+    grams[:, 1, 1] += gain_penalty * np.maximum(counts, 1) / len(values)
+    moments = (centered * is_measured).T @ design
+    coefficients = np.linalg.solve(grams, moments[:, :, None])[:, :, 0]
+    loadings = coefficients[:, 1:].copy()
+    common_scale = np.hypot(common.std(), _COMMON_PRIOR_STEPS * step)
+    loadings[:, 0] = (1 + loadings[:, 0]) * common_scale
+    factors[:, 0] /= common_scale
+    scales = np.maximum(scales, _MIN_NOISE_RATIO * np.linalg.norm(loadings, axis=1))
+    return Baseline(loadings, scales, means + coefficients[:, 0], level_rows), factors
+
+
+@kernel
+def _update_levels(
+    rows: IntArray, offsets: FloatArray, levels: FloatArray, level_rows: FloatArray
+) -> None:
+    window = np.empty(LEVEL_ROWS)
+    for sensor in range(len(levels)):
+        count, row_sum = -GUARD_ROWS, 0.0
+        for index in range(len(rows) - 1, -1, -1):
+            offset = offsets[index, sensor]
+            if np.isnan(offset):
+                continue
+            if count >= 0:
+                position = count
+                while position and window[position - 1] > offset:
+                    window[position] = window[position - 1]
+                    position -= 1
+                window[position] = offset
+                row_sum += rows[index]
+            count += 1
+            if count == LEVEL_ROWS:
+                break
+        if count >= 3 and not np.isnan(levels[sensor]):
+            levels[sensor] = (window[(count - 1) // 2] + window[count // 2]) / 2
+            level_rows[sensor] = row_sum / count

@@ -1,0 +1,228 @@
+"""Surveillance of the sensors of one link that have the same kind and sampling interval."""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from rokstad.arrays import BoolArray, FloatArray, IntArray
+from rokstad.codec.quantizer import INDEX_LIMIT, compute_step
+from rokstad.drift.baseline import GUARD_ROWS, LEVEL_AGE_ROWS, Baseline
+from rokstad.drift.factors import compute_components
+from rokstad.drift.means import MeanTable
+from rokstad.drift.reference import MAX_NEIGHBOURS, RETURN_ROWS, Reference
+from rokstad.drift.state import Departure
+from rokstad.drift.sudden import NO_ONSET, SuddenDetector, Window
+from rokstad.drift.trend import TrendAnalysis, analyze_trends
+from rokstad.protocol.inventory import SensorInfo
+
+# The least length of a short row. It is rounded up to whole sampling intervals.
+SHORT_ROW_SECONDS = 10
+# The least length of a long row. It is a multiple of the stored rollups, so it loads quickly.
+_LONG_ROW_SECONDS = 900
+# The number of short rows kept: 43 minutes.
+_SHORT_ROW_COUNT = 256
+# The number of long rows kept: three days.
+_LONG_ROW_COUNT = 288
+# Stored or backfilled rows are evaluated this many at a time, as if they had just arrived.
+_CATCH_UP_ROWS = 6
+# The number of short rows in which the model absorbs a link-wide change.
+SETTLING_ROWS = 30
+
+
+class Candidate(NamedTuple):
+    """A sensor that has departed since the second `start`. `is_shared` says that many have."""
+
+    address: int
+    start: int
+    is_shared: bool
+    # The levels from before a slow departure, by column.
+    levels: FloatArray | None = None
+    change: float = 0.0
+    # Set if the neighbours cannot serve as a reference, because they have moved alike.
+    reference: Reference | None = None
+
+
+class SensorGroup:
+    """Finds the sensors that depart from the group, and builds and evaluates their references.
+
+    `newest_row` is the short row up to which the group has been evaluated.
+    """
+
+    def __init__(self, sensors: Sequence[SensorInfo]) -> None:
+        self.sensors = sensors
+        self.columns = {sensor.address: column for column, sensor in enumerate(sensors)}
+        self._steps = np.array([compute_step(sensor.error_bound) for sensor in sensors])
+        interval, limits = sensors[0].interval_seconds, INDEX_LIMIT * self._steps
+        self.short, self.long = self.tables = tuple(
+            MeanTable(math.ceil(seconds / interval) * interval, interval, capacity, limits)
+            for seconds, capacity in (
+                (SHORT_ROW_SECONDS, _SHORT_ROW_COUNT),
+                (_LONG_ROW_SECONDS, _LONG_ROW_COUNT),
+            )
+        )
+        self.newest_row = self._analyzed_row = -NO_ONSET
+        self._positions = np.array([sensor.position or (np.nan,) * 3 for sensor in sensors])
+        self.detector = SuddenDetector(_SHORT_ROW_COUNT, self._steps)
+        self._analysis: TrendAnalysis | None = None
+        self.set_departures([])
+
+    def get_end(self) -> int:
+        """Return the second at which `newest_row` ends."""
+        return (self.newest_row + 1) * self.short.row_seconds
+
+    def set_departures(self, departures: Sequence[Departure]) -> None:
+        """Learn nothing from the group's `departures`, nor from the time before an acceptance."""
+        short_ranges, long_ranges = [], []
+        for each in departures:
+            column, end = self.columns[each.address], NO_ONSET if each.end is None else each.end
+            if not each.is_link_wide:
+                short_ranges.append((column, -NO_ONSET if each.acceptance else each.start, end))
+            elif each.end is None or each.acceptance:
+                if each.acceptance:
+                    long_ranges.append((column, end - 1, end))
+                # The new behaviour is learned at once, so that it hides no later departure.
+                end = each.start + SETTLING_ROWS * self.short.row_seconds
+            long_ranges.append((column, each.start, max(end, each.reported_at)))
+        self._short_ranges = np.array(short_ranges, np.int64).reshape(-1, 3)
+        self._long_ranges = np.array(long_ranges, np.int64).reshape(-1, 3)
+
+    def advance_rows(self, newest_row: int) -> Iterator[list[Candidate]]:
+        """Evaluate the new means, and yield the candidates after each step toward `newest_row`."""
+        slots = self.short.list_slots()
+        rows = self.short.rows[slots]
+        first, last = rows.searchsorted([self.newest_row, newest_row], "right").tolist()
+        for end in range(first + _CATCH_UP_ROWS, last, _CATCH_UP_ROWS):
+            yield self._find_sudden_candidates(Window(slots[:end], rows[:end]), int(rows[end - 1]))
+        yield self._find_sudden_candidates(Window(slots, rows), max(newest_row, self.newest_row))
+        yield self._find_slow_candidates()
+
+    def build_reference(self, candidate: Candidate) -> Reference | None:
+        """Return the reference of a sensor from the present models, if they include it."""
+        baseline, column = self.detector.baseline, self.columns[candidate.address]
+        if baseline is None:
+            return None
+        levels, second = candidate.levels, candidate.start
+        if levels is None:
+            levels = baseline.levels
+            second = int(baseline.level_rows[column] * self.short.row_seconds)
+        loadings, wanders = self._combine_models(baseline)
+        # Neighbours are the sensors that behave most alike, and among equals the nearest ones.
+        distances = ((loadings - loadings[column]) ** 2).sum(axis=1) + baseline.scales**2
+        offsets = np.linalg.norm(self._positions - self._positions[column], axis=1)
+        order = np.lexsort((offsets, np.rint(np.log2(distances / distances[column]))))
+        is_eligible = np.isfinite(levels + baseline.levels)
+        if not is_eligible[column]:
+            return None
+        is_eligible &= self.detector.onsets == NO_ONSET
+        is_eligible[self._short_ranges[self._short_ranges[:, 2] == NO_ONSET, 0]] = False
+        is_eligible[column] = False
+        neighbour_count = MAX_NEIGHBOURS if baseline.loadings.shape[1] else 0
+        members = [column, *order[is_eligible[order]][:neighbour_count].tolist()]
+        loadings, scales = loadings[members], baseline.scales[members]
+        loadings = loadings @ compute_components(loadings.T / scales, len(members))
+        loadings = loadings[:, np.linalg.norm(loadings.T / scales, axis=1) > 1]
+        return Reference(
+            second,
+            tuple(self.sensors[member].address for member in members),
+            tuple(levels[members].tolist()),
+            tuple(scales.tolist()),
+            tuple(wanders[members].tolist()),
+            loadings.astype("<f4").tobytes(),
+        )
+
+    def compute_residuals(self, reference: Reference, start: int) -> FloatArray:
+        """Return the residuals of the newest short rows from second `start`."""
+        columns = np.array([self.columns.get(address, -1) for address in reference.addresses])
+        table, slots = self.short, self.short.list_slots()
+        slots = slots[table.rows[slots] >= start // table.row_seconds]
+        slots = slots[~np.isnan(table.values[slots, columns[0]])][-2 * RETURN_ROWS :]
+        values = np.where(columns >= 0, table.values[slots[:, None], columns], np.nan)
+        # Only the rows with nearly all the neighbours that still report give a precise residual.
+        counts = np.isfinite(values).sum(axis=1)
+        is_complete = 4 * counts >= 3 * counts.max(initial=0)
+        seconds = (table.rows[slots[is_complete]][-RETURN_ROWS:] + 0.5) * table.row_seconds
+        residuals = reference.compare_values(seconds, values[is_complete][-RETURN_ROWS:]).residuals
+        return residuals[~np.isnan(residuals)]
+
+    def _find_sudden_candidates(self, window: Window, newest_row: int) -> list[Candidate]:
+        detector, table = self.detector, self.short
+        has_advanced = newest_row // _CATCH_UP_ROWS > self.newest_row // _CATCH_UP_ROWS
+        self.newest_row, values = newest_row, table.values
+        if self._short_ranges.size:
+            values = np.where(_mark_ranges(table, self._short_ranges), np.nan, values)
+        detector.evaluate_rows(window, values, table.is_modified, newest_row)
+        candidates = self._list_candidates(detector.onsets, is_shared=False)
+        if detector.disturbed_row > newest_row - GUARD_ROWS:
+            candidates += self._list_candidates(detector.shared_onsets, is_shared=True)
+        if has_advanced and (row := detector.find_common_shift(window, newest_row)) is not None:
+            candidates += self._list_shifted_candidates(
+                values[window.slots[window.rows < row]], row
+            )
+        return candidates
+
+    def _list_shifted_candidates(self, past: FloatArray, row: int) -> list[Candidate]:
+        """Return every judged sensor, with its own `past` values as its reference."""
+        start, candidates = row * self.short.row_seconds, []
+        has_past = np.isfinite(past).any(axis=0)
+        for column in np.flatnonzero(self.detector.is_judged & has_past).tolist():
+            lower, level, upper = np.nanpercentile(past[:, column], [16, 50, 84]).tolist()
+            address, scale = self.sensors[column].address, (upper - lower) / 2
+            scale = max(scale, float(self._steps[column]))
+            reference = Reference(start, (address,), (level,), (scale,), (0.0,), b"")
+            candidates.append(Candidate(address, start, True, reference=reference))
+        return candidates
+
+    def _list_candidates(self, onsets: IntArray, *, is_shared: bool) -> list[Candidate]:
+        row_seconds = self.short.row_seconds
+        return [
+            Candidate(self.sensors[column].address, int(onsets[column]) * row_seconds, is_shared)
+            for column in np.flatnonzero(onsets != NO_ONSET).tolist()
+        ]
+
+    def _find_slow_candidates(self) -> list[Candidate]:
+        table = self.long
+        end_row = (self.newest_row - GUARD_ROWS) * self.short.row_seconds // table.row_seconds
+        if end_row <= self._analyzed_row:
+            return []
+        self._analyzed_row, slots = end_row, table.list_slots()
+        slots = slots[table.rows[slots] < end_row]
+        counts = np.isfinite(table.values[slots]).sum(axis=1)
+        is_excluded = _mark_ranges(table, self._long_ranges)[slots]
+        is_used = 2 * counts > counts[-GUARD_ROWS:].max(initial=0)
+        values = np.where(is_excluded, np.nan, table.values[slots])[is_used]
+        rows, segments = table.rows[slots][is_used], is_excluded.cumsum(axis=0)[is_used]
+        self._analysis = analyze_trends(rows, values, segments, self._steps)
+        candidates = []
+        for column, trend in self._analysis.trends.items() if self._analysis else ():
+            # The anchor is the sensor's last mean before the window, or else its first one in it.
+            is_comparable = segments[:, column] == segments[-1, column]
+            indices = np.flatnonzero(is_comparable & ~np.isnan(values[:, column]))
+            index = indices[max(int(indices.searchsorted(trend.anchor_index, "right")) - 1, 0)]
+            address, start = self.sensors[column].address, (rows[index] + 0.5) * table.row_seconds
+            candidates.append(
+                Candidate(address, int(start), trend.is_shared, values[index], trend.change)
+            )
+        return candidates
+
+    def _combine_models(self, baseline: Baseline) -> tuple[FloatArray, FloatArray]:
+        """Return the loadings of the fast and the slow factors, and the wander in one second."""
+        # Until the wander has been measured, all of a short-term residual may be wander.
+        wanders = baseline.scales / math.sqrt(LEVEL_AGE_ROWS * self.short.row_seconds)
+        if self._analysis is None or not baseline.loadings.shape[1]:
+            return baseline.loadings, wanders
+        measured = self._analysis.wanders / math.sqrt(self.long.row_seconds)
+        loadings = np.hstack([baseline.loadings, np.nan_to_num(self._analysis.loadings)])
+        return loadings, np.where(np.isnan(measured), wanders, measured)
+
+
+def _mark_ranges(table: MeanTable, ranges: IntArray) -> BoolArray:
+    """Return which cells overlap `ranges`, each row of which is a column, a start and an end."""
+    columns, starts, ends = ranges.T
+    rows, is_marked = table.rows[:, None], np.zeros(table.values.shape, np.bool_)
+    slots, indices = np.nonzero(
+        (rows >= starts // table.row_seconds) & (rows <= (ends - 1) // table.row_seconds)
+    )
+    is_marked[slots, columns[indices]] = True
+    return is_marked

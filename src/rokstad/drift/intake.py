@@ -1,0 +1,140 @@
+"""Conversion of verified blocks to the means of their groups. Each second counts once."""
+
+from collections import defaultdict, deque
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from rokstad.codec.packing import unpack_symbols
+from rokstad.codec.quantizer import reconstruct_values
+from rokstad.drift.group import SHORT_ROW_SECONDS, SensorGroup
+from rokstad.drift.means import MeanTable
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import add_range, find_gaps
+from rokstad.protocol.records import Block, Record
+from rokstad.protocol.validity import Validity, get_validity
+from rokstad.storage.coverage import Coverage, SensorRange, subtract_coverage
+from rokstad.storage.store import Store
+
+# Backfill does not advance the link's newest second, so the queue is also flushed at this size.
+_MAX_QUEUED_BLOCKS = 2000
+# A sensor counts as reporting if it is among the senders of this many blocks per sensor.
+_RECENT_BLOCKS_PER_SENSOR = 3
+
+
+class BlockIntake:
+    """Queues blocks, adds them to the tables of their groups, and tracks each group's progress."""
+
+    def __init__(self, groups: Sequence[SensorGroup]) -> None:
+        # The blocks of one queue are converted together.
+        self._queues: dict[tuple[SensorGroup, float, Validity], list[Block]] = defaultdict(list)
+        self._queue_of = {
+            sensor.address: self._queues[group, sensor.error_bound, get_validity(sensor)]
+            for group in groups
+            for sensor in group.sensors
+        }
+        self._covered: Coverage = {address: [] for address in self._queue_of}
+        self._ends = dict.fromkeys(self._queue_of, 0)
+        self._senders: dict[SensorGroup, deque[int]] = {
+            group: deque(maxlen=_RECENT_BLOCKS_PER_SENSOR * len(group.sensors)) for group in groups
+        }
+        self._queued_count = 0
+        self._newest_end: int | None = None
+
+    def load_means(self, store: Store, covered: Coverage) -> None:
+        """Fill the empty tables with the newest of the `covered` ranges of `store`."""
+        for group, senders in self._senders.items():
+            for address in group.columns:
+                if ranges := covered.get(address):
+                    self._covered[address] = list(ranges)
+                    ends = (end for start, end in ranges if end - start > 1)
+                    self._ends[address] = max(ends, default=0)
+                    senders.append(address)
+            for table in group.tables if senders else ():
+                _load_table(table, group.sensors, store, covered, max(map(self.get_end, senders)))
+
+    def find_missing_ranges(self, covered: Coverage) -> list[SensorRange]:
+        """Return the address, start and end of the parts of `covered` that the tables lack."""
+        missing = []
+        for group in self._senders:
+            horizon = group.get_end() - group.long.capacity * group.long.row_seconds
+            missing += [
+                (address, *gap)
+                for address in group.columns
+                for start, end in covered.get(address, ())
+                if end - start > 1
+                for gap in find_gaps(self._covered[address], max(start, horizon), end)
+            ]
+        return missing
+
+    def queue_blocks(self, records: Iterable[Record]) -> bool:
+        """Queue the blocks among `records`, and return whether a flush is due."""
+        previous = newest = self._newest_end
+        for record in records:
+            if type(record) is Block and record.address in self._queue_of:
+                self._queue_of[record.address].append(record)
+                self._queued_count += 1
+                if record.end - record.start > 1 and (newest is None or record.end > newest):
+                    newest = record.end
+        self._newest_end = newest
+        has_new_row = (newest or 0) // SHORT_ROW_SECONDS != (previous or 0) // SHORT_ROW_SECONDS
+        return has_new_row or self._queued_count >= _MAX_QUEUED_BLOCKS
+
+    def flush_blocks(self) -> list[SensorGroup]:
+        """Add the queued blocks to the tables, and return the groups concerned."""
+        groups, self._queued_count = [], 0
+        for (group, error_bound, validity), blocks in self._queues.items():
+            if blocks:
+                self._add_blocks(group, blocks, error_bound, validity)
+                groups.append(group)
+                blocks.clear()
+        return list(dict.fromkeys(groups))
+
+    def get_end(self, address: int) -> int:
+        """Return the end of a sensor's newest block, apart from isolated seconds, or else 0."""
+        return self._ends[address]
+
+    def find_newest_row(self, group: SensorGroup) -> int | None:
+        """Return the newest short row that half of the group's reporting sensors have completed."""
+        ends = sorted(map(self._ends.__getitem__, set(self._senders[group])))
+        return ends[len(ends) // 2] // group.short.row_seconds - 1 if ends else None
+
+    def _add_blocks(
+        self, group: SensorGroup, blocks: list[Block], error_bound: float, validity: Validity
+    ) -> None:
+        symbols = unpack_symbols([block.payload for block in blocks])
+        values = reconstruct_values(symbols, error_bound)
+        values[validity.find_invalid(values)] = np.nan
+        fields: list[int] = []
+        offset, senders = 0, self._senders[group]
+        for block in blocks:
+            address, start, end = block.address, block.start, block.end
+            covered, column = self._covered[address], group.columns[address]
+            if covered and covered[-1][1] == start:
+                fields += column, start, end, offset
+                covered[-1], self._ends[address] = (covered[-1][0], end), end
+            else:
+                for gap_start, gap_end in find_gaps(covered, start, end):
+                    fields += column, gap_start, gap_end, offset + gap_start - start
+                add_range(covered, start, end)
+                if end - start > 1:
+                    self._ends[address] = max(self._ends[address], end)
+            senders.append(address)
+            offset += end - start
+        if offset != len(values):
+            raise ValueError(f"blocks of {offset} seconds have {len(values)} symbols")
+        runs = np.array(fields, np.int64).reshape(-1, 4)
+        for table in group.tables:
+            table.add_runs(runs, values)
+
+
+def _load_table(
+    table: MeanTable, sensors: Sequence[SensorInfo], store: Store, covered: Coverage, end: int
+) -> None:
+    rows = (end - 1) // table.row_seconds + np.arange(1 - table.capacity, 2)
+    edges = rows * table.row_seconds
+    # The store may have blocks that are not yet committed, and would then count twice.
+    requested = {sensor.address: [(int(edges[0]), int(edges[-1]))] for sensor in sensors}
+    excluded = subtract_coverage(requested, covered)
+    rollups = store.read_rollups(sensors[0].link, sensors, edges, excluded)
+    table.load_means(int(rows[0]), rollups.mean.T, rollups.count.T)

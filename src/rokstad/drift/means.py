@@ -1,0 +1,92 @@
+"""Means of a group's readings per interval, in a ring buffer."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rokstad.arrays import BoolArray, FloatArray, IntArray, allocation_free_kernel
+
+# A cell has no mean with a smaller fraction of its samples: it would describe another time span.
+_MIN_SAMPLE_FRACTION = 0.95
+# The row number of a slot that has never been used.
+_UNUSED_ROW = -(1 << 62)
+
+
+class MeanTable:
+    """Row `r` covers the `row_seconds` from second `r * row_seconds`, and has a column per sensor.
+
+    A row is stored in slot `r % capacity` until a newer row needs that slot, so the rows before
+    an outage outlast it. `values` is NaN for an incomplete cell. `is_modified` marks the slots
+    that have gained a mean, until their reader resets it. Magnitudes are clipped to each column's
+    element of `limits`, so that their squares are finite.
+    """
+
+    def __init__(
+        self, row_seconds: int, interval_seconds: int, capacity: int, limits: FloatArray
+    ) -> None:
+        self.row_seconds, self.capacity = row_seconds, capacity
+        self.rows = np.full(capacity, _UNUSED_ROW)
+        self.values = np.full((capacity, len(limits)), np.nan)
+        self.is_modified = np.zeros(capacity, np.bool_)
+        self._limits = limits
+        self._sums = np.zeros(self.values.shape)
+        self._counts = np.zeros(self.values.shape, np.int32)
+        self._min_count = _MIN_SAMPLE_FRACTION * row_seconds / interval_seconds
+
+    def add_runs(self, runs: IntArray, values: FloatArray) -> None:
+        """Add readings. Each row of `runs` is a column, a start, an end and an offset in `values`.
+
+        No second of a column may be added twice.
+        """
+        _accumulate_runs(
+            runs, values, self.row_seconds, self._min_count, self._limits,
+            self.rows, self._sums, self._counts, self.values, self.is_modified,
+        )  # fmt: skip
+
+    def load_means(self, first_row: int, means: FloatArray, counts: IntArray) -> None:
+        """Fill an empty table with [rows, columns] of stored aggregates, from `first_row`."""
+        indices = np.flatnonzero(counts.any(axis=1))
+        rows = first_row + indices
+        slots, means, counts = rows % self.capacity, means[indices], counts[indices]
+        means = np.clip(means, -self._limits, self._limits)
+        self.rows[slots], self._counts[slots], self.is_modified[slots] = rows, counts, True
+        self._sums[slots] = np.where(counts > 0, means * counts, 0.0)
+        self.values[slots] = np.where(counts >= self._min_count, means, np.nan)
+
+    def list_slots(self) -> IntArray:
+        """Return the used slots in time order."""
+        slots = np.argsort(self.rows, kind="stable")
+        return slots[np.count_nonzero(self.rows == _UNUSED_ROW) :]
+
+
+@allocation_free_kernel
+def _accumulate_runs(
+    runs: IntArray,
+    values: FloatArray,
+    row_seconds: int,
+    min_count: float,
+    limits: FloatArray,
+    rows: IntArray,
+    sums: FloatArray,
+    counts: NDArray[np.int32],
+    means: FloatArray,
+    is_modified: BoolArray,
+) -> None:
+    for index in range(len(runs)):
+        column, start, end = runs[index, 0], runs[index, 1], runs[index, 2]
+        origin = start - runs[index, 3]
+        for row in range(start // row_seconds, (end - 1) // row_seconds + 1):
+            slot = row % len(rows)
+            if row < rows[slot]:
+                continue
+            if row > rows[slot]:
+                rows[slot], is_modified[slot] = row, True
+                for other in range(sums.shape[1]):
+                    sums[slot, other], counts[slot, other], means[slot, other] = 0.0, 0, np.nan
+            total, count = sums[slot, column], counts[slot, column]
+            for second in range(max(start, row * row_seconds), min(end, (row + 1) * row_seconds)):
+                if not np.isnan(values[second - origin]):
+                    total += min(max(values[second - origin], -limits[column]), limits[column])
+                    count += 1
+            sums[slot, column], counts[slot, column] = total, count
+            if count >= min_count:
+                means[slot, column], is_modified[slot] = total / count, True

@@ -1,0 +1,67 @@
+"""A link's replicated drift state. Times are Unix seconds of link time.
+
+It holds only what the stored readings cannot reproduce: the frozen reference of each departure,
+and the ranges that must not be learned from. So it is written only when a verdict changes.
+"""
+
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+
+from rokstad.drift.reference import Reference
+from rokstad.protocol.records import StateRecord
+
+# The key of the state record.
+STATE_KEY = "departures"
+# Version 1 has the keys `drift/ADDRESS/start` and `drift/ADDRESS/end`.
+_VERSION_1_PREFIX = "drift/"
+# Their value is (format version, address, second, is_drifting).
+_VERSION_1_DECODER = msgspec.msgpack.Decoder(tuple[Literal[1], int, int, bool])
+
+
+class Acceptance(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The name of the token that accepted a new behaviour, and the wall-clock time."""
+
+    user: str
+    wall_time: float
+    comment: str = ""
+
+
+class Departure(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The time from `start` in which a sensor disagrees with `reference` by about `magnitude`.
+
+    A link-wide departure is part of a change of many sensors. An ended departure has no
+    reference. Nor has one from version 1, which therefore ends only by acceptance.
+    """
+
+    address: int
+    start: int
+    reported_at: int
+    is_link_wide: bool = False
+    magnitude: float = 0.0
+    reference: Reference | None = None
+    end: int | None = None
+    acceptance: Acceptance | None = None
+
+
+class _State(msgspec.Struct, array_like=True):
+    version: Literal[2]
+    departures: list[Departure]
+
+
+def encode_state(departures: list[Departure]) -> bytes:
+    """Return the value of `STATE_KEY`."""
+    return msgspec.msgpack.encode(_State(2, departures))
+
+
+def decode_state(records: Mapping[str, StateRecord]) -> list[Departure]:
+    """Return the departures in a link's state records, which are given by key."""
+    if STATE_KEY in records:
+        return msgspec.msgpack.decode(records[STATE_KEY].value, type=_State).departures
+    reports = [record for key, record in records.items() if key.startswith(_VERSION_1_PREFIX)]
+    departures = {}
+    for record in sorted(reports, key=lambda record: record.revision):
+        _, address, second, is_drifting = _VERSION_1_DECODER.decode(record.value)
+        departures[address] = Departure(address, second, second) if is_drifting else None
+    return [departure for departure in departures.values() if departure]

@@ -1,0 +1,130 @@
+"""The routes of drift surveillance: departures, expected values and acceptance."""
+
+from typing import Annotated
+
+import pyarrow as pa
+from fastapi import APIRouter, Query, Response
+from pydantic import Field
+
+from rokstad.delivery.grids import FixedGrid
+from rokstad.delivery.messages import SurveyRequest
+from rokstad.delivery.schemas import INTERVAL_SCHEMA
+from rokstad.delivery.selection import group_addresses
+from rokstad.delivery.times import parse_time_range
+from rokstad.drift.series import build_series
+from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
+from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.api.authentication import Operator
+from rokstad.server.api.limits import MAX_STEP_SECONDS, Quota
+from rokstad.server.api.parameters import LatestParameters, RangeParameters, SelectionParameters
+from rokstad.server.api.responses import encode_json_response
+from rokstad.server.context import NodeContext
+from rokstad.server.delivery.calls import FAILOVER_TIMEOUT_SECONDS, survey_owners
+from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.drift import calls
+
+# The largest number of intervals in a series.
+MAX_SERIES_POINTS = 20_000
+# The number of drift queries that a node runs at once.
+MAX_CONCURRENT_QUERIES = 16
+
+
+class SeriesParameters(RangeParameters):
+    """Parameters of /drift/series."""
+
+    step: int = Field(60, ge=1, le=MAX_STEP_SECONDS, description="Seconds per interval.")
+
+
+class AcceptanceBody(SelectionParameters):
+    """The sensors, or the link-wide changes, to accept, and the comment to log."""
+
+    comment: str = Field("", max_length=200)
+
+
+def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIRouter:
+    """Return the routes under /api/v1/drift."""
+    router = APIRouter(prefix="/api/v1/drift", tags=["drift"])
+    quota = Quota(MAX_CONCURRENT_QUERIES, "drift queries")
+
+    async def select_sensors(parameters: SelectionParameters) -> list[SensorInfo]:
+        catalog, selection = await delivery.get_catalog(), parameters.build_selection()
+        workers = delivery.query_workers
+        return list(await workers.run_function(catalog.select_installations, selection))
+
+    @router.get("", response_model=DepartureList)
+    async def list_departures(parameters: Annotated[LatestParameters, Query()]) -> Response:
+        """The sensors that depart from their expected values, alone or in a link-wide change."""
+        with quota.reserve_units():
+            addresses = group_addresses(await select_sensors(parameters))
+            request = SurveyRequest(addresses, is_partial=parameters.partial)
+            replies = await survey_owners(context, calls.DEPARTURES, request)
+        departures = [view for link in sorted(replies) for view in replies[link]]
+        return encode_json_response(DepartureList(departures, sorted(addresses.keys() - replies)))
+
+    @router.get("/series", response_model=DriftSeries)
+    async def get_series(parameters: Annotated[SeriesParameters, Query()]) -> Response:
+        """One sensor's expected value and residual per `step`. They are estimates, not readings."""
+        if len(parameters.sensor) != 1:
+            raise InvalidInputError(f"sensor must be given once, got {len(parameters.sensor)}")
+        start, end = parse_time_range(parameters.start, parameters.end)
+        with quota.reserve_units():
+            if not (sensors := await select_sensors(parameters)):
+                raise InvalidInputError(f"no sensor {parameters.sensor[0]!r} matches the selectors")
+            series = await _query_series(
+                context, delivery, sensors[-1], start, end, parameters.step
+            )
+        return encode_json_response(series)
+
+    @router.post("/acceptances", response_model=AcceptedList)
+    async def accept_departures(caller: Operator, body: AcceptanceBody) -> Response:
+        """Accept the new behaviour of each `sensor`, or else each `link`'s link-wide change."""
+        if not (body.sensor or body.link):
+            raise InvalidInputError("sensor or link is required")
+        addresses, accepted = group_addresses(await select_sensors(body)), []
+        replies = await survey_owners(context, calls.DEPARTURES, SurveyRequest(addresses))
+        for link in sorted(link for link, views in replies.items() if views):
+            if (owner := context.owners.get(link)) is None:
+                raise UnavailableError(f"link {link!r} has no owner")
+            request = calls.AcceptRequest(
+                link, addresses[link], not body.sensor, caller.name, body.comment
+            )
+            accepted += await calls.ACCEPT.send_request(
+                context.transport, owner, request, FAILOVER_TIMEOUT_SECONDS
+            )
+        if not accepted:
+            raise InvalidInputError(
+                "no selected sensor departs from its expected value"
+                if body.sensor
+                else "no selected link has a link-wide change; accept single sensors by `sensor`"
+            )
+        return encode_json_response(AcceptedList(accepted))
+
+    return router
+
+
+async def _query_series(
+    context: NodeContext,
+    delivery: DeliveryService,
+    sensor: SensorInfo,
+    start: int,
+    end: int,
+    step: int,
+) -> DriftSeries:
+    request = SurveyRequest({sensor.link: [sensor.address]})
+    [drift] = (await survey_owners(context, calls.REFERENCES, request))[sensor.link]
+    sensors, batches = [sensor], []
+    if drift.reference:
+        inventory = context.configuration.links[sensor.link]
+        if max(drift.reference.addresses) >= len(inventory):
+            raise UnavailableError(f"this node's inventory of link {sensor.link!r} is outdated")
+        sensors = [inventory[address] for address in drift.reference.addresses]
+        plan = await delivery.plan_query(sensors, start, end, FixedGrid(step))
+        if (point_count := plan.count_rows() // len(sensors)) > MAX_SERIES_POINTS:
+            raise InvalidInputError(
+                f"a series has at most {MAX_SERIES_POINTS} intervals, got {point_count}; "
+                "use a shorter range or a larger step"
+            )
+        batches = [batch async for batch in delivery.execute_query(plan)]
+    intervals = pa.Table.from_batches(batches, INTERVAL_SCHEMA)
+    return await delivery.query_workers.run_function(build_series, drift, sensors, intervals, step)

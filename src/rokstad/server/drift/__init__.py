@@ -1,0 +1,1 @@
+"""The drivers of drift surveillance on a node."""

@@ -1,0 +1,123 @@
+"""The owner's side of drift surveillance: a worker per owned link, and answers to other nodes."""
+
+import asyncio
+import time
+from collections.abc import Iterable
+from functools import partial
+
+from rokstad.alarms.drift import DRIFT_CONDITIONS
+from rokstad.alarms.findings import Finding
+from rokstad.alarms.model import Condition
+from rokstad.cluster.events import LinkEvent, OwnedLink, RecordsCommitted
+from rokstad.delivery.messages import SurveyRequest
+from rokstad.delivery.times import convert_to_datetime
+from rokstad.drift.series import SensorDrift
+from rokstad.drift.state import Acceptance, Departure
+from rokstad.drift.views import DepartureView
+from rokstad.errors import UnavailableError
+from rokstad.server.alarms.service import AlarmService
+from rokstad.server.collection import CollectionService
+from rokstad.server.context import NodeContext
+from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.drift import calls
+from rokstad.server.drift.worker import DriftWorker
+from rokstad.server.link_tasks import LinkTasks, wait_for_current_state
+
+
+class DriftService:
+    """Watches the links that this node owns, and reports their departures to the alarms."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        collection: CollectionService,
+        delivery: DeliveryService,
+        alarms: AlarmService,
+    ) -> None:
+        self._context, self._collection, self._alarms = context, collection, alarms
+        self._served = delivery.served
+        self._workers: dict[str, DriftWorker] = {}
+        self._load_lock = asyncio.Lock()
+        self._tasks = LinkTasks(collection, self._run_worker)
+        collection.add_listener(self._handle_event)
+        for condition in DRIFT_CONDITIONS:
+            alarms.add_condition_source(condition, partial(self._get_findings, condition))
+        calls.DEPARTURES.register_handler(context.transport, self._answer_departures)
+        calls.REFERENCES.register_handler(context.transport, self._answer_references)
+        calls.ACCEPT.register_handler(context.transport, self._accept_departures)
+
+    async def run(self) -> None:
+        """Run the workers until cancelled."""
+        await self._tasks.run()
+
+    def _handle_event(self, event: LinkEvent) -> None:
+        if not isinstance(event, RecordsCommitted):
+            self._workers.pop(event.link, None)
+        elif worker := self._workers.get(event.link):
+            worker.handle_event(event)
+
+    async def _run_worker(self, owned: OwnedLink) -> None:
+        await wait_for_current_state(self._context, owned)
+        worker = DriftWorker(self._context, self._collection, self._alarms, owned)
+        self._workers[owned.link] = self._served.links[owned.link].drift = worker
+        await worker.run(self._load_lock)
+
+    def _get_findings(self, condition: Condition, owned: OwnedLink) -> list[Finding] | None:
+        worker = self._workers.get(owned.link)
+        return worker.findings[condition] if worker else None
+
+    async def _answer_departures(self, request: SurveyRequest) -> dict[str, list[DepartureView]]:
+        replies = {}
+        for link, worker in self._find_current_workers(request.addresses).items():
+            addresses = set(request.addresses[link])
+            active = (each for each in worker.departures if each.end is None)
+            selected = (each for each in active if each.address in addresses)
+            replies[link] = self._build_views(worker, selected)
+        return replies
+
+    async def _answer_references(self, request: SurveyRequest) -> dict[str, list[SensorDrift]]:
+        replies = {}
+        for link, worker in self._find_current_workers(request.addresses).items():
+            if monitor := worker.monitor:
+                starts = worker.drifting_since
+                accepted = {each.address: each.acceptance for each in worker.departures}
+                replies[link] = [
+                    SensorDrift(monitor.get_reference(each), starts.get(each), accepted.get(each))
+                    for each in request.addresses[link]
+                ]
+        return replies
+
+    async def _accept_departures(self, request: calls.AcceptRequest) -> list[DepartureView]:
+        if not (worker := self._find_current_workers([request.link]).get(request.link)):
+            raise UnavailableError(f"{self._context.name} does not serve link {request.link!r}")
+        acceptance = Acceptance(request.user, time.time(), request.comment)
+        accepted = await worker.accept_departures(
+            request.addresses, acceptance, is_link_wide_only=request.is_link_wide_only
+        )
+        return self._build_views(worker, accepted)
+
+    def _find_current_workers(self, links: Iterable[str]) -> dict[str, DriftWorker]:
+        """Return the workers among `links`, except those that may have been replaced."""
+        self._served.sample_links()
+        return {
+            link: self._workers[link]
+            for link in links
+            if link in self._workers and self._served.links[link].has_quorum
+        }
+
+    def _build_views(
+        self, worker: DriftWorker, departures: Iterable[Departure]
+    ) -> list[DepartureView]:
+        sensors = self._context.configuration.links[worker.owned.link]
+        return [
+            DepartureView(
+                sensors[each.address].sensor_id,
+                sensors[each.address].dam,
+                worker.owned.link,
+                convert_to_datetime(each.start),
+                each.is_link_wide,
+                worker.monitor.residuals.get(each.address) if worker.monitor else None,
+                sensors[each.address].unit,
+            )
+            for each in departures
+        ]

@@ -1,0 +1,47 @@
+"""Drift surveillance of a simulated run, and the history of its verdicts."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+from rokstad.alarms.drift import list_drift_findings
+from rokstad.alarms.model import LINK_ADDRESS
+from rokstad.drift.monitor import DriftMonitor
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import Record
+
+
+class DriftLog:
+    """Runs a monitor per link. `findings` has each link's present findings, by condition."""
+
+    def __init__(self, links: Mapping[str, Sequence[SensorInfo]]) -> None:
+        self.findings = {link: list_drift_findings([]) for link in links}
+        self._links = links
+        self._monitors = {link: DriftMonitor(sensors) for link, sensors in links.items()}
+        self._reports: list[dict[str, Any]] = []
+        self._link_changes: list[dict[str, Any]] = []
+
+    def add_records(self, link: str, second: int, records: Iterable[Record]) -> None:
+        """Evaluate the records that became durable `second` seconds into the run."""
+        monitor = self._monitors[link]
+        departures = monitor.departures
+        monitor.receive_records(records)
+        if monitor.departures is departures:
+            return
+        previous = self._list_addresses(link)
+        self.findings[link] = list_drift_findings(monitor.departures)
+        for address in sorted(previous ^ self._list_addresses(link)):
+            is_active = address not in previous
+            if address == LINK_ADDRESS:
+                self._link_changes.append({"link": link, "second": second, "is_active": is_active})
+            else:
+                name = self._links[link][address].sensor_id
+                self._reports.append(
+                    {"sensor_id": name, "second": second, "is_drifting": is_active}
+                )
+
+    def build_document(self) -> dict[str, list[dict[str, Any]]]:
+        """Return the fields of `summary.json`."""
+        return {"drift_reports": self._reports, "link_changes": self._link_changes}
+
+    def _list_addresses(self, link: str) -> set[int]:
+        return {each.address for findings in self.findings[link].values() for each in findings}
