@@ -88,6 +88,19 @@ def download_text(page, control):
     return download.value.path().read_text()
 
 
+def get_rule(cluster, name):
+    rules = send_request(cluster, "GET", "alarms/rules")["rules"]
+    return next((rule for rule in rules if rule["name"] == name), None)
+
+
+def confirm_dialog(page, label, pattern):
+    """Submit the dialog whose title and button begin with `label`, once it shows `pattern`."""
+    dialog = page.get_by_role("dialog", name=label)
+    expect(dialog).to_contain_text(re.compile(pattern))
+    dialog.get_by_role("button", name=label).click()
+    expect(page.get_by_role("dialog")).to_have_count(0)
+
+
 def get_axis_ranges(page):
     expect(page.locator(".plot .xtick").first).to_be_visible()
     return page.evaluate(f"[...{GET_PLOT}.layout.xaxis.range, ...{GET_PLOT}.layout.yaxis.range]")
@@ -249,25 +262,117 @@ def test_values_and_buttons_fit_a_phone(cluster, browser):
         assert page.evaluate(list_clipped) == []
 
 
-def test_operator_acknowledges_alarm_and_edits_rules(page, cluster):
+def test_second_acknowledgement_is_reported_and_its_comment_is_logged(page, cluster):
     sign_in(page, cluster, "kari", "operator", "#alarms")
     row = page.get_by_role("region", name="Open alarms").get_by_role("row", name="HH limit")
     page.get_by_label("Filter alarms").fill("west")
     expect(page.get_by_text("No alarm matches the filter.")).to_be_visible()
     page.get_by_label("Filter alarms").fill("north")
     row.get_by_role("button", name="Acknowledge").click()
+    alarms = send_request(cluster, "GET", "alarms")["alarms"]
+    ids = [alarm["id"] for alarm in alarms if alarm["condition"] == "high_high"]
+    send_request(cluster, "POST", "alarms/acknowledgements", ids=ids, comment="on site")
     page.get_by_label("Comment").fill("<b>weir blocked</b>")
     page.get_by_label("Comment").press("Enter")
+    notice = page.get_by_role("dialog", name="You acknowledged 0 of 1 alarm")
+    expect(notice).to_contain_text(re.compile("admin acknowledged it first.*on site"))
+    notice.get_by_role("button", name="Close").click()
     expect(row).to_have_count(0)
-    expect(page.get_by_role("row", name="Acknowledged by kari")).to_contain_text("<b>weir blocked")
-    page.get_by_role("link", name="Rules").click()
-    page.get_by_role("row", name="flow").get_by_role("button", name="Edit").click()
-    page.get_by_label("H", exact=True).fill("30")
-    page.get_by_role("button", name="Save").click()
-    expect(page.get_by_role("dialog")).to_contain_text("high < high_high")
-    page.get_by_label("H", exact=True).fill("15")
-    page.get_by_role("button", name="Save").click()
-    expect(page.get_by_role("row", name="flow")).to_contain_text("H 15 · HH 20")
+    expect(page.get_by_role("row", name="Commented by kari")).to_contain_text("<b>weir blocked")
+
+
+def test_sensor_page_overrides_one_limit_and_previews_every_change(page, cluster):
+    sign_in(page, cluster, "ola", "operator", "#sensor/weir-2")
+    panel = page.get_by_role("region", name="Rules in force")
+    shared_rule = get_rule(cluster, "flow")
+    expect(panel.get_by_role("button", name=re.compile("Edit|Delete"))).to_have_count(0)
+    panel.get_by_role("row", name="flow").get_by_role("button", name="Override").click()
+    high = page.get_by_label("H", exact=True)
+    for text, message in (
+        ("1,500", "Enter 1.5 or 1500."),
+        ("5 l/s", "H must be a number such as 17.5"),
+        ("30", "must be below HH (20, from rule 'flow')"),
+    ):
+        high.fill(text)
+        high.press("Enter")
+        expect(page.get_by_role("dialog").get_by_role("alert")).to_contain_text(message)
+        expect(high).to_have_attribute("aria-invalid", "true")
+    high.clear()
+    high.press_sequentially("5,5")
+    page.get_by_role("button", name="Review").click()
+    confirm_dialog(page, "Save", "1 sensor gains the H limit 5.5")
+    assert (get_rule(cluster, "limit-weir-2")["high"], get_rule(cluster, "flow")) == (
+        5.5,
+        shared_rule,
+    )
+    expect(panel.locator(".tiles")).to_contain_text(
+        re.compile("H5.5from limit-weir-2.*HH20from flow")
+    )
+
+    alarm = page.get_by_role("region", name="Open alarms").get_by_role("row", name="H limit 5.5")
+    alarm.get_by_role("button", name="Acknowledge").click()
+    confirm_dialog(page, "Acknowledge", "weir-2: H limit")
+    expect(alarm).to_contain_text("Acknowledged by ola")
+    alarm.get_by_role("button", name="Shelve").click()
+    confirm_dialog(page, "Shelve", "weir-2: H limit")
+    expect(alarm).to_contain_text("Shelved by ola until")
+    expect(page.locator("#alarm-summary")).to_contain_text("1 shelved")
+    alarm.get_by_role("button", name="Unshelve").click()
+    confirm_dialog(page, "Unshelve", "weir-2: H limit")
+    expect(alarm).not_to_contain_text("Shelved")
+
+    panel.get_by_role("button", name="Edit").click()
+    page.get_by_label("Type", exact=True).select_option("No data")
+    page.get_by_role("button", name="Review").click()
+    preview = page.get_by_role("dialog", name="Save")
+    expect(preview).to_contain_text(re.compile("loses the H limit.*1 active alarm will end"))
+    preview.get_by_role("button", name="Cancel").click()
+    page.get_by_label("Type", exact=True).select_option("Limit")
+    page.get_by_label("HH off").check()
+    page.get_by_role("button", name="Review").click()
+    confirm_dialog(page, "Save", "1 sensor loses the HH limit 20.*weir-2.*No active alarm ends")
+    expect(panel.locator(".tiles")).to_contain_text("HHSwitched off")
+    panel.get_by_role("button", name="Delete").click()
+    confirm_dialog(page, "Delete", "loses the H limit.*gains the HH limit.*will end:weir-2: H")
+    expect(alarm).to_have_count(0)
+
+
+def test_stale_edit_does_not_undo_a_change_or_a_deletion(page, cluster):
+    rule = {"type": "limit", "name": "frost", "kind": "temperature", "persistence_seconds": 30}
+    send_request(cluster, "POST", "alarms/rules", **rule, low=-5)
+    sign_in(page, cluster, "per", "operator", "#rules")
+    page.get_by_role("row", name="frost").get_by_role("button", name="Edit").click()
+    page.get_by_label("H", exact=True).fill("40")
+    page.get_by_role("button", name="Review").click()
+    preview = page.get_by_role("dialog", name="Save frost")
+    expect(preview).to_contain_text(re.compile("26 sensors gain the H.*after 30 s.*and 6 more"))
+    send_request(cluster, "POST", "alarms/rules", **rule, low=-8)
+    refresh_view(page)
+    preview.get_by_role("button", name="Save").click()
+    expect(preview).to_contain_text("was changed after you opened it")
+    assert get_rule(cluster, "frost")["low"] == -8
+    send_request(cluster, "DELETE", "alarms/rules/frost")
+    preview.get_by_role("button", name="Save").click()
+    expect(preview).to_contain_text("was deleted after you opened it")
+    assert get_rule(cluster, "frost") is None
+
+
+def test_log_has_rule_changes_a_time_filter_and_an_export(page, cluster):
+    for high in (120, 121):
+        send_request(
+            cluster, "POST", "alarms/rules", type="limit", name="crest", sensor="level", high=high
+        )
+    sign_in(page, cluster, "auditor", route="#alarms")
+    log = page.get_by_role("region", name="Alarm log")
+    expect(log.get_by_role("row", name="high from 120 to 121")).to_contain_text("changed by admin")
+    assert "high from 120 to 121" in download_text(page, log.get_by_text("Export CSV"))
+    log.get_by_role("button", name="Range…").click()
+    page.get_by_label("From (UTC)").fill("2020-01-01T00:00")
+    page.get_by_label("Until (UTC)").fill("2020-02-01T00:00")
+    page.get_by_role("button", name="Show").click()
+    page.reload()
+    expect(log).to_contain_text("No events.")
+    assert len(download_text(page, log.get_by_text("Export CSV")).splitlines()) == 1
 
 
 def test_values_become_stale_without_gateway_and_page_is_outdated_without_node(page, cluster):

@@ -1,8 +1,8 @@
-// The table of open alarms, with acknowledgement.
+// The table of open alarms.
 
-import { getResource, isOperator, requestRefresh, sendRequest } from "./api.js";
+import { openAcknowledgement, openShelving } from "./alarm-actions.js";
+import { getResource, isOperator } from "./api.js";
 import { createFilter } from "./controls.js";
-import { openDialog } from "./dialog.js";
 import {
   createAnchor,
   createAnchors,
@@ -17,18 +17,21 @@ import { createTable } from "./table.js";
 import { formatTime } from "./time.js";
 
 export const SEVERITIES = ["critical", "warning", "advisory"];
+// An open alarm is counted in exactly one of these.
+const CATEGORIES = [...SEVERITIES, "shelved"];
 
 export const ALARM_COLUMNS = [
   {
     title: "Severity",
     key: (alarm) => SEVERITIES.indexOf(alarm.severity),
-    render: (alarm) => createBadge(formatLabel(alarm.severity), alarm.severity),
+    render: ({ severity }) => severity && createBadge(formatLabel(severity), severity),
   },
   { title: "Dam", key: (alarm) => alarm.dams[0], render: ({ dams }) => createAnchors("dam", dams) },
   {
     title: "Source",
     key: (alarm) => alarm.sensor_id ?? alarm.link,
-    render: ({ sensor_id: id, link }) => createAnchor(id === null ? "link" : "sensor", id ?? link),
+    render: ({ sensor_id: id, link }) =>
+      (id ?? link) && createAnchor(id === null ? "link" : "sensor", id ?? link),
   },
   {
     title: "Condition",
@@ -38,32 +41,16 @@ export const ALARM_COLUMNS = [
 ];
 
 export function countAlarms(counts) {
-  return SEVERITIES.reduce((sum, severity) => sum + (counts[severity] ?? 0), 0);
+  return CATEGORIES.reduce((sum, category) => sum + (counts[category] ?? 0), 0);
 }
 
 // `isComplete` is false if the alarms of some link could not be read.
 export function createAlarmBadges(counts = {}, isComplete = true) {
-  const badges = SEVERITIES.filter((severity) => counts[severity]).map((severity) =>
-    createBadge(`${formatCount(counts[severity])} ${severity}`, severity)
+  const badges = CATEGORIES.filter((category) => counts[category]).map((category) =>
+    createBadge(`${formatCount(counts[category])} ${category}`, category)
   );
   if (!isComplete) badges.push(createBadge("Alarms unavailable", "warning"));
   return createElement("span.badges", {}, badges.length > 0 ? badges : "No alarms");
-}
-
-function openAcknowledgement(alarms) {
-  const comment = createElement("input", { maxLength: 200 });
-  const describeAlarm = ({ sensor_id: id, link, message }) =>
-    createCaption(`${id ?? link}: ${message}`);
-  const content = [
-    createElement("div.listing", {}, alarms.map(describeAlarm)),
-    createElement("label", {}, "Comment (optional)", comment),
-  ];
-  const title = `Acknowledge ${formatCount(alarms.length, "alarm")}`;
-  openDialog(title, content, "Acknowledge", async () => {
-    const body = { ids: alarms.map((alarm) => alarm.id), comment: comment.value };
-    await sendRequest("POST", "/api/v1/alarms/acknowledgements", body);
-    requestRefresh();
-  });
 }
 
 function renderState(alarm) {
@@ -79,11 +66,38 @@ function renderStart({ started_at: start, occurrence_count: count, last_raised_a
 }
 
 function renderAcknowledgement(alarm) {
-  if (alarm.acknowledged_by !== null) {
-    const text = `${alarm.acknowledged_by}, ${formatTime(alarm.acknowledged_at)}`;
-    return [text, createCaption(alarm.comment)];
-  }
-  return isOperator ? createButton("Acknowledge", () => openAcknowledgement([alarm])) : "No";
+  if (alarm.acknowledged_by === null) return !isOperator && "Not acknowledged";
+  const text = `Acknowledged by ${alarm.acknowledged_by}, ${formatTime(alarm.acknowledged_at)}`;
+  return [text, createCaption(alarm.comment)];
+}
+
+function renderShelf({ shelved_by: user, shelved_until: time, shelf_comment: comment }) {
+  return time !== null &&
+    createCaption(
+      createBadge("Shelved"),
+      ` by ${user} until ${formatTime(time)}`,
+      comment && `: ${comment}`,
+    );
+}
+
+function renderButtons(alarm) {
+  return createElement("div.buttons", { key: "buttons" }, [
+    alarm.acknowledged_by === null &&
+    createButton("Acknowledge", () => openAcknowledgement([alarm])),
+    createButton(alarm.shelved_until === null ? "Shelve" : "Unshelve", () => openShelving(alarm)),
+  ]);
+}
+
+function renderResponse(alarm) {
+  const comments = alarm.later_comments.map(({ user, comment }) =>
+    createCaption(`${user}: ${comment}`)
+  );
+  return [
+    renderAcknowledgement(alarm),
+    comments,
+    renderShelf(alarm),
+    isOperator && renderButtons(alarm),
+  ];
 }
 
 export function createAlarmList(pageSize) {
@@ -91,7 +105,7 @@ export function createAlarmList(pageSize) {
     ...ALARM_COLUMNS,
     { title: "Started", key: (alarm) => alarm.started_at, render: renderStart },
     { title: "State", key: (alarm) => -alarm.is_active, render: renderState },
-    { title: "Acknowledged", style: "text", render: renderAcknowledgement },
+    { title: "Response", style: "text", render: renderResponse },
   ];
   const table = createTable("alarms", columns, (alarm) => alarm.id, { pageSize });
   const caption = createCaption();

@@ -25,15 +25,19 @@ export async function sendRequest(method, path, body) {
   const content = isJson && text ? JSON.parse(text) : null;
   if (response.ok) return content;
   const error = new Error(content?.detail ?? `HTTP status ${response.status}`);
-  throw Object.assign(error, { status: response.status, field: content?.field });
+  throw Object.assign(error, { field: content?.field });
 }
 
 export function formatUrl(name, parameters = {}) {
   return `/api/v1/${name}${encodeParameters(parameters)}`;
 }
 
-export function getResource(name, parameters) {
+export function getResource(name, parameters = {}) {
   return sendRequest("GET", formatUrl(name, parameters));
+}
+
+export function postResource(name, body) {
+  return sendRequest("POST", formatUrl(name), body);
 }
 
 export function requestRefresh() {

@@ -1,6 +1,7 @@
 // Modal forms and their fields.
 
 import { createButton, createElement, createErrorMessage } from "./dom.js";
+import { formatSentence } from "./format.js";
 import {
   convertFromLocal,
   convertToSeconds,
@@ -89,7 +90,7 @@ export function openDialog(title, content, submitLabel, submit) {
   const submitButton = createElement("button.primary", {}, submitLabel);
 
   function showError(error) {
-    message.textContent = error?.message ?? "";
+    message.textContent = error ? formatSentence(error.message) : "";
     for (const input of form.elements) {
       const isInvalid = input.name === error?.field;
       input.ariaInvalid = isInvalid ? "true" : null;

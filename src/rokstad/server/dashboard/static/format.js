@@ -29,6 +29,11 @@ export function formatLabel(identifier) {
   return identifier[0].toUpperCase() + identifier.slice(1).replaceAll("_", " ");
 }
 
+// The API's messages begin in lower case and have no full stop.
+export function formatSentence(message) {
+  return message.charAt(0).toUpperCase() + message.slice(1).replace(/\.?$/, ".");
+}
+
 export function formatKind({ kind, unit }) {
   return unit ? `${kind} (${unit})` : kind;
 }

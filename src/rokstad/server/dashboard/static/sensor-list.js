@@ -4,8 +4,7 @@ import { getResource } from "./api.js";
 import { createFilter } from "./controls.js";
 import { createAnchor, createBadge, createElement, createPanel } from "./dom.js";
 import { formatDuration, formatLabel, formatValue, UNKNOWN } from "./format.js";
-import { createTable } from "./table.js";
-import { formatTime } from "./time.js";
+import { createTable, createTimeColumn } from "./table.js";
 
 // Adds `latest` and `problem`, the reason that a sensor has no current value, or null.
 export async function loadSensors(selectors, maxAge) {
@@ -57,11 +56,7 @@ export const SENSOR_COLUMNS = [
     key: ({ latest }) => (latest.value == null ? null : Number(latest.value)),
     render: renderValue,
   },
-  {
-    title: "Sampled",
-    key: ({ latest }) => latest.timestamp,
-    render: ({ latest }) => formatTime(latest.timestamp),
-  },
+  createTimeColumn("Sampled", ({ latest }) => latest.timestamp),
 ];
 
 const COLUMNS = [

@@ -1,7 +1,7 @@
 // A dam's sensors by position, coloured by value or by drift.
 
 import { SEVERITIES } from "./alarm-list.js";
-import { createSelect } from "./controls.js";
+import { addOptions, createSelect } from "./controls.js";
 import { createCaption, createElement, createPanel } from "./dom.js";
 import { formatCount, formatKind, formatLabel, formatValue } from "./format.js";
 import {

@@ -27,7 +27,7 @@ export function createSeriesPlot(id) {
   let subject;
 
   async function loadFigure(range) {
-    const { sensor, neighbours, limitRule } = subject;
+    const { sensor, neighbours, limits } = subject;
     const others = comparison.isChecked() ? neighbours : [];
     const series = await loadSeries([id, ...others], range);
     const rows = series.getRows(id);
@@ -42,7 +42,7 @@ export function createSeriesPlot(id) {
       yaxis: createValueAxis(formatKind(sensor)),
       shapes: [
         ...createRangeShapes(rows, getPendingRange(sensor)),
-        ...createLimitShapes(limitRule),
+        ...createLimitShapes(limits),
       ],
     };
     return { ...series, traces, layout };

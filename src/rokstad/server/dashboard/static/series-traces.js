@@ -1,6 +1,7 @@
 // Plotly traces and shapes for the intervals that `loadSeries` returns for one sensor.
 
 import { escapeLabel, getSeverityColor } from "./plotting.js";
+import { LIMIT_LABELS } from "./rule-labels.js";
 import { formatInstant } from "./time.js";
 
 const RANGE_STYLES = {
@@ -9,12 +10,6 @@ const RANGE_STYLES = {
   lost: { name: "Lost", color: "#b3261e" },
   pending: { name: "Not yet received", color: "#c5ced6" },
 };
-export const LIMITS = [
-  ["low_low", "LL", "critical"],
-  ["low", "L", "warning"],
-  ["high", "H", "warning"],
-  ["high_high", "HH", "critical"],
-];
 
 // Returns the runs of consecutive rows that satisfy `predicate`.
 function findRuns(rows, predicate) {
@@ -88,15 +83,17 @@ export function createRangeShapes(rows, pending) {
   });
 }
 
-export function createLimitShapes(rule) {
-  return LIMITS.filter(([field]) => rule?.[field] != null).map(([field, label, severity]) => ({
+export function createLimitShapes(limits) {
+  return Object.entries(limits).filter(([, { value }]) => value !== null).map((
+    [name, { value, severity }],
+  ) => ({
     type: "line",
     xref: "paper",
     x0: 0,
     x1: 1,
-    y0: rule[field],
-    y1: rule[field],
+    y0: value,
+    y1: value,
     line: { color: getSeverityColor(severity), width: 1.2, dash: "dash" },
-    label: { text: `${label} ${rule[field]}`, textposition: "start", font: { size: 11 } },
+    label: { text: `${LIMIT_LABELS[name]} ${value}`, textposition: "start", font: { size: 11 } },
   }));
 }

@@ -4,12 +4,18 @@ import { createButton, createCaption, createElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { getParameter, setParameters } from "./route.js";
+import { formatTime } from "./time.js";
 
 const collator = new Intl.Collator("en", { numeric: true });
 
 function compareKeys(first, second) {
   if (first == null || second == null) return Number(first == null) - Number(second == null);
   return typeof first === "string" ? collator.compare(first, second) : first - second;
+}
+
+export function createTimeColumn(title, getTimestamp) {
+  const key = (row) => getTimestamp(row) && Date.parse(getTimestamp(row));
+  return { title, key, render: (row) => formatTime(getTimestamp(row)) };
 }
 
 // A column has a `title`, a `render` function, and optionally a sort `key` and a CSS `style`.

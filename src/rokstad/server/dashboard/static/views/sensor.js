@@ -4,7 +4,7 @@ import { getResource } from "../api.js";
 import { createAnchor, createCaption, createElement, createHeading, createTile } from "../dom.js";
 import { formatDuration, formatLabel, UNKNOWN } from "../format.js";
 import { patchChildren } from "../patch.js";
-import { createRuleList } from "../rule-list.js";
+import { createSensorRuleList } from "../rule-list.js";
 import { loadSensors, renderDrift, renderValue } from "../sensor-list.js";
 import { createSeriesPlot } from "../series-plot.js";
 import { formatTime } from "../time.js";
@@ -31,16 +31,16 @@ export function createSensorView(id) {
   const tiles = createElement("div.tiles");
   const plot = createSeriesPlot(id);
   const alarmList = createAlarmList(10);
-  const ruleList = createRuleList("Rules in force", selectors);
+  const ruleList = createSensorRuleList(id);
   const log = createAlarmLog(10);
   const panels = [plot, alarmList, ruleList, log].map(({ element }) => element);
   let neighbours;
   return {
     elements: [createHeading(id, caption), tiles, ...panels],
     async refresh({ cluster }) {
-      const [[sensor], rules] = await Promise.all([
+      const [[sensor], limits] = await Promise.all([
         loadSensors(selectors, cluster.max_age),
-        ruleList.loadRules(),
+        ruleList.loadLimits(),
         alarmList.loadAlarms(selectors),
         log.loadEvents(selectors),
       ]);
@@ -53,8 +53,8 @@ export function createSensorView(id) {
         ...[sensor.kind, sensor.description].filter(Boolean).map((text) => ` · ${text}`),
       );
       patchChildren(tiles, createTiles(sensor));
-      const limitRule = rules.find((rule) => rule.type === "limit" && rule.enabled);
-      await plot.showSensor({ sensor, neighbours, limitRule });
+
+      await plot.showSensor({ sensor, neighbours, limits });
     },
   };
 }
