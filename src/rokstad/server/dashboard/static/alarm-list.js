@@ -13,6 +13,7 @@ import {
   createPanel,
 } from "./dom.js";
 import { formatCount, formatLabel } from "./format.js";
+import { confirmAbandonment } from "./register.js";
 import { createTable } from "./table.js";
 import { formatTime } from "./time.js";
 
@@ -85,6 +86,8 @@ function renderButtons(alarm) {
     alarm.acknowledged_by === null &&
     createButton("Acknowledge", () => openAcknowledgement([alarm])),
     createButton(alarm.shelved_until === null ? "Shelve" : "Unshelve", () => openShelving(alarm)),
+    alarm.is_active && alarm.condition === "backlog_wait" &&
+    createButton("Give up backlog…", () => confirmAbandonment(alarm)),
   ]);
 }
 

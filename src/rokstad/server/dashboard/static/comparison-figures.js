@@ -1,7 +1,9 @@
-// Plotly figures that compare several sensors. `series` is the result of `loadSeries`.
+// Plotly figures that compare several sensors.
 
 import { formatKind } from "./format.js";
+import { loadMarkShapes } from "./plot-marks.js";
 import { createValueAxis, escapeLabel, SERIES_COLORS, VALUE_COLOR_SCALE } from "./plotting.js";
+import { loadSeries } from "./series.js";
 import { createEnvelopeTrace, createLineTrace } from "./series-traces.js";
 import { formatInstant } from "./time.js";
 
@@ -11,7 +13,7 @@ function getAxisTitle({ unit, kind }) {
 }
 
 function formatSeriesName(sensor) {
-  return `${sensor.sensor_id} (${getAxisTitle(sensor)})`;
+  return escapeLabel(`${sensor.sensor_id} (${getAxisTitle(sensor)})`);
 }
 
 // Returns a layout with a y axis per unit, and a function that gives a sensor's axis.
@@ -28,18 +30,26 @@ function createUnitAxes(sensors) {
 }
 
 // Plots `sensors` over time.
-export function createOverlayFigure(sensors, series) {
+export async function loadOverlayFigure(sensors, range) {
+  const [series, shapes] = await Promise.all([
+    loadSeries(sensors, range),
+    loadMarkShapes(sensors.map((sensor) => sensor.sensor_id), range),
+  ]);
   const { layout, getAxisId } = createUnitAxes(sensors);
   const traces = sensors.flatMap((sensor, index) => {
-    const rows = series.getRows(sensor.sensor_id);
+    const rows = series.getRows(sensor);
     const color = SERIES_COLORS[index];
     const shared = { yaxis: getAxisId(sensor), legendgroup: `${index}` };
     return [
       { ...createEnvelopeTrace(rows, color), ...shared, showlegend: false },
-      { ...createLineTrace(formatSeriesName(sensor), rows, { color, width: 1.6 }), ...shared },
+      {
+        ...createLineTrace(sensor, rows, { color, width: 1.6 }),
+        ...shared,
+        name: formatSeriesName(sensor),
+      },
     ];
   });
-  return { traces, layout };
+  return { ...series, traces, layout: { ...layout, shapes } };
 }
 
 function createTimeMarker(times) {
@@ -55,16 +65,21 @@ function createTimeMarker(times) {
 }
 
 // Plots `sensors` against `xSensor`, with a point for each interval in which both have a value.
-export function createScatterFigure(xSensor, sensors, series) {
-  const selectRows = ({ sensor_id: id }) =>
-    series.getRows(id).filter((row) => Number.isFinite(row.mean));
+export async function loadScatterFigure(xSensor, sensors, range) {
+  const members = [xSensor, ...sensors];
+  const series = await loadSeries(
+    members,
+    range,
+    Math.max(...members.map((sensor) => sensor.interval_seconds)),
+  );
+  const selectRows = (sensor) => series.getRows(sensor).filter((row) => Number.isFinite(row.mean));
   const xValues = new Map(selectRows(xSensor).map((row) => [row.start, row.mean]));
   const { layout, getAxisId } = createUnitAxes(sensors);
   const traces = sensors.map((sensor, index) => {
     const rows = selectRows(sensor).filter((row) => xValues.has(row.start));
     const times = rows.map((row) => row.start);
     return {
-      name: escapeLabel(formatSeriesName(sensor)),
+      name: formatSeriesName(sensor),
       x: times.map((time) => xValues.get(time)),
       y: rows.map((row) => row.mean),
       yaxis: getAxisId(sensor),
@@ -74,5 +89,5 @@ export function createScatterFigure(xSensor, sensors, series) {
     };
   });
   const xaxis = createValueAxis(`${xSensor.sensor_id}: ${formatKind(xSensor)}`);
-  return { traces, layout: { ...layout, xaxis } };
+  return { ...series, traces, layout: { ...layout, xaxis } };
 }

@@ -27,7 +27,9 @@ export function createField(label, input) {
 }
 
 export function createTextField(label, name, value = null, properties = {}) {
-  return createField(label, createElement("input", { name, value: value ?? "", ...properties }));
+  // A text input drops line breaks, which must not count as a change by the user.
+  const defaultValue = String(value ?? "").replace(/[\r\n]+/g, " ");
+  return createField(label, createElement("input", { name, defaultValue, ...properties }));
 }
 
 // `options` is an array of [value, label] pairs.

@@ -9,8 +9,19 @@ export function formatCount(count, noun) {
   return countFormat.format(count) + (noun ? ` ${noun}${count === 1 ? "" : "s"}` : "");
 }
 
-export function formatValue(value, unit = "") {
-  return value == null ? UNKNOWN : `${Number(value).toFixed(2)} ${unit}`.trim();
+// Returns the number of decimals that resolves a sensor's error bound.
+export function countDecimals({ error_bound: bound }) {
+  return Math.max(Math.ceil(-Math.log10(bound)), 0);
+}
+
+export function formatValue(value, decimalCount = 2) {
+  return value == null ? UNKNOWN : Number(value).toFixed(decimalCount);
+}
+
+export function formatReading({ latest, unit }) {
+  return latest.value == null
+    ? UNKNOWN
+    : `${formatValue(latest.value, countDecimals(latest))} ${unit}`.trim();
 }
 
 export function formatPercent(fraction) {

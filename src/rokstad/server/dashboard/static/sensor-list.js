@@ -3,11 +3,11 @@
 import { getResource } from "./api.js";
 import { createFilter } from "./controls.js";
 import { createAnchor, createBadge, createElement, createPanel } from "./dom.js";
-import { formatDuration, formatLabel, formatValue, UNKNOWN } from "./format.js";
+import { formatDuration, formatLabel, formatReading, UNKNOWN } from "./format.js";
 import { createTable, createTimeColumn } from "./table.js";
 
 // Adds `latest` and `problem`, the reason that a sensor has no current value, or null.
-export async function loadSensors(selectors, maxAge) {
+export async function loadSensors(selectors) {
   const [{ sensors }, { readings, unavailable_links: unavailableLinks }] = await Promise.all([
     getResource("sensors", selectors),
     getResource("latest", { ...selectors, partial: true }),
@@ -18,8 +18,9 @@ export async function loadSensors(selectors, maxAge) {
     if (sensor.retired_at !== null) return "Retired";
     if (unavailableLinks.includes(sensor.link)) return "Unavailable";
     if (latest.timestamp == null) return "No data";
-    if (latest.age === null || latest.age > 2 * maxAge) return "Stale";
-    return latest.value === null ? "No sample" : null;
+    if (latest.value === null) return "No sample";
+    if (latest.is_invalid) return "Invalid";
+    return latest.is_stale ? "Stale" : null;
   }
 
   return sensors.map((sensor) => {
@@ -29,7 +30,7 @@ export async function loadSensors(selectors, maxAge) {
 }
 
 export function renderValue({ latest, unit, problem }) {
-  const text = formatValue(latest.value, unit);
+  const text = formatReading({ latest, unit });
   if (problem === null) return text;
   const badge = createBadge(problem, problem === "Retired" ? "" : "warning");
   const value = latest.value != null && [" ", createElement("s", {}, text)];

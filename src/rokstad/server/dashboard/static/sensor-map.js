@@ -3,7 +3,7 @@
 import { SEVERITIES } from "./alarm-list.js";
 import { addOptions, createSelect } from "./controls.js";
 import { createCaption, createElement, createPanel } from "./dom.js";
-import { formatCount, formatKind, formatLabel, formatValue } from "./format.js";
+import { formatCount, formatKind, formatLabel, formatReading } from "./format.js";
 import {
   createValueAxis,
   drawPlot,
@@ -41,7 +41,7 @@ export function createSensorMap() {
   function createTrace(name, members, marker) {
     const [horizontal, vertical] = projectionSelect.value;
     const describeSensor = ({ sensor_id: id, problem, latest, unit }) =>
-      [id, problem ?? formatValue(latest.value, unit)].map(escapeLabel).join("<br>");
+      [id, problem ?? formatReading({ latest, unit })].map(escapeLabel).join("<br>");
     return {
       name,
       mode: "markers",

@@ -1,8 +1,10 @@
 // A sensor's readings over time, with its limits.
 
+import { getResource } from "./api.js";
 import { createCheckbox } from "./controls.js";
 import { createButton, createPanel } from "./dom.js";
 import { formatKind } from "./format.js";
+import { loadMarkShapes } from "./plot-marks.js";
 import { createValueAxis, SERIES_COLORS } from "./plotting.js";
 import { formatRoute, getParameter } from "./route.js";
 import { loadSeries } from "./series.js";
@@ -12,13 +14,20 @@ import {
   createLineTrace,
   createRangeShapes,
 } from "./series-traces.js";
-import { convertToSeconds } from "./time.js";
 import { createTimePlot, getLinkTime } from "./time-plot.js";
 
 // Returns the range that was sampled after the newest verified reading, or null.
 function getPendingRange(sensor) {
   if (sensor.retired_at !== null || sensor.latest.timestamp == null) return null;
-  return [convertToSeconds(sensor.latest.timestamp) + 1, getLinkTime(sensor)];
+  const now = getLinkTime(sensor);
+  return sensor.age > 1 ? [now - sensor.age + 1, now] : null;
+}
+
+async function loadNeighbours(id) {
+  const { neighbours } = await getResource("neighbours", { sensor: id });
+  return neighbours.length > 0
+    ? (await getResource("sensors", { sensor: neighbours })).sensors
+    : [];
 }
 
 export function createSeriesPlot(id) {
@@ -27,22 +36,26 @@ export function createSeriesPlot(id) {
   let subject;
 
   async function loadFigure(range) {
-    const { sensor, neighbours, limits } = subject;
-    const others = comparison.isChecked() ? neighbours : [];
-    const series = await loadSeries([id, ...others], range);
-    const rows = series.getRows(id);
+    const { sensor, limits } = subject;
+    const others = comparison.isChecked() ? await loadNeighbours(id) : [];
+    const [series, marks] = await Promise.all([
+      loadSeries([sensor, ...others], range),
+      loadMarkShapes([id], range),
+    ]);
+    const rows = series.getRows(sensor);
     const traces = [
-      ...(series.query.step === 1 ? [] : [createEnvelopeTrace(rows, SERIES_COLORS[0])]),
+      ...(series.isEveryReading ? [] : [createEnvelopeTrace(rows, SERIES_COLORS[0])]),
       ...others.map((other, index) =>
         createLineTrace(other, series.getRows(other), { color: SERIES_COLORS[index + 1], width: 1 })
       ),
-      { ...createLineTrace(id, rows, { color: SERIES_COLORS[0], width: 1.8 }), legendrank: 1 },
+      { ...createLineTrace(sensor, rows, { color: SERIES_COLORS[0], width: 1.8 }), legendrank: 1 },
     ];
     const layout = {
       yaxis: createValueAxis(formatKind(sensor)),
       shapes: [
         ...createRangeShapes(rows, getPendingRange(sensor)),
         ...createLimitShapes(limits),
+        ...marks,
       ],
     };
     return { ...series, traces, layout };
@@ -64,5 +77,9 @@ export function createSeriesPlot(id) {
     createButton("Compare with…", openComparison),
     plot.controls,
   ];
-  return { element: createPanel("Readings", controls, plot.elements), showSensor };
+  return {
+    element: createPanel("Readings", controls, plot.elements),
+    getRange: plot.getRange,
+    showSensor,
+  };
 }

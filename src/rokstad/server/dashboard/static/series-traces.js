@@ -1,32 +1,24 @@
 // Plotly traces and shapes for the intervals that `loadSeries` returns for one sensor.
 
+import { countDecimals } from "./format.js";
 import { escapeLabel, getSeverityColor } from "./plotting.js";
 import { LIMIT_LABELS } from "./rule-labels.js";
+import { findRuns } from "./series.js";
 import { formatInstant } from "./time.js";
 
 const RANGE_STYLES = {
   no_reading: { name: "No sample", color: "#8794a0" },
   undecoded: { name: "Undecoded, being requested", color: "#f2b233" },
   lost: { name: "Lost", color: "#b3261e" },
+  invalid: { name: "Invalid, left out", color: "#a8744f" },
   pending: { name: "Not yet received", color: "#c5ced6" },
 };
 
-// Returns the runs of consecutive rows that satisfy `predicate`.
-function findRuns(rows, predicate) {
-  const runs = [];
-  rows.forEach((row, index) => {
-    if (!predicate(row)) return;
-    if (index === 0 || !predicate(rows[index - 1])) runs.push([]);
-    runs.at(-1).push(row);
-  });
-  return runs;
-}
-
-export function createLineTrace(name, rows, line) {
+export function createLineTrace(sensor, rows, line) {
   const values = rows.map((row) => (Number.isFinite(row.mean) ? row.mean : null));
   const isIsolated = (index) => values[index - 1] == null && values[index + 1] == null;
   return {
-    name: escapeLabel(name),
+    name: escapeLabel(sensor.sensor_id),
     x: rows.map((row) => row.start),
     y: values,
     customdata: rows.map((row) => formatInstant(row.start)),
@@ -35,7 +27,7 @@ export function createLineTrace(name, rows, line) {
       : "lines",
     marker: { size: values.map((_, index) => (isIsolated(index) ? 5 : 0)), line: { width: 0 } },
     line,
-    yhoverformat: ".2f",
+    yhoverformat: `.${countDecimals(sensor)}f`,
   };
 }
 

@@ -2,37 +2,111 @@
 
 import { CSV_DIALECT, getResource } from "./api.js";
 import { formatDuration } from "./format.js";
-import { convertToSeconds, convertToTimestamp, DAY, HOUR } from "./time.js";
+import { getParameter } from "./route.js";
+import {
+  convertFromLocal,
+  convertToLocal,
+  convertToSeconds,
+  convertToTimestamp,
+  DAY,
+  getTimeZone,
+  HOUR,
+} from "./time.js";
 
 const MAX_POINT_COUNT = 1200;
 const STEPS = [1, 2, 5, 10, 30, 60, 300, 900, HOUR, 3 * HOUR, 12 * HOUR];
 // A spreadsheet holds about a million rows.
 const MAX_DOWNLOAD_ROW_COUNT = 1e6;
+// The values of the URL parameter "step".
+export const STEP_OPTIONS = [["", "Automatic step"], ["day", "By day"], ["month", "By month"]];
 
-function chooseStep(span) {
-  const minimum = span / MAX_POINT_COUNT;
-  return STEPS.find((step) => step >= minimum) ?? DAY * Math.ceil(minimum / DAY);
+// A grid has the `parameters` that select it in a query, and `getEdge(seconds, offset)`, which
+// returns the start of the interval `offset` after the one that contains `seconds`.
+export function createFixedGrid([start, end], minimumStep) {
+  const minimum = Math.max((end - start) / MAX_POINT_COUNT, minimumStep);
+  const step = STEPS.find((step) => step >= minimum) ?? DAY * Math.ceil(minimum / DAY);
+  return {
+    parameters: { step },
+    description: step > 1 ? `Means over ${formatDuration(step)}` : "Every reading",
+    getEdge: (seconds, offset) => (Math.floor(seconds / step) + offset) * step,
+  };
 }
 
-// `getRows(id)` returns a sensor's intervals, each with its `start` and `end` in seconds.
-export async function loadSeries(ids, [start, end]) {
-  const step = chooseStep(end - start);
+function createCalendarGrid(unit) {
+  function getEdge(seconds, offset) {
+    const date = new Date(1000 * convertToLocal(seconds));
+    const [month, day] = unit === "day"
+      ? [date.getUTCMonth(), date.getUTCDate() + offset]
+      : [date.getUTCMonth() + offset, 1];
+    return convertFromLocal(Date.UTC(date.getUTCFullYear(), month, day) / 1000);
+  }
+
+  return {
+    parameters: { step: unit, timezone: getTimeZone() },
+    description: `Means per calendar ${unit}`,
+    getEdge,
+  };
+}
+
+// Returns the query parameters for the whole intervals of `grid` that overlap a range.
+export function createGridQuery(grid, [start, end]) {
+  return {
+    ...grid.parameters,
+    start: convertToTimestamp(grid.getEdge(start, 0)),
+    end: convertToTimestamp(grid.getEdge(end - 1, 1)),
+  };
+}
+
+// Returns the runs of consecutive rows that satisfy `predicate`.
+export function findRuns(rows, predicate) {
+  const runs = [];
+  rows.forEach((row, index) => {
+    if (!predicate(row)) return;
+    if (index === 0 || !predicate(rows[index - 1])) runs.push([]);
+    runs.at(-1).push(row);
+  });
+  return runs;
+}
+
+// The seconds between a slow sensor's samples are no gap. One missed sample leaves nearly two
+// sampling intervals empty, and jitter little more than one.
+function removeSamplingPauses(rows, intervalSeconds) {
+  if (intervalSeconds === 1) return rows;
+  const isEmpty = (row) => row.ok_count + row.undecoded_count + row.lost_count === 0;
+  const pauses = findRuns(rows, isEmpty).filter((run) =>
+    run.at(-1).end - run[0].start < 1.5 * intervalSeconds
+  );
+  const removed = new Set(pauses.flat());
+  return rows.filter((row) => !removed.has(row)).map((row) =>
+    isEmpty(row) ? row : { ...row, no_reading_count: 0 }
+  );
+}
+
+// `getRows(sensor)` returns a sensor's intervals, each with its `start` and `end` in seconds.
+export async function loadSeries(sensors, range, minimumStep = 1) {
+  const unit = getParameter("step");
+  const isCalendar = unit === "day" || unit === "month";
+  const grid = isCalendar ? createCalendarGrid(unit) : createFixedGrid(range, minimumStep);
   const query = {
-    sensor: ids,
-    start: convertToTimestamp(Math.floor(start / step) * step),
-    end: convertToTimestamp(Math.ceil(end / step) * step),
-    step,
+    sensor: sensors.map((sensor) => sensor.sensor_id),
+    ...createGridQuery(grid, range),
   };
   const { readings } = await getResource("readings", { ...query, format: "json" });
   const rows = readings.map((row) => {
     const start = convertToSeconds(row.timestamp);
-    return { ...row, start, end: start + step };
+    return { ...row, start, end: grid.getEdge(start, 1) };
   });
-  const isLarge = (end - start) * ids.length > MAX_DOWNLOAD_ROW_COUNT;
+  const isAggregated = isCalendar ||
+    (range[1] - range[0]) * sensors.length > MAX_DOWNLOAD_ROW_COUNT;
+  const csvRows = isAggregated ? {} : { step: null, column: ["flag", "note"] };
   return {
-    query,
-    getRows: (id) => rows.filter((row) => row.sensor_id === id),
-    description: step > 1 ? `Means over ${formatDuration(step)}` : "Every reading",
-    csvQuery: { ...query, step: isLarge ? step : null, format: "csv", dialect: CSV_DIALECT },
+    isEveryReading: query.step === 1,
+    getRows: (sensor) =>
+      removeSamplingPauses(
+        rows.filter((row) => row.sensor_id === sensor.sensor_id),
+        sensor.interval_seconds,
+      ),
+    description: grid.description,
+    csvQuery: { ...query, ...csvRows, format: "csv", dialect: CSV_DIALECT },
   };
 }

@@ -3,13 +3,16 @@
 // The URL holds either a fixed `start` and `end`, or a `span` that follows the newest readings.
 
 import { formatUrl } from "./api.js";
+import { createSelect } from "./controls.js";
 import { createRangeFields, openDialog, readRange } from "./dialog.js";
 import { createButton, createCaption, createElement, createErrorMessage } from "./dom.js";
 import { drawPlot, readAxisRanges, saveAxisRanges } from "./plotting.js";
 import { getParameter, setParameters } from "./route.js";
+import { STEP_OPTIONS } from "./series.js";
 import { convertToSeconds, convertToTimestamp, DAY, HOUR } from "./time.js";
 import { createTimeAxis } from "./time-axis.js";
 
+const MIN_SAMPLE_COUNT = 20;
 const SPANS = new Map([
   ["5 min", 300],
   ["Hour", HOUR],
@@ -27,8 +30,14 @@ function getFixedRange() {
   return start < end ? [start, end] : null;
 }
 
-function getSpanName() {
-  return SPANS.has(getParameter("span")) ? getParameter("span") : "Hour";
+// The default is an hour, or longer if that has too few samples of the slowest of `sensors`.
+function getSpanName(sensors) {
+  if (SPANS.has(getParameter("span"))) return getParameter("span");
+  const minimum = Math.max(
+    HOUR,
+    ...sensors.map((sensor) => MIN_SAMPLE_COUNT * sensor.interval_seconds),
+  );
+  return [...SPANS.keys()].find((name) => SPANS.get(name) >= minimum);
 }
 
 // Returns the current time of the sensor's link, in seconds.
@@ -43,7 +52,7 @@ function getFollowingRange(sensors) {
   const starts = sampled.map((sensor) =>
     convertToSeconds(sensor.series_start ?? sensor.latest.timestamp)
   );
-  return [Math.max(end - SPANS.get(getSpanName()), Math.min(...starts)), end];
+  return [Math.max(end - SPANS.get(getSpanName(sensors)), Math.min(...starts)), end];
 }
 
 // `loadFigure(range)` resolves to { traces, layout, description, csvQuery }.
@@ -106,7 +115,7 @@ export function createTimePlot(loadFigure) {
     const fixedRange = getFixedRange();
     rangeButton.ariaPressed = fixedRange !== null;
     for (const button of spanButtons) {
-      button.ariaPressed = fixedRange === null && button.textContent === getSpanName();
+      button.ariaPressed = fixedRange === null && button.textContent === getSpanName(sensors);
     }
     try {
       range = fixedRange ?? getFollowingRange(sensors);
@@ -134,7 +143,12 @@ export function createTimePlot(loadFigure) {
 
   return {
     caption,
-    controls: [...spanButtons, rangeButton, download],
+    controls: [
+      createSelect("step", "Step", STEP_OPTIONS, drawFigure),
+      ...spanButtons,
+      rangeButton,
+      download,
+    ],
     elements: [message, plot],
     getRange: () => range,
     clearValueRanges,

@@ -1,12 +1,11 @@
 import { requestRefresh } from "../api.js";
-import { createOverlayFigure, createScatterFigure } from "../comparison-figures.js";
+import { loadOverlayFigure, loadScatterFigure } from "../comparison-figures.js";
 import { addOptions, createSelect } from "../controls.js";
 import { createButton, createHeading, createPanel } from "../dom.js";
 import { SERIES_COLORS } from "../plotting.js";
 import { getParameter, getParameterValues, setParameters } from "../route.js";
 import { createSearch } from "../search.js";
 import { loadSensors, SENSOR_COLUMNS } from "../sensor-list.js";
-import { loadSeries } from "../series.js";
 import { createTable } from "../table.js";
 import { createTimePlot } from "../time-plot.js";
 
@@ -52,13 +51,10 @@ export function createCompareView() {
     requestRefresh();
   }
 
-  async function loadFigure(range) {
-    const series = await loadSeries(sensors.map((sensor) => sensor.sensor_id), range);
+  function loadFigure(range) {
     const xSensor = sensors.find((sensor) => sensor.sensor_id === getParameter("against"));
-    const figure = xSensor && sensors.length > 1
-      ? createScatterFigure(xSensor, sensors.filter((sensor) => sensor !== xSensor), series)
-      : createOverlayFigure(sensors, series);
-    return { ...series, ...figure };
+    if (xSensor === undefined || sensors.length < 2) return loadOverlayFigure(sensors, range);
+    return loadScatterFigure(xSensor, sensors.filter((sensor) => sensor !== xSensor), range);
   }
 
   updateControls();
@@ -68,14 +64,14 @@ export function createCompareView() {
       createPanel("Sensors", [search], table.element),
       plotPanel,
     ],
-    async refresh({ cluster }) {
+    async refresh() {
       const ids = getSensorIds();
       if (ids.length > MAX_SENSOR_COUNT) {
         throw new Error(
           `At most ${MAX_SENSOR_COUNT} sensors can be compared, and the URL has ${ids.length}`,
         );
       }
-      const loaded = ids.length > 0 ? await loadSensors({ sensor: ids }, cluster.max_age) : [];
+      const loaded = ids.length > 0 ? await loadSensors({ sensor: ids }) : [];
       if (JSON.stringify(ids) !== JSON.stringify(getSensorIds())) return;
       sensors = ids.map((id) => loaded.find((sensor) => sensor.sensor_id === id));
       table.setRows(sensors);

@@ -1,4 +1,5 @@
 import { createAlarmList } from "../alarm-list.js";
+import { createAnnotationList } from "../annotations.js";
 import { createCaption, createHeading } from "../dom.js";
 import { formatCount } from "../format.js";
 import { createLinkList } from "../link-list.js";
@@ -11,13 +12,15 @@ export function createDamView(dam) {
   const alarmList = createAlarmList(5);
   const linkList = createLinkList(10);
   const sensorList = createSensorList();
-  const panels = [map, alarmList, linkList, sensorList].map(({ element }) => element);
+  const notes = createAnnotationList({ dam });
+  const panels = [map, alarmList, linkList, sensorList, notes].map(({ element }) => element);
   return {
     elements: [createHeading(dam, caption), ...panels],
     async refresh(fleet) {
       const [sensors, alarms] = await Promise.all([
-        loadSensors({ dam }, fleet.cluster.max_age),
+        loadSensors({ dam }),
         alarmList.loadAlarms({ dam }),
+        notes.loadAnnotations(),
       ]);
       const currentCount = sensors.filter((sensor) => sensor.problem === null).length;
       caption.textContent = `${formatCount(sensors.length, "sensor")}, ${

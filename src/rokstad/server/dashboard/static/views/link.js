@@ -23,7 +23,7 @@ export function createLinkView(id) {
     elements: [createHeading(id, caption), tiles, alarmList.element, sensorList.element],
     async refresh({ cluster }) {
       const [sensors] = await Promise.all([
-        loadSensors({ link: id }, cluster.max_age),
+        loadSensors({ link: id }),
         alarmList.loadAlarms({ link: id }),
       ]);
       const link = cluster.links.find((candidate) => candidate.link === id);

@@ -1,9 +1,10 @@
 import { createAlarmList } from "../alarm-list.js";
 import { createAlarmLog } from "../alarm-log.js";
-import { getResource } from "../api.js";
+import { createAnnotationList } from "../annotations.js";
 import { createAnchor, createCaption, createElement, createHeading, createTile } from "../dom.js";
 import { formatDuration, formatLabel, UNKNOWN } from "../format.js";
 import { patchChildren } from "../patch.js";
+import { createRegister } from "../register.js";
 import { createSensorRuleList } from "../rule-list.js";
 import { loadSensors, renderDrift, renderValue } from "../sensor-list.js";
 import { createSeriesPlot } from "../series-plot.js";
@@ -14,7 +15,11 @@ function createTiles(sensor) {
   const coordinates = position?.map((coordinate) => coordinate.toFixed(1)).join(", ");
   return [
     createTile("Newest value", renderValue(sensor), `sampled ${formatTime(latest.timestamp)}`),
-    createTile("Age", formatDuration(latest.age)),
+    createTile(
+      "Age",
+      formatDuration(latest.age),
+      `sampled every ${formatDuration(sensor.interval_seconds)}`,
+    ),
     createTile("Drift", renderDrift(sensor), "from the prediction by its neighbours"),
     createTile("Position", coordinates ?? UNKNOWN, "x, y, z in metres"),
     createTile(
@@ -33,18 +38,22 @@ export function createSensorView(id) {
   const alarmList = createAlarmList(10);
   const ruleList = createSensorRuleList(id);
   const log = createAlarmLog(10);
-  const panels = [plot, alarmList, ruleList, log].map(({ element }) => element);
-  let neighbours;
+  const notes = createAnnotationList(selectors, plot.getRange);
+  const register = createRegister(id);
+  const panels = [plot, alarmList, ruleList, notes, register, log].map(({ element }) => element);
+
   return {
     elements: [createHeading(id, caption), tiles, ...panels],
-    async refresh({ cluster }) {
+    async refresh() {
       const [[sensor], limits] = await Promise.all([
-        loadSensors(selectors, cluster.max_age),
+        loadSensors(selectors),
         ruleList.loadLimits(),
         alarmList.loadAlarms(selectors),
         log.loadEvents(selectors),
+        notes.loadAnnotations(),
+        register.loadInstallations(),
       ]);
-      neighbours ??= (await getResource("neighbours", selectors)).neighbours;
+
       patchChildren(
         caption,
         createAnchor("dam", sensor.dam),
@@ -54,7 +63,7 @@ export function createSensorView(id) {
       );
       patchChildren(tiles, createTiles(sensor));
 
-      await plot.showSensor({ sensor, neighbours, limits });
+      await plot.showSensor({ sensor, limits });
     },
   };
 }

@@ -1,0 +1,109 @@
+// Flags and notes on ranges of a sensor or a dam.
+
+import {
+  formatUrl,
+  getResource,
+  isOperator,
+  postResource,
+  requestRefresh,
+  sendRequest,
+} from "./api.js";
+import { createRangeFields, createTextField, openDialog, readRange } from "./dialog.js";
+import { createAnchor, createButton, createCaption, createElement, createPanel } from "./dom.js";
+import { createTable, createTimeColumn } from "./table.js";
+import { formatTime } from "./time.js";
+
+const TYPES = {
+  flag: {
+    name: "Invalid",
+    action: "Flag as invalid",
+    fieldLabel: "Reason",
+    effect: "The readings are kept. Plots, aggregates and reports leave them out, and count them.",
+  },
+  note: {
+    name: "Note",
+    action: "Add note",
+    fieldLabel: "Note",
+    effect: "Plots, exports and reports show the note.",
+  },
+};
+
+export function formatAnnotation({ type, text }) {
+  return `${TYPES[type].name}: ${text}`;
+}
+
+function openAnnotationForm(type, selectors, range) {
+  const { action, fieldLabel, effect } = TYPES[type];
+  const content = [
+    createRangeFields(range),
+    createTextField(fieldLabel, "text", "", { required: true, maxLength: 1000, autofocus: true }),
+    createCaption(effect),
+  ];
+  openDialog(action, content, action, async (form) => {
+    await postResource("annotations", {
+      type,
+      ...selectors,
+      ...readRange(form),
+      text: form.elements.text.value,
+    });
+    requestRefresh();
+  });
+}
+
+function confirmUndo(annotation) {
+  openDialog(
+    `Undo this ${annotation.type}?`,
+    createElement("p", {}, annotation.text),
+    "Undo",
+    async () => {
+      await sendRequest("DELETE", formatUrl(`annotations/${annotation.id}`));
+      requestRefresh();
+    },
+  );
+}
+
+function renderUndo(annotation) {
+  const { undone_by: user, undone_at: time } = annotation;
+  if (user !== null) return `Undone by ${user}, ${formatTime(time)}`;
+  return isOperator && createButton("Undo", () => confirmUndo(annotation));
+}
+
+const COLUMNS = [
+  {
+    title: "Applies to",
+    key: ({ sensor_id: id, dam }) => id ?? dam,
+    render: ({ sensor_id: id, dam }) => createAnchor(id === null ? "dam" : "sensor", id ?? dam),
+  },
+  createTimeColumn("From", (row) => row.start),
+  createTimeColumn("Until", (row) => row.end),
+  {
+    title: "Text",
+    style: "text",
+    render: (row) => [
+      createElement(row.undone_by === null ? "span" : "s", {}, formatAnnotation(row)),
+      createCaption(`${row.created_by}, ${formatTime(row.created_at)}`),
+    ],
+  },
+  { title: "", style: "number", render: renderUndo },
+];
+
+// `selectors` is { sensor } or { dam }. `getRange` returns the initial range of a new annotation.
+export function createAnnotationList(selectors, getRange = () => [null, null]) {
+  const table = createTable("notes", COLUMNS, (row) => row.id, {
+    pageSize: 10,
+    emptyText: "No flags or notes.",
+  });
+  const buttons = ("sensor" in selectors ? ["flag", "note"] : ["note"]).map((type) =>
+    createButton(`${TYPES[type].action}…`, () => openAnnotationForm(type, selectors, getRange()))
+  );
+
+  async function loadAnnotations() {
+    const { annotations } = await getResource("annotations", { ...selectors, undone: true });
+    table.setRows(annotations.reverse());
+  }
+
+  return {
+    element: createPanel("Flags and notes", isOperator && buttons, table.element),
+    loadAnnotations,
+  };
+}
