@@ -13,7 +13,15 @@ from playwright.sync_api import expect
 from rokstad.client.settings import load_client_settings
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.simulation.scenario import ScenarioSettings, write_scenario
-from tests.support.browser import launch_browser, open_page, refresh_view, send_request, sign_in
+from tests.support.browser import (
+    GET_PLOT,
+    confirm_dialog,
+    download_text,
+    open_page,
+    refresh_view,
+    send_request,
+    sign_in,
+)
 from tests.support.cluster import start_cluster
 from tests.support.preloaded import create_http_client
 from tests.support.receivers import find_program
@@ -33,7 +41,6 @@ THERMOMETERS = [
 ]
 SENSORS = assign_addresses([*WEIRS, LEVEL, *THERMOMETERS])
 MARKUP_ROUTE = f"#sensor/{quote(MARKUP_ID, safe='')}"
-GET_PLOT = "document.querySelector('.plot')"
 
 
 @pytest.fixture(scope="module")
@@ -61,18 +68,6 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@pytest.fixture(scope="module")
-def browser(cluster, tmp_path_factory):
-    with launch_browser(cluster, tmp_path_factory.mktemp("home")) as browser:
-        yield browser
-
-
-@pytest.fixture
-def page(cluster, browser):
-    with open_page(cluster, browser) as page:
-        yield page
-
-
 def drag_across_plot(page, start, end):
     page.locator(".plot").first.scroll_into_view_if_needed()
     box = page.locator(".plot").first.bounding_box()
@@ -82,23 +77,9 @@ def drag_across_plot(page, start, end):
     page.mouse.up()
 
 
-def download_text(page, control):
-    with page.expect_download() as download:
-        control.click()
-    return download.value.path().read_text()
-
-
 def get_rule(cluster, name):
     rules = send_request(cluster, "GET", "alarms/rules")["rules"]
     return next((rule for rule in rules if rule["name"] == name), None)
-
-
-def confirm_dialog(page, label, pattern):
-    """Submit the dialog whose title and button begin with `label`, once it shows `pattern`."""
-    dialog = page.get_by_role("dialog", name=label)
-    expect(dialog).to_contain_text(re.compile(pattern))
-    dialog.get_by_role("button", name=label).click()
-    expect(page.get_by_role("dialog")).to_have_count(0)
 
 
 def get_axis_ranges(page):
@@ -122,7 +103,7 @@ def test_navigation_and_search_keep_ids_as_text(page, cluster):
     page.locator(".card").first.click()
     expect(page.locator(".plot .scatterlayer .point")).to_have_count(len(WEIRS))
     page.get_by_role("region", name="Links").get_by_role("link", name="radio/1").click()
-    expect(page.locator(".tiles")).to_contain_text("Time to catch up")
+    expect(page.locator(".tiles").first).to_contain_text("Time to catch up")
     page.get_by_role("link", name="Nodes").click()
     expect(page.get_by_role("row", name="node-00")).to_contain_text("radio/1")
     page.get_by_label("Search").fill("<IMG")
@@ -222,11 +203,11 @@ def test_comparison_has_an_axis_per_unit_and_plots_one_sensor_against_another(pa
 def test_local_time_does_not_fold_the_plot_when_summer_time_ends(page, cluster):
     route = "#sensor/level?start=2026-10-25T00:55:00Z&end=2026-10-25T01:05:00Z"
     sign_in(page, cluster, "local", route=route)
-    expect(page.locator(".tiles")).to_contain_text("sampled 2026-10-25 01:11:39")
+    expect(page.locator(".tiles").first).to_contain_text("sampled 2026-10-25 01:11:39")
     page.get_by_label("Time zone").select_option("Europe/Oslo")
     page.evaluate("localStorage.clear()")
     page.reload()
-    expect(page.locator(".tiles")).to_contain_text("sampled 2026-10-25 02:11:39 UTC+1")
+    expect(page.locator(".tiles").first).to_contain_text("sampled 2026-10-25 02:11:39 UTC+1")
     expect(page.locator(".plot .xaxislayer-above").first).to_contain_text("02:5902:0002:01")
     times = page.evaluate(f"{GET_PLOT}.data[0].x")
     assert times == list(range(START + 300, START + 900))
@@ -377,7 +358,7 @@ def test_log_has_rule_changes_a_time_filter_and_an_export(page, cluster):
 
 def test_values_become_stale_without_gateway_and_page_is_outdated_without_node(page, cluster):
     sign_in(page, cluster, "observer", route="#sensor/weir-1")
-    expect(page.locator(".tiles")).to_contain_text("Stale")
+    expect(page.locator(".tiles").first).to_contain_text("Stale")
     expect(page.locator(".tiles s")).to_have_text("1.00 l/s")
     page.context.set_offline(True)
     page.evaluate("dispatchEvent(new Event('refresh'))")

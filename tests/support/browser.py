@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +14,7 @@ from tests.support.cluster import ProcessCluster
 from tests.support.receivers import find_program
 
 TIMEOUT_MS = 60_000
+GET_PLOT = "document.querySelector('.plot')"
 
 expect.set_options(timeout=TIMEOUT_MS)
 
@@ -69,3 +71,17 @@ def refresh_view(page: Page) -> None:
     """Start the periodic refresh now, and wait until it has been displayed."""
     page.evaluate("updated.textContent = ''; dispatchEvent(new Event('refresh'))")
     expect(page.locator("#updated")).to_contain_text("Updated")
+
+
+def download_text(page, control):
+    with page.expect_download() as download:
+        control.click()
+    return download.value.path().read_text()
+
+
+def confirm_dialog(page, label, pattern):
+    """Submit the dialog whose title and button begin with `label`, once it shows `pattern`."""
+    dialog = page.get_by_role("dialog", name=label)
+    expect(dialog).to_contain_text(re.compile(pattern))
+    dialog.get_by_role("button", name=label).click()
+    expect(page.get_by_role("dialog")).to_have_count(0)

@@ -7,14 +7,14 @@ export const CSV_DIALECT = (0.5).toLocaleString().includes(",") ? "excel-semicol
 
 export class ConnectionError extends Error {}
 
-export async function sendRequest(method, path, body) {
+export async function sendRequest(method, path, body, timeoutMs = TIMEOUT_MS) {
   let response, text;
   try {
     response = await fetch(path, {
       method,
       headers: { "Content-Type": "application/json", "X-Requested-With": "dashboard" },
       body: JSON.stringify(body),
-      signal: AbortSignal.timeout(TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     text = await response.text();
   } catch {
@@ -22,7 +22,7 @@ export async function sendRequest(method, path, body) {
   }
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   const isJson = response.headers.get("Content-Type")?.includes("json");
-  const content = isJson && text ? JSON.parse(text) : null;
+  const content = isJson && text ? JSON.parse(text) : text;
   if (response.ok) return content;
   const error = new Error(content?.detail ?? `HTTP status ${response.status}`);
   throw Object.assign(error, { field: content?.field });

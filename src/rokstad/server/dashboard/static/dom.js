@@ -32,8 +32,9 @@ export function createButton(text, onclick, properties = {}) {
   return createElement("button", { key: text, type: "button", onclick, ...properties }, text);
 }
 
-export function createHeading(title, caption = null) {
-  return createElement("div", {}, createElement("h1", {}, title), caption);
+export function createHeading(title, caption = null, button = null) {
+  const text = createElement("div", {}, createElement("h1", {}, title), caption);
+  return createElement("div.heading", {}, text, button);
 }
 
 export function createPanel(title, controls, ...content) {

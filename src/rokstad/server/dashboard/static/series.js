@@ -32,7 +32,7 @@ export function createFixedGrid([start, end], minimumStep) {
   };
 }
 
-function createCalendarGrid(unit) {
+export function createCalendarGrid(unit) {
   function getEdge(seconds, offset) {
     const date = new Date(1000 * convertToLocal(seconds));
     const [month, day] = unit === "day"

@@ -1,8 +1,9 @@
 import { createAlarmList } from "../alarm-list.js";
 import { createAnnotationList } from "../annotations.js";
-import { createCaption, createHeading } from "../dom.js";
+import { createButton, createCaption, createHeading } from "../dom.js";
 import { formatCount } from "../format.js";
 import { createLinkList } from "../link-list.js";
+import { openReportForm } from "../report-form.js";
 import { createSensorList, loadSensors } from "../sensor-list.js";
 import { createSensorMap } from "../sensor-map.js";
 
@@ -15,7 +16,10 @@ export function createDamView(dam) {
   const notes = createAnnotationList({ dam });
   const panels = [map, alarmList, linkList, sensorList, notes].map(({ element }) => element);
   return {
-    elements: [createHeading(dam, caption), ...panels],
+    elements: [
+      createHeading(dam, caption, createButton("Report…", () => openReportForm(dam))),
+      ...panels,
+    ],
     async refresh(fleet) {
       const [sensors, alarms] = await Promise.all([
         loadSensors({ dam }),

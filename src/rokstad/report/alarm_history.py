@@ -1,0 +1,85 @@
+"""The alarms that were active during a period, assembled from pages of the log."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from datetime import datetime
+from operator import attrgetter
+
+from rokstad.alarms.views import ActionView, AlarmView, EventList
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.ranges import Range
+
+# The number of alarms that a report can list.
+MAX_ALARM_COUNT = 50_000
+
+
+@dataclass(frozen=True, order=True)
+class AlarmResponse:
+    """An operator's acknowledgement, comment or shelving."""
+
+    recorded_at: datetime
+    type: str
+    user: str
+    comment: str
+
+
+class AlarmHistory:
+    """Keeps the newest state of each alarm of `period`, the responses to it, and all actions."""
+
+    def __init__(self, period: Range) -> None:
+        self._period = period
+        # Each alarm, after the position in the log at which it had that state.
+        self._alarms: dict[str, tuple[tuple[float, int], AlarmView]] = {}
+        self._responses: dict[str, set[AlarmResponse]] = defaultdict(set)
+        self._actions: dict[str, ActionView] = {}
+
+    def add_open_alarms(self, alarms: Iterable[AlarmView]) -> None:
+        """Add the current state of `alarms`, which may have had no event since the period began."""
+        for alarm in filter(self._has_started, alarms):
+            self._add_alarm((float("inf"), 0), alarm)
+
+    def add_page(self, page: EventList) -> None:
+        """Add a page of the log. Pages may overlap, and come in any order."""
+        self._actions |= {action.id: action for action in page.actions}
+        for event in (each for each in page.events if self._has_started(each.alarm)):
+            self._add_alarm((event.recorded_at.timestamp(), event.sequence), event.alarm)
+            if event.user is not None and event.type != "acknowledged":
+                response = AlarmResponse(event.recorded_at, event.type, event.user, event.comment)
+                self._responses[event.alarm.id].add(response)
+
+    def list_alarms(self) -> list[AlarmView]:
+        """Return the alarms in the order of their start."""
+        # Only the newest state tells whether an alarm had ended before the period.
+        alarms = (
+            alarm
+            for _, alarm in self._alarms.values()
+            if alarm.cleared_at is None or alarm.cleared_at.timestamp() > self._period[0]
+        )
+        return sorted(alarms, key=attrgetter("started_at", "id"))
+
+    def list_responses(self, alarm: AlarmView) -> list[AlarmResponse]:
+        """Return the responses to `alarm`, oldest first."""
+        return sorted(self._responses[alarm.id])
+
+    def list_actions(self) -> list[ActionView]:
+        """Return the actions of all pages, oldest first."""
+        return sorted(self._actions.values(), key=attrgetter("recorded_at", "id"))
+
+    def _has_started(self, alarm: AlarmView) -> bool:
+        return alarm.started_at.timestamp() < self._period[1]
+
+    def _add_alarm(self, position: tuple[float, int], alarm: AlarmView) -> None:
+        if alarm.id not in self._alarms or self._alarms[alarm.id][0] < position:
+            self._alarms[alarm.id] = position, alarm
+        if alarm.acknowledged_at is not None and alarm.acknowledged_by is not None:
+            self._responses[alarm.id].add(
+                AlarmResponse(
+                    alarm.acknowledged_at, "acknowledged", alarm.acknowledged_by, alarm.comment
+                )
+            )
+        if len(self._alarms) > MAX_ALARM_COUNT:
+            raise InvalidInputError(
+                f"a report lists at most {MAX_ALARM_COUNT} alarms, and the period from start to "
+                "end has more; choose a shorter one"
+            )

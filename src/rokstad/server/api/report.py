@@ -1,0 +1,145 @@
+"""The route of the periodic report, and the collection of its inputs."""
+
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import aclosing
+from typing import Annotated
+
+import msgspec
+from fastapi import APIRouter, Query
+from fastapi.responses import HTMLResponse
+from pydantic import BaseModel, ConfigDict, Field
+
+from rokstad.alarms.log_query import LogQuery
+from rokstad.delivery.grids import FixedGrid
+from rokstad.delivery.messages import SurveyRequest
+from rokstad.delivery.selection import Selection, group_addresses
+from rokstad.delivery.times import parse_time, parse_zone
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range
+from rokstad.report.alarm_history import MAX_ALARM_COUNT, AlarmHistory
+from rokstad.report.limit_history import LimitSpan, list_limit_spans
+from rokstad.report.page import Report, render_report
+from rokstad.report.readings import Aggregate, SpanReadings
+from rokstad.server.alarms.directory import AlarmDirectory, ListAlarms
+from rokstad.server.alarms.settings import AlarmSettingsHandle
+from rokstad.server.api.authentication import Viewer
+from rokstad.server.api.limits import Quota
+from rokstad.server.context import NodeContext
+from rokstad.server.delivery import calls
+from rokstad.server.delivery.service import DeliveryService
+from rokstad.storage.coverage import DAY_SECONDS
+
+# The number of reports that a node builds at once.
+MAX_CONCURRENT_REPORTS = 2
+# The longest period: a leap year, and a margin for a change of the UTC offset.
+MAX_PERIOD_DAYS = 367
+
+
+class ReportParameters(BaseModel):
+    """Parameters of /report."""
+
+    model_config = ConfigDict(extra="forbid")
+
+    dam: str
+    start: str = Field(description="A date or an RFC 3339 time, inclusive.")
+    end: str = Field(description="A date or an RFC 3339 time, exclusive.")
+    timezone: str = Field("UTC", description="Of the report, and of a time without an offset.")
+
+    def parse_period(self) -> Range:
+        """Return `[start, end)` in Unix seconds."""
+        zone = parse_zone(self.timezone)
+        start, end = parse_time("start", self.start, zone), parse_time("end", self.end, zone)
+        if not 0 < end - start <= MAX_PERIOD_DAYS * DAY_SECONDS:
+            raise InvalidInputError(
+                f"end must be after start, by at most {MAX_PERIOD_DAYS} days, "
+                f"got start {self.start} and end {self.end}"
+            )
+        return start, end
+
+
+def create_report_router(
+    context: NodeContext, settings: AlarmSettingsHandle, delivery: DeliveryService
+) -> APIRouter:
+    """Return /report."""
+    router = APIRouter(prefix="/api/v1", tags=["report"])
+    quota = Quota(MAX_CONCURRENT_REPORTS, "reports")
+    run_function = delivery.query_workers.run_function
+
+    @router.get("/report", response_class=HTMLResponse)
+    async def get_report(
+        caller: Viewer, parameters: Annotated[ReportParameters, Query()]
+    ) -> HTMLResponse:
+        """A dam's report for a period, as self-contained HTML. It is complete, or it fails."""
+        period, selection = parameters.parse_period(), Selection(dams=(parameters.dam,))
+        with quota.reserve_units():
+            sensors = (await delivery.get_catalog()).select_installations(selection)
+            # Read before the log, so that the log has every change that led to them.
+            rules = settings.get_rules()
+            history = await _read_history(AlarmDirectory(context), selection, sensors, period)
+            actions = history.list_actions()
+            spans = await run_function(list_limit_spans, sensors, period, rules, actions)
+            report = Report(
+                dam=parameters.dam,
+                period=period,
+                zone=parse_zone(parameters.timezone),
+                user=caller.name,
+                created_at=int(time.time()),
+                sensors=sensors,
+                readings=await _read_spans(context, delivery, sensors, spans, period),
+                history=history,
+                annotations=delivery.annotation_log.get_value().annotations,
+            )
+            return HTMLResponse(await run_function(render_report, report))
+
+    return router
+
+
+async def _read_history(
+    directory: AlarmDirectory, selection: Selection, sensors: Sequence[SensorInfo], period: Range
+) -> AlarmHistory:
+    history, links = AlarmHistory(period), {sensor.link for sensor in sensors}
+    listing = ListAlarms(selection, MAX_ALARM_COUNT + 1)
+    history.add_open_alarms((await directory.list_alarms(links, listing, is_partial=False)).alarms)
+    # Later entries end the period's alarms and lead back to its rules. Both clocks are needed,
+    # since a link's time can be behind the wall clock or ahead of it.
+    for query in (
+        LogQuery(selection, start=period[0], clock="recorded"),
+        LogQuery(selection, start=period[0], clock="sampled"),
+    ):
+        async for page in directory.iterate_events(links, query):
+            history.add_page(page)
+    return history
+
+
+async def _read_spans(
+    context: NodeContext,
+    delivery: DeliveryService,
+    sensors: Sequence[SensorInfo],
+    spans: Sequence[LimitSpan],
+    period: Range,
+) -> list[SpanReadings]:
+    """Return the readings of each of `spans`. Those with the same range share a query."""
+    request = SurveyRequest(group_addresses(sensors), *period)
+    extents = await calls.survey_owners(context, calls.EXTENTS, request)
+    ids_by_range: dict[Range, set[str]] = defaultdict(set)
+    for span in spans:
+        ids_by_range[span.start, span.end].add(span.sensor.sensor_id)
+    aggregates: dict[tuple[str, int], Aggregate] = defaultdict(Aggregate)
+    for (start, end), ids in ids_by_range.items():
+        members = [sensor for sensor in sensors if sensor.sensor_id in ids]
+        plan = await delivery.plan_query(members, start, end, FixedGrid(end - start, start))
+        async with aclosing(delivery.execute_query(plan)) as batches:
+            async for batch in batches:
+                for row in batch.to_pylist():
+                    aggregates[row["sensor_id"], start] = msgspec.convert(row, Aggregate)
+    return [
+        SpanReadings(
+            span,
+            aggregates[span.sensor.sensor_id, span.start],
+            extents[span.sensor.link][span.sensor.address],
+        )
+        for span in spans
+    ]

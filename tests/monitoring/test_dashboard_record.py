@@ -1,0 +1,168 @@
+"""A dam's record in Chromium and in the report, on a node that holds a year of readings."""
+
+import contextlib
+import re
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+from rokstad.delivery.times import parse_time
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import LostRange, SeriesStart
+from rokstad.storage.store import Store
+from tests.support.browser import (
+    GET_PLOT,
+    confirm_dialog,
+    download_text,
+    send_request,
+    sign_in,
+)
+from tests.support.cluster import run_command, start_cluster
+from tests.support.delivery import create_block
+from tests.support.receivers import find_program
+
+# The year is in the future, so that the rules made by these tests are in force during it.
+START = parse_time("start", "2099-01-01T00:00:00Z")
+HOUR, DAY, DAY_COUNT = 3600, 86_400, 365
+# 10, 15 and 20 March.
+INVALID_DAY, LOST_DAY, REPLACEMENT_DAY = 68, 73, 78
+DAM = "<i>Dam</i>"
+HOURLY = {"dam": DAM, "link": "radio", "interval_seconds": HOUR}
+SENSORS = [
+    SensorInfo("joint", kind="opening", unit="mm", address=0, error_bound=0.0005, **HOURLY),
+    SensorInfo("level", kind="water level", unit="m", address=1, **HOURLY),
+]
+MARCH = "start=2099-03-01T00:00:00Z&end=2099-04-01T00:00:00Z"
+
+
+def create_records():
+    """The level is the day of the year. The joint's second device has the address 2."""
+    records = [SeriesStart(0, START), SeriesStart(1, START)]
+    records.append(SeriesStart(2, START + REPLACEMENT_DAY * DAY))
+    for day in range(DAY_COUNT):
+        start, levels = START + day * DAY, np.full(DAY, np.nan)
+        levels[::HOUR] = day
+        address = 0 if day < REPLACEMENT_DAY else 2
+        records.append(create_block(address, start, address + levels / 1000, 0.0005))
+        if day in (INVALID_DAY, DAY_COUNT - 1):
+            levels[-HOUR] = -7999
+        is_lost = day == LOST_DAY
+        records.append(
+            LostRange(1, start, start + DAY) if is_lost else create_block(1, start, levels)
+        )
+    return records
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    find_program("chromium")
+    with start_cluster(tmp_path_factory.mktemp("record") / "cluster", SENSORS) as cluster:
+        options = ["--at=2099-03-20T00:00:00Z", "--reason=corroded", "--attribute=serial=B-2"]
+        run_command("cluster", "replace-sensors", cluster.directory, "joint", *options)
+        rule = {"type": "limit", "name": "crest", "sensor": "level", "low": -5, "high": 80}
+        send_request(cluster, "POST", "alarms/rules", **rule)
+        cluster.stop_nodes("node-00")
+        with contextlib.closing(Store(cluster.get_data_directory("node-00") / "store")) as store:
+            store.write({"radio": create_records()})
+        cluster.start_nodes("node-00")
+        cluster.wait_until_healthy()
+        yield cluster
+
+
+def get_line(page):
+    return page.evaluate(f"{GET_PLOT}.data.at(-1)")
+
+
+def list_report_rows(page, section):
+    rows = page.locator(f"#{section} tbody tr").all()
+    return [
+        [" ".join(text.split()) for text in row.locator("td").all_inner_texts()] for row in rows
+    ]
+
+
+def test_slow_instrument_has_a_value_an_unbroken_line_and_calendar_means(page, cluster):
+    sign_in(page, cluster, "analyst", route="#sensor/joint?zone=Europe/Oslo")
+    expect(page.locator(".tiles").first).to_contain_text(re.compile(r"2\.36[34]\d mm"))
+    expect(page.locator(".plot .legend").first).to_contain_text("joint")
+    expect(page.locator(".plot .legend").first).not_to_contain_text("No sample")
+    assert set(np.diff(get_line(page)["x"])) == {HOUR} and None not in get_line(page)["y"]
+    page.get_by_role("button", name="Year").click()
+    expect(page.locator(".plot").first).to_contain_text("Replaced: corroded")
+    page.get_by_label("Step").select_option("By month")
+    page.wait_for_function(f"() => {GET_PLOT}.data.at(-1).x.length === 13")
+    line = get_line(page)
+    assert line["x"][6] == parse_time("July", "2099-07-01T00:00:00+02:00")
+    assert line["y"][6] == pytest.approx(2.196, abs=0.001)
+
+
+def test_invalid_value_is_marked_and_not_plotted(page, cluster):
+    sign_in(page, cluster, "checker", route=f"#sensor/level?{MARCH}")
+    expect(page.locator(".tiles").first).to_contain_text(re.compile("Invalid -799"))
+    expect(page.locator(".plot .legend").first).to_contain_text(re.compile("Lost.*Invalid"))
+    assert min(filter(None, get_line(page)["y"])) == pytest.approx(59, abs=0.05)
+
+
+def test_operator_flags_a_range_undoes_it_and_edits_the_register(page, cluster):
+    sign_in(page, cluster, "kari", "operator", f"#sensor/joint?{MARCH}")
+    plot = page.locator(".plot").first
+    expect(plot).to_contain_text("Replaced: corroded")
+    page.get_by_role("button", name="Flag as invalid").click()
+    page.get_by_label("Until (UTC)").fill("2099-03-05T00:00")
+    page.get_by_label("Reason").fill("<b>ice</b>")
+    confirm_dialog(page, "Flag as invalid", "The readings are kept")
+    expect(plot).to_contain_text("Invalid: <b>ice</b>")
+    assert get_line(page)["y"].count(None) == 4 * 24
+    page.get_by_role("button", name="Undo").click()
+    confirm_dialog(page, "Undo", "<b>ice")
+    expect(page.get_by_role("row", name="<b>ice")).to_contain_text("Undone by kari")
+    expect(plot).not_to_contain_text("Invalid")
+    page.get_by_role("button", name="Add note").click()
+    page.get_by_label("Note", exact=True).fill("Grouting")
+    confirm_dialog(page, "Add note", "From")
+    expect(plot).to_contain_text("Note: Grouting")
+
+    page.get_by_role("button", name="Edit instrument").click()
+    send_request(cluster, "PATCH", "sensors", sensor=["joint"], description="Block 4")
+    page.get_by_label("serial").fill("B-3")
+    page.get_by_label("Valid maximum").fill("12,5")
+    page.get_by_role("button", name="Save").click()
+    register = page.get_by_role("region", name="Instrument register")
+    expect(register).to_contain_text(re.compile("Edited by kari.*serial from B-2 to B-3"))
+    expect(register).to_contain_text("valid_max from none to 12.5")
+    expect(page.locator(".heading")).to_contain_text("Block 4")
+
+
+def test_report_of_the_button_and_of_the_command_accounts_for_every_second(page, cluster, tmp_path):
+    note = {"type": "note", "start": "2099-03-02", "end": "2099-03-03", "text": "<img src=x>"}
+    send_request(cluster, "POST", "annotations", dam=DAM, **note)
+    sign_in(page, cluster, "regulator", route="#fleet?zone=Europe/Oslo")
+    page.locator(".card").click()
+    page.get_by_role("button", name="Report").click()
+    page.get_by_label("From (Europe/Oslo)").fill("2099-03-01T00:00")
+    page.get_by_label("Until (Europe/Oslo)").fill("2099-04-01T00:00")
+    downloaded = download_text(page, page.get_by_role("button", name="Download"))
+    path = tmp_path / "report.html"
+    options = [f"--cluster={cluster.directory}", f"--dam={DAM}", f"--output={path}"]
+    options += ["--timezone=Europe/Oslo", "--start=2099-03-01"]
+    error = run_command("report", *options, "--end=2099-02-01", expected_status=2).stderr
+    assert "end must be after start" in error and not path.exists()
+    run_command("report", *options, "--end=2099-04-01")
+    assert re.sub("Made by .*", "", downloaded) == re.sub("Made by .*", "", path.read_text())
+
+    page.goto("about:blank")
+    page.set_content(downloaded)
+    expect(page.locator("h1")).to_contain_text(DAM)
+    expect(page.locator("#notes")).to_contain_text("<img src=x>")
+    expect(page.locator("#instruments")).to_contain_text("corroded")
+    expect(page.locator("img, i, script, link")).to_have_count(0)
+    (level,) = list_report_rows(page, "limits")
+    assert [float(level[3]), float(level[5])] == pytest.approx([58, 89], abs=0.05)
+    assert [level[0], *level[6:]] == ["level", "", "-5", "80 reached", ""]
+    rows = list_report_rows(page, "completeness")
+    assert [row[1] for row in rows] == ["±0.0005 mm", "±0.0005 mm", "±0.05 m"]
+    seconds = [[int(cell.replace(",", "")) for cell in row[3:]] for row in rows]
+    # Summer time begins in March, which therefore has 743 hours.
+    assert [sum(row) for row in seconds] == [743 * HOUR] * 3
+    assert seconds[0][0] + seconds[1][0] == 743
+    assert seconds[2] == [718, 1, 719 * (HOUR - 1), 0, DAY, 0, 0, 0]
