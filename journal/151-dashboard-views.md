@@ -1,0 +1,14 @@
+# View state, focus, local time and the linter
+
+The alternatives were not built.
+
+| Problem | Choice | Instead of |
+|---|---|---|
+| A reload or Back lost the view | The URL is the only copy of the state. Controls read it when they draw. | Copying state to the URL, where each new control can forget to |
+| A refresh dropped the focus | `patch.js` updates elements in place, with a key per row | Restoring the focus by position. When a new alarm arrives, Enter would then acknowledge another row. |
+| `17,5` was saved as 175 | A text input and our own parser, which refuses `1,500` | `type="number"`, which drops the comma before a script sees it |
+| Plotly has no time zones | A linear axis in Unix seconds, with our own ticks | Shifting the timestamps, which folds the line back for an hour each autumn |
+| A preview can become outdated while it is read | Fetch it again on *Save*, and ask again if it differs | The rule's revision alone, which misses a change of a broader rule |
+
+## The linter
+It must install with only Python and make. ESLint needs Node and npm. Biome is on conda-forge, which would need an installer script. Deno's authors publish a wheel (95 MB installed), so it is one line in the test extra. On the 25 scripts, `deno lint` found 2 problems. `deno check` also resolves names and imports, in 2.8 s of CPU.
