@@ -125,7 +125,8 @@ def test_plot_keeps_spike_shades_missing_range_and_zooms_to_seconds(page, cluste
     page.get_by_label("Compare with neighbours").check()
     expect(page.locator(".plot .legend")).to_contain_text("weir-2")
     lines = download_text(page, page.get_by_text("Download CSV")).splitlines()
-    assert lines[0].endswith("sensor_id,timestamp,value,state") and lines[-1].startswith("weir-2,")
+    assert lines[0].endswith("sensor_id,timestamp,value,state,is_invalid,flag,note")
+    assert lines[-1].startswith("weir-2,")
 
 
 def test_search_counts_its_matches_and_takes_words_in_any_order(page, cluster):
@@ -183,7 +184,7 @@ def test_url_restores_map_filters_order_and_page(page, cluster):
 
 def test_comparison_has_an_axis_per_unit_and_plots_one_sensor_against_another(page, cluster):
     sign_in(page, cluster, "comparer", route="#sensor/weir-2")
-    page.get_by_role("button", name="Compare with…").click()
+    page.get_by_role("button", name="Compare…").click()
     for sensor_id in ("level", "weir-1"):
         page.get_by_label("Add a sensor").fill(sensor_id)
         page.get_by_label("Add a sensor").press("Enter")

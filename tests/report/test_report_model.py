@@ -4,10 +4,10 @@ import random
 from types import SimpleNamespace
 
 import pytest
-from rokstad.alarms.rule_edits import list_rule_actions
-from rokstad.alarms.triggers import TriggerResolver
 
+from rokstad.alarms.rule_edits import list_rule_actions
 from rokstad.alarms.rules import LimitRule, NoDataRule
+from rokstad.alarms.triggers import TriggerResolver
 from rokstad.alarms.views import EventList, create_action_view
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime
 from rokstad.protocol.inventory import SensorInfo

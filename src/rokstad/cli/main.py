@@ -20,6 +20,7 @@ from rokstad.cli.live import start_field, start_replay
 from rokstad.cli.mqtt import mqtt_app
 from rokstad.cli.node import start_node
 from rokstad.cli.readings import export_readings, follow_readings
+from rokstad.cli.report import write_report
 from rokstad.cli.simulate import run_simulation
 from rokstad.cli.status import show_status
 from rokstad.cli.tokens import token_app
@@ -47,6 +48,7 @@ _COMMANDS_BY_TOPIC: dict[str, dict[str, Callable[..., None] | typer.Typer]] = {
         "drift": drift_app,
         "instrument": instrument_app,
         "annotation": annotation_app,
+        "report": write_report,
         "mqtt": mqtt_app,
     },
     "Running a cluster": {

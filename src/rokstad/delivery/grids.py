@@ -2,14 +2,13 @@
 
 from datetime import datetime
 from typing import Annotated, Literal
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from zoneinfo import ZoneInfo
 
 import msgspec
 import numpy as np
 
 from rokstad.arrays import IntArray
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_to_datetime
-from rokstad.errors import InvalidInputError
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_to_datetime, parse_zone
 from rokstad.storage.coverage import DAY_SECONDS, expand_runs
 
 CalendarUnit = Literal["day", "month"]
@@ -44,12 +43,7 @@ class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
     zone: str
 
     def __post_init__(self) -> None:
-        try:
-            ZoneInfo(self.zone)
-        except (ZoneInfoNotFoundError, ValueError, OSError):
-            raise InvalidInputError(
-                f"timezone must be an IANA name such as Europe/Oslo, got {self.zone[:80]!r}"
-            ) from None
+        parse_zone(self.zone)
 
     @property
     def step(self) -> int:

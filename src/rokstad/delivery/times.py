@@ -1,6 +1,7 @@
 """Conversion between RFC 3339 text, datetimes and Unix seconds."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, tzinfo
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from rokstad.errors import InvalidInputError
 
@@ -26,15 +27,25 @@ def format_time(second: int) -> str:
     return convert_to_datetime(second).isoformat().replace("+00:00", "Z")
 
 
-def parse_time(name: str, text: str) -> int:
-    """Return the first Unix second at or after `text`. A time with no offset is UTC."""
+def parse_zone(name: str) -> ZoneInfo:
+    """Return the IANA time zone `name`."""
+    try:
+        return ZoneInfo(name)
+    except (ZoneInfoNotFoundError, ValueError, OSError):
+        raise InvalidInputError(
+            f"timezone must be an IANA name such as Europe/Oslo, got {name[:80]!r}"
+        ) from None
+
+
+def parse_time(name: str, text: str, zone: tzinfo = UTC) -> int:
+    """Return the first Unix second at or after `text`. A time with no offset is in `zone`."""
     try:
         parsed = datetime.fromisoformat(text.upper())
     except ValueError:
         raise InvalidInputError(
             f"{name} must be an RFC 3339 time such as 2026-01-31T12:00:00Z, got {text[:80]!r}"
         ) from None
-    second = -((UNIX_EPOCH - parsed.replace(tzinfo=parsed.tzinfo or UTC)) // _SECOND)
+    second = -((UNIX_EPOCH - parsed.replace(tzinfo=parsed.tzinfo or zone)) // _SECOND)
     return min(max(second, MIN_SECOND), MAX_SECOND)
 
 

@@ -7,6 +7,7 @@ from rokstad.server.api.alarm_rules import create_rule_router
 from rokstad.server.api.alarms import create_alarm_router
 from rokstad.server.api.drift import create_drift_router
 from rokstad.server.api.integrations import create_channel_router, create_mqtt_router
+from rokstad.server.api.report import create_report_router
 from rokstad.server.api.tokens import create_token_router
 from rokstad.server.clocks import ClockVoter
 from rokstad.server.collection import CollectionService
@@ -39,6 +40,7 @@ def create_monitoring(
         create_channel_router(alarms, delivery),
         create_mqtt_router(mqtt.settings),
         create_drift_router(context, delivery),
+        create_report_router(context, alarms.settings, delivery),
         create_token_router(context),
         create_metrics_router(context, collection, alarms, mqtt, keys, health),
         create_lookup_router(context, delivery),

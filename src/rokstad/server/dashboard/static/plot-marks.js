@@ -10,6 +10,8 @@ const MAX_LABEL_LENGTH = 50;
 const MARK_COLOR = "#3c4956";
 // Notes are drawn on this many rows in turn, so that the labels of adjacent ones stay apart.
 const NOTE_ROW_COUNT = 4;
+// As a fraction of the plot's height.
+const NOTE_ROW_HEIGHT = 0.05;
 
 // Resolves to the shapes for the sensors `ids`. With several sensors, each label names its own.
 export async function loadMarkShapes(ids, range) {
@@ -39,23 +41,34 @@ export async function loadMarkShapes(ids, range) {
       y0: 0,
       y1: 1,
       line: { color: MARK_COLOR, width: 1.5, dash: "dot" },
-      label: { ...label, textangle: -90, xanchor: "right", yanchor: "middle" },
+      label: {
+        ...label,
+        textposition: "end",
+        textangle: 0,
+        xanchor: 2 * time > range[0] + range[1] ? "right" : "left",
+        yanchor: "top",
+      },
     };
   }
 
   function createAnnotationShape(annotation, index) {
-    const height = 0.03 + 0.07 * (index % NOTE_ROW_COUNT);
+    const bottom = NOTE_ROW_HEIGHT * (index % NOTE_ROW_COUNT);
     const [x0, x1] = [annotation.start, annotation.end].map(clipTime);
-    const textposition = x0 + x1 > range[0] + range[1] ? "end" : "start";
+    const side = x0 + x1 > range[0] + range[1] ? "right" : "left";
     return {
-      type: "line",
+      type: "rect",
+      layer: "below",
       yref: "paper",
       x0,
       x1,
-      y0: height,
-      y1: height,
-      line: { color: MARK_COLOR, width: 4 },
-      label: { ...createLabel(annotation, formatAnnotation(annotation)), textposition },
+      y0: bottom,
+      y1: bottom + NOTE_ROW_HEIGHT,
+      fillcolor: "#dcebc8",
+      line: { color: "#7d9440", width: 1 },
+      label: {
+        ...createLabel(annotation, formatAnnotation(annotation)),
+        textposition: `middle ${side}`,
+      },
     };
   }
 

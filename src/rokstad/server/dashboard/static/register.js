@@ -98,11 +98,15 @@ function renderSpecification(
   ];
 }
 
+function formatField(value) {
+  return `${value ?? ""}` || "none";
+}
+
 function renderChange({ action, user, recorded_at: time, reason, fields }) {
   return createElement("div", {}, [
     `${formatLabel(action)} by ${user}, ${formatTime(time)}${reason && `: ${reason}`}`,
     fields.map((field) =>
-      createCaption(`${field.name} from ${field.old ?? "none"} to ${field.new ?? "none"}`)
+      createCaption(`${field.name} from ${formatField(field.old)} to ${formatField(field.new)}`)
     ),
   ]);
 }

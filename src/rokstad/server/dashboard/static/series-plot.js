@@ -74,7 +74,7 @@ export function createSeriesPlot(id) {
   const controls = [
     plot.caption,
     comparison.element,
-    createButton("Compare with…", openComparison),
+    createButton("Compare…", openComparison),
     plot.controls,
   ];
   return {

@@ -18,7 +18,7 @@ const STEPS = [1, 2, 5, 10, 30, 60, 300, 900, HOUR, 3 * HOUR, 12 * HOUR];
 // A spreadsheet holds about a million rows.
 const MAX_DOWNLOAD_ROW_COUNT = 1e6;
 // The values of the URL parameter "step".
-export const STEP_OPTIONS = [["", "Automatic step"], ["day", "By day"], ["month", "By month"]];
+export const STEP_OPTIONS = [["", "Auto step"], ["day", "By day"], ["month", "By month"]];
 
 // A grid has the `parameters` that select it in a query, and `getEdge(seconds, offset)`, which
 // returns the start of the interval `offset` after the one that contains `seconds`.
