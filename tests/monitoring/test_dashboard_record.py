@@ -1,15 +1,20 @@
-"""A dam's record in Chromium and in the report, on a node that holds a year of readings."""
+"""A dam's record in Chromium and in the report, on a node that holds five weeks of readings."""
 
-import contextlib
 import re
+import time
+from contextlib import closing
 
 import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from rokstad.codec.quantizer import quantize_values
 from rokstad.delivery.times import parse_time
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import clip_ranges
 from rokstad.protocol.records import LostRange, SeriesStart
+from rokstad.storage.files import create_staging_directory
+from rokstad.storage.segment_writer import SegmentPlan, write_segment
 from rokstad.storage.store import Store
 from tests.support.browser import (
     GET_PLOT,
@@ -19,14 +24,17 @@ from tests.support.browser import (
     sign_in,
 )
 from tests.support.cluster import run_command, start_cluster
-from tests.support.delivery import create_block
 from tests.support.receivers import find_program
 
 # The year is in the future, so that the rules made by these tests are in force during it.
 START = parse_time("start", "2099-01-01T00:00:00Z")
-HOUR, DAY, DAY_COUNT = 3600, 86_400, 365
-# 10, 15 and 20 March.
-INVALID_DAY, LOST_DAY, REPLACEMENT_DAY = 68, 73, 78
+HOUR = 3600
+DAY = 24 * HOUR
+# The days of the year that have readings: 27 February to 2 April.
+DAYS = range(57, 92)
+INVALID_DAY = 68  # 10 March
+LOST_DAY = 73  # 15 March
+REPLACEMENT_DAY = 78  # 20 March
 DAM = "<i>Dam</i>"
 HOURLY = {"dam": DAM, "link": "radio", "interval_seconds": HOUR}
 SENSORS = [
@@ -36,22 +44,31 @@ SENSORS = [
 MARCH = "start=2099-03-01T00:00:00Z&end=2099-04-01T00:00:00Z"
 
 
-def create_records():
+def get_symbols(address, start, end):
     """The level is the day of the year. The joint's second device has the address 2."""
-    records = [SeriesStart(0, START), SeriesStart(1, START)]
-    records.append(SeriesStart(2, START + REPLACEMENT_DAY * DAY))
-    for day in range(DAY_COUNT):
-        start, levels = START + day * DAY, np.full(DAY, np.nan)
-        levels[::HOUR] = day
-        address = 0 if day < REPLACEMENT_DAY else 2
-        records.append(create_block(address, start, address + levels / 1000, 0.0005))
-        if day in (INVALID_DAY, DAY_COUNT - 1):
-            levels[-HOUR] = -7999
-        is_lost = day == LOST_DAY
-        records.append(
-            LostRange(1, start, start + DAY) if is_lost else create_block(1, start, levels)
-        )
-    return records
+    day, values = (start - START) // DAY, np.full(end - start, np.nan)
+    values[0] = day if address == 1 else address + day / 1000
+    if address == 1 and day in (INVALID_DAY, DAYS[-1]) and end % DAY == 0:
+        values[0] = -7999
+    return quantize_values(values, SENSORS[address % 2].error_bound)
+
+
+def fill_store(directory, sensors):
+    def read_tile(_tile, runs):
+        return np.concatenate([get_symbols(*run) for run in runs])
+
+    days = DAYS.start, LOST_DAY, REPLACEMENT_DAY, DAYS.stop
+    start, lost, replaced, end = (START + day * DAY for day in days)
+    covered = {0: [(start, replaced)], 1: [(start, lost), (lost + DAY, end)], 2: [(replaced, end)]}
+    records = [SeriesStart(address, ranges[0][0]) for address, ranges in covered.items()]
+    with closing(Store(directory)) as store, create_staging_directory(directory) as staging:
+        store.write({"radio": [*records, LostRange(1, lost, lost + DAY)]})
+        for second in range(start, end, DAY):
+            period = second, second + DAY
+            coverage = {key: [period] for key in covered if clip_ranges(covered[key], *period)}
+            plan = SegmentPlan("radio", sensors, period, coverage)
+            segment = write_segment(staging, plan, read_tile, time.time())
+            store.archive.get_catalog("radio").install_segment(segment, staging)
 
 
 @pytest.fixture(scope="module")
@@ -63,8 +80,8 @@ def cluster(tmp_path_factory):
         rule = {"type": "limit", "name": "crest", "sensor": "level", "low": -5, "high": 80}
         send_request(cluster, "POST", "alarms/rules", **rule)
         cluster.stop_nodes("node-00")
-        with contextlib.closing(Store(cluster.get_data_directory("node-00") / "store")) as store:
-            store.write({"radio": create_records()})
+        sensors = cluster.read_configuration("node-00").links["radio"]
+        fill_store(cluster.get_data_directory("node-00") / "store", sensors)
         cluster.start_nodes("node-00")
         cluster.wait_until_healthy()
         yield cluster
@@ -83,17 +100,17 @@ def list_report_rows(page, section):
 
 def test_slow_instrument_has_a_value_an_unbroken_line_and_calendar_means(page, cluster):
     sign_in(page, cluster, "analyst", route="#sensor/joint?zone=Europe/Oslo")
-    expect(page.locator(".tiles").first).to_contain_text(re.compile(r"2\.36[34]\d mm"))
+    expect(page.locator(".tiles").first).to_contain_text(re.compile(r"2\.09[01]\d mm"))
     expect(page.locator(".plot .legend").first).to_contain_text("joint")
     expect(page.locator(".plot .legend").first).not_to_contain_text("No sample")
     assert set(np.diff(get_line(page)["x"])) == {HOUR} and None not in get_line(page)["y"]
     page.get_by_role("button", name="Year").click()
     expect(page.locator(".plot").first).to_contain_text("Replaced: corroded")
     page.get_by_label("Step").select_option("By month")
-    page.wait_for_function(f"() => {GET_PLOT}.data.at(-1).x.length === 13")
+    page.wait_for_function(f"() => {GET_PLOT}.data.at(-1).x.length === 3")
     line = get_line(page)
-    assert line["x"][6] == parse_time("July", "2099-07-01T00:00:00+02:00")
-    assert line["y"][6] == pytest.approx(2.196, abs=0.001)
+    assert line["x"][2] == parse_time("April", "2099-04-01T00:00:00+02:00")
+    assert line["y"][2] == pytest.approx(2.0905, abs=0.001)
 
 
 def test_invalid_value_is_marked_and_not_plotted(page, cluster):
