@@ -400,6 +400,7 @@ def test_node_failure_moves_sessions_to_another_host_unless_signed_out(page, clu
         for tab in (page, moving_tab):
             expect(tab.locator("#updated")).to_contain_text(re.compile("node-0[12]"))
             expect(tab.locator("#user")).to_contain_text("wall-display")
+        expect(page.locator("#banner")).to_contain_text("node-00 does not respond.")
         assert page.url in [f"{url}/{route}" for url in urls[1:]]
         for tab in (leaving_page, leaving_tab):
             expect(tab.locator("h1")).to_have_text("Signed out")

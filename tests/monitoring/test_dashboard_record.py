@@ -11,8 +11,8 @@ from playwright.sync_api import expect
 from rokstad.codec.quantizer import quantize_values
 from rokstad.delivery.times import parse_time
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import clip_ranges
 from rokstad.protocol.records import LostRange, SeriesStart
+from rokstad.storage.coverage import clip_ranges
 from rokstad.storage.files import create_staging_directory
 from rokstad.storage.segment_writer import SegmentPlan, write_segment
 from rokstad.storage.store import Store

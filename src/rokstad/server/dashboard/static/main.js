@@ -69,6 +69,14 @@ function showFailure(error) {
   document.title = "Not updated · Rokstad";
 }
 
+function renderUser({ name, role, dams, expires_at: expiryTime }) {
+  const restrictions = [
+    dams && `${dams.join(", ")} only`,
+    expiryTime && `until ${formatTime(expiryTime)}`,
+  ];
+  return [`${name} (${role})`, createElement("small", {}, restrictions.filter(Boolean).join(", "))];
+}
+
 function showStatus({ cluster, alarms }) {
   const { counts, unavailable_links: links, failing_channels: channels } = alarms;
   const warnings = [
@@ -76,8 +84,10 @@ function showStatus({ cluster, alarms }) {
     `Readings and alarms are unavailable for ${formatCount(links.length, "link")}: ` +
       `${links.slice(0, 5).join(", ")}${links.length > 5 ? ", …" : ""}`,
     channels.length > 0 && `Notifications are failing and being retried: ${channels.join(", ")}`,
+    ...cluster.problems,
   ];
   showBanner(false, ...warnings.filter(Boolean).map((text) => createElement("div", {}, text)));
+  patchChildren(findElement("#user"), renderUser(session));
   updatedAt = new Date();
   otherNodes = cluster.nodes.filter((node) => node.name !== cluster.answered_by);
   patchChildren(findElement("#alarm-summary"), createAlarmBadges(counts, links.length === 0));
@@ -153,7 +163,6 @@ function checkUpdateAge() {
 
 const intervals = [setInterval(checkUpdateAge, 1000), setInterval(checkSession, POLL_INTERVAL_MS)];
 const applyTimeZone = attachTimeZoneSelect(findElement("#time-zone"), openRoute);
-findElement("#user").textContent = `${session.name} (${session.role})`;
 findElement("#sign-out").onclick = signOut;
 findElement("nav").after(createSearch("Search", "Search dams, links and sensors"));
 addEventListener("unauthorized", () => hasSession() && location.assign(`/sign-in${location.hash}`));

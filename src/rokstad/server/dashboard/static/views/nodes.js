@@ -1,9 +1,15 @@
 import { createAnchors, createBadge, createCaption, createHeading, createPanel } from "../dom.js";
-import { formatCount, UNKNOWN } from "../format.js";
+import { formatCount, formatLabel, UNKNOWN } from "../format.js";
 import { createTable } from "../table.js";
 
 function renderState(node) {
   if (!node.is_reachable) return createBadge("Unreachable", "critical");
+  if (node.failing_components.length > 0) {
+    return createBadge(
+      `Failing: ${node.failing_components.map(formatLabel).join(", ")}`,
+      "warning",
+    );
+  }
   const count = node.recovering_links.length;
   return count
     ? createBadge(`Recovering ${formatCount(count, "link")}`, "warning")
@@ -14,6 +20,7 @@ const COLUMNS = [
   { title: "Node", key: (node) => node.name },
   { title: "State", key: (node) => +node.is_reachable, render: renderState },
   { title: "Address", key: (node) => node.url },
+  { title: "Version", key: (node) => node.version ?? UNKNOWN },
   { title: "Zone", key: (node) => node.zone || UNKNOWN },
   { title: "Replicas", style: "number", key: (node) => node.replica_links.length },
   {
