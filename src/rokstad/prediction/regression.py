@@ -21,15 +21,19 @@ _SELECTION_SHARE = 0.45
 # In rows.
 _MAX_SELECTION_INTERVAL = 2400
 # In nats: what a small correction of the regression may gain on an update's rows by chance.
-_TOLERATED_MISFIT = 12.0
+_TOLERATED_MISFIT = 15.0
 # In squared steps. Errors below this are no reason to forget what bursts have taught.
 _NEGLIGIBLE_VARIANCE = 1.0
-# Each further nat forgets this share of the earlier rows.
-_FORGETTING_PER_NAT = 0.2
+# So may errors whose variance exceeds the usual one by up to this factor.
+_TOLERATED_GROWTH = 80.0
+# A burst spoils one update, and a new regime every one.
+_FAILURES_PER_CHANGE = 2
+# A feature is left out if its peak, in its own deviations, exceeds the others' by this factor.
+_MAX_PEAK_RATIO = 30.0
 # A selection ends this long before the block, so that the neighbours' leads are known.
 _LEAD_SECONDS = 4
 # An update takes at least this share of the rows, so that short blocks share its cost.
-_MIN_UPDATE_SHARE = 0.015
+_MIN_UPDATE_SHARE = 0.04
 # In blocks: how long an update waits for a late neighbour.
 _MAX_UPDATE_DELAY = 2
 
@@ -65,9 +69,9 @@ class Regression:
     """The regression of `row`. Its Gram matrix holds `row_count` rows, after forgetting."""
 
     def __init__(self, readings: Readings, row: int, sample: Sample) -> None:
-        self._readings, self._row, self._misfit = readings, row, 0.0
+        self._readings, self._row = readings, row
         # How many of the newest rows follow the present regime.
-        self._valid_rows = float(len(sample.offsets))
+        self._valid_rows = len(sample.offsets)
         self._select_features(sample, None)
 
     def train_until(self, start: int) -> None:
@@ -87,10 +91,14 @@ class Regression:
         if len(offsets):
             self._add_rows(self.features.gather_design(readings, self._end, end).take(offsets, 1))
         self._end = end
-        if self._new_rows < min(_SELECTION_SHARE * self._valid_rows, _MAX_SELECTION_INTERVAL):
+        if self._failure_count >= _FAILURES_PER_CHANGE:
+            self._valid_rows, current = max(len(offsets), MIN_ROWS), None
+        elif self._new_rows >= min(_SELECTION_SHARE * self._valid_rows, _MAX_SELECTION_INTERVAL):
+            current = self.features, self._filter
+        else:
             return
-        if sample := find_sample(readings, self._row, start, int(self._valid_rows)):
-            self._select_features(sample, (self.features, self._filter))
+        if sample := find_sample(readings, self._row, start, self._valid_rows):
+            self._select_features(sample, current)
 
     def build_side(
         self, start: int, end: int, known_ends: IntArray, *, has_context: bool
@@ -102,9 +110,12 @@ class Regression:
         """
         size, length = len(self._gram), end - start
         counts = np.minimum(np.maximum(known_ends - start, 0), length)
+        design = self.features.gather_design(self._readings, start, end)
+        peaks = np.abs(design).max(axis=1) / np.sqrt(self._gram.diagonal() / self._gram[0, 0] + 25)
+        counts[peaks > _MAX_PEAK_RATIO * (1 + np.sort(peaks)[size // 4])] = 0
         counts[0], counts[-OWN_COUNT:] = length, 0
         order, root = (-counts).argsort(kind="stable"), np.empty((size, size + length))
-        root[:, size:] = self.features.gather_design(self._readings, start, end)[order]
+        root[:, size:] = design[order]
         kernels.factorize_gram(self._gram, self.row_count, order, root)
         sums, covariances = (
             np.zeros((OWN_COUNT + 4, length)),
@@ -128,22 +139,21 @@ class Regression:
     def _select_features(self, sample: Sample, current: tuple[Features, FloatArray] | None) -> None:
         self.features, self._gram = select_features(self._readings, self._row, sample, current)
         self.row_count = float(sample.decays.sum())
-        self._new_rows = 0
+        self._new_rows = self._failure_count = 0
         self._filter = self._solve_filter()
         self._end = sample.end
 
     def _add_rows(self, design: FloatArray) -> None:
         residuals = self._filter @ design
         weights = compute_row_weights(residuals)
-        # A burst spoils one update, and a new regime every one.
-        previous_misfit, self._misfit = self._misfit, _measure_misfit(design, residuals, weights)
-        excess = max(min(previous_misfit, self._misfit) - _TOLERATED_MISFIT, 0.0)
-        kept_share = math.exp(-_FORGETTING_PER_NAT * excess)
-        decay = kept_share * math.exp(-len(weights) / _MEMORY_ROWS)
+        growth = self._gram[0, 0] / self.row_count * len(weights) / weights.sum()
+        has_failed = growth > _TOLERATED_GROWTH or _measure_misfit(design, residuals, weights) > _TOLERATED_MISFIT
+        self._failure_count = self._failure_count + 1 if has_failed else 0
+        decay = math.exp(-len(weights) / _MEMORY_ROWS)
         self._gram *= decay
         self._gram += design * weights @ design.T
         self.row_count = decay * self.row_count + len(weights)
-        self._valid_rows = kept_share * self._valid_rows + len(weights)
+        self._valid_rows += len(weights)
         self._new_rows += len(weights)
         self._filter = self._solve_filter()
 
