@@ -33,6 +33,8 @@ class Recovery:
         self.model, self.is_restored = model, False
         self._history, self._deadline = history, history.head + DISTURBANCE_SECONDS
         self._has_failed = False
+        # The most bits that a model of the newest seconds alone has left, in this regime.
+        self._peak_bits = -math.inf
 
     @property
     def is_disturbed(self) -> bool:
@@ -67,4 +69,8 @@ class Recovery:
         bits = _compute_bits(measure_noise(current, newest))
         if bits < _compute_bits(self.model.noise) + _FAILING_BITS:
             return False
-        return bits > _compute_bits(fit_noise(newest)) + _FITTING_BITS
+        # So few seconds always seem to fit well, unless they are compared with as few.
+        fresh_bits = _compute_bits(fit_noise(newest))
+        is_outdated = fresh_bits < min(bits, self._peak_bits) - _FAILING_BITS
+        self._peak_bits = fresh_bits if is_outdated else max(self._peak_bits, fresh_bits)
+        return is_outdated
