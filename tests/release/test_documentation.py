@@ -26,6 +26,7 @@ def is_resolved(page, target):
 def list_commands():
     text = "".join(page.read_text() for page in PAGES).replace("\\\n", "")
     scripts = "".join(re.findall(r"```sh\n(.*?)```", text, re.DOTALL))
+    scripts += "".join(path.read_text() for path in ROOT.glob("examples/systemd/*.service"))
     lines = re.findall(r"(?:^ *|\| |bin/)rokstad ([^&#\n]*)", scripts, re.MULTILINE)
     assert lines
     return lines
