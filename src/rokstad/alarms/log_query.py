@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from rokstad.alarms.model import LINK_ADDRESS, ActionEvent, LogEntry
+from rokstad.alarms.rule_effects import SELECTOR_NAMES
 from rokstad.alarms.rules import find_matched_scopes
 from rokstad.alarms.segments import Clock, Segment, get_entry_time
 from rokstad.alarms.views import (
@@ -17,6 +18,7 @@ from rokstad.alarms.views import (
     create_action_view,
     create_event_view,
 )
+from rokstad.cluster.actions import OperatorAction
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
@@ -66,12 +68,13 @@ class LogScan:
         """Consider `entries` of the link whose `sensors` are indexed by address."""
         query, selected = self._query, list(filter(self._query.selection.matches_sensor, sensors))
         addresses = {LINK_ADDRESS, *(sensor.address for sensor in selected)} if selected else set()
+        actions = [entry.action for entry in entries if isinstance(entry, ActionEvent)]
         scopes = find_matched_scopes(
-            [entry.action.scope for entry in entries if isinstance(entry, ActionEvent)], selected
+            [scope for each in actions for scope in _list_scopes(each)], selected
         )
         for entry in entries:
             if isinstance(entry, ActionEvent):
-                is_selected = entry.action.scope in scopes
+                is_selected = any(scope in scopes for scope in _list_scopes(entry.action))
             else:
                 is_selected = entry.alarm.address in addresses
             if is_selected and query.start <= get_entry_time(entry, query.clock) < query.end:
@@ -116,6 +119,13 @@ def parse_log_cursor(cursor: str) -> Position:
         raise InvalidInputError(
             f"cursor must be the next_cursor of an earlier page, got {cursor[:80]!r}"
         ) from None
+
+
+def _list_scopes(action: OperatorAction) -> list[tuple[str | None, ...]]:
+    """The action's own scope omits a rule's changed selectors, so it can match unrelated dams."""
+    if action.type != "rule_changed":
+        return [action.scope]
+    return [tuple(map(rule.get, SELECTOR_NAMES)) for rule in (action.old, action.new)]
 
 
 def _get_position(entry: LogEntry) -> Position:

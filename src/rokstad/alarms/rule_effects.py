@@ -15,7 +15,7 @@ from rokstad.protocol.inventory import SensorInfo
 # The sensors that a change names.
 _MAX_NAMED_SENSORS = 20
 
-_SELECTOR_NAMES = ("sensor", "kind", "link", "dam")
+SELECTOR_NAMES = ("sensor", "kind", "link", "dam")
 _CONDITION_LABELS: dict[str, str] = {
     **{name: f"{label} limit" for name, label in LIMIT_LABELS.items()},
     "rate_of_change": "rate-of-change limit",
@@ -116,7 +116,7 @@ def _validate_selectors(rules: Sequence[Rule], groups: Sequence[Sequence[SensorI
     for rule in rules:
         selectors = {
             name: value
-            for name, value in zip(_SELECTOR_NAMES, rule.scope, strict=True)
+            for name, value in zip(SELECTOR_NAMES, rule.scope, strict=True)
             if value is not None
         }
         if selectors and rule.scope not in scopes:

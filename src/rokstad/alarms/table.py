@@ -169,6 +169,11 @@ class AlarmTable:
         else:
             self._put_alarm(alarm)
 
+    def index_known_alarms(self) -> dict[str, Alarm]:
+        """Return the current alarms and those of the recent events, by id."""
+        logged = {event.alarm.id: event.alarm for event in self._log.get_committed_events()}
+        return logged | {alarm.id: alarm for alarm in self._alarms.values()}
+
     def acknowledge_alarms(
         self,
         alarm_ids: Collection[str],
@@ -180,8 +185,7 @@ class AlarmTable:
         `occurrence_counts` has the counts that the operator saw, by id. For an alarm that has
         more, or is acknowledged already, the request is only logged as a comment.
         """
-        alarms = {event.alarm.id: event.alarm for event in self._log.get_committed_events()}
-        alarms |= {alarm.id: alarm for alarm in self._alarms.values()}
+        alarms = self.index_known_alarms()
         counts = occurrence_counts or {}
         return [
             self._acknowledge_alarm(alarms[alarm_id], acknowledgement, counts.get(alarm_id))

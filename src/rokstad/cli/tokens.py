@@ -10,7 +10,7 @@ from rokstad.cli.api_calls import call_api
 from rokstad.cli.options import ClusterOption, JsonOption
 from rokstad.cli.output import print_json, print_table
 
-_TOKEN_TITLES = ("Name", "Role", "Expires")
+_TOKEN_TITLES = ("Name", "Role", "Dams", "Expires")
 _UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
 token_app = typer.Typer(help="Create, list and revoke API tokens.", no_args_is_help=True)
@@ -21,6 +21,10 @@ def create_token(
     name: Annotated[str, typer.Argument(help="The holder, as the alarm log will name them.")],
     cluster: ClusterOption,
     role: Annotated[str, typer.Option(help="viewer, operator or admin.")] = "viewer",
+    dams: Annotated[
+        list[str] | None,
+        typer.Option("--dam", help="Limit it to this dam. Repeatable.", show_default="all"),
+    ] = None,
     expires: Annotated[
         str | None,
         typer.Option(
@@ -29,7 +33,12 @@ def create_token(
     ] = None,
 ) -> None:
     """Create a token and print its secret, which cannot be shown again."""
-    body = {"name": name, "role": role, "expires_at": _resolve_expiry(expires)}
+    body = {
+        "name": name,
+        "role": role,
+        "dams": dams or None,
+        "expires_at": _resolve_expiry(expires),
+    }
     typer.echo(call_api(cluster, "POST", "tokens", body=body)["token"])
 
 
@@ -84,7 +93,12 @@ def _resolve_expiry(text: str | None) -> str | None:
 
 
 def _list_token_cells(token: dict[str, Any]) -> list[str]:
-    return [token["name"], token["role"], token["expires_at"] or "never"]
+    return [
+        token["name"],
+        token["role"],
+        ",".join(token["dams"] or ["all"]),
+        token["expires_at"] or "never",
+    ]
 
 
 def _describe_revocation(revocation: dict[str, Any]) -> str:

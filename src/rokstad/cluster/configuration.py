@@ -91,6 +91,8 @@ class Token(msgspec.Struct, frozen=True):
     # The name of the admin token that created it, or empty if that is unknown.
     created_by: str = ""
     expires_at: int | None = None
+    # The only dams that it may read or change. Empty means all.
+    dams: tuple[str, ...] = ()
 
     def is_expired(self, now: float) -> bool:
         return self.expires_at is not None and now >= self.expires_at

@@ -17,6 +17,7 @@ from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.delivery.health import Component, NodeHealth
 from rokstad.delivery.messages import LinkReport, NodeReport
 from rokstad.server.alarms.service import AlarmService
+from rokstad.server.api.dam_scope import CallerScope
 from rokstad.server.backup import read_backup_time
 from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
@@ -66,7 +67,7 @@ def create_metrics_router(
     process = ProcessCollector(registry=None)
 
     @router.get("/metrics", response_class=Response)
-    async def get_metrics() -> Response:
+    async def get_metrics(scope: CallerScope) -> Response:
         """The metrics of this node and of the links that it owns, in Prometheus' text format."""
         report = await calls.NODE.send_request(
             context.transport, context.name, None, calls.SURVEY_TIMEOUT_SECONDS
@@ -79,6 +80,12 @@ def create_metrics_router(
             *_collect_alarms(alarms),
             *_collect_feeds(mqtt),
         ]
+        if scope.dams:
+            links = scope.list_links()
+            for family in families:
+                family.samples = [
+                    each for each in family.samples if each.labels.get("link") in links
+                ]
         return Response(generate_latest(_Snapshot(families)), media_type=_CONTENT_TYPE)
 
     return router

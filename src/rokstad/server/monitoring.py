@@ -41,7 +41,7 @@ def create_monitoring(
         create_mqtt_router(mqtt.settings),
         create_drift_router(context, delivery),
         create_report_router(context, alarms.settings, delivery),
-        create_token_router(context),
+        create_token_router(context, delivery),
         create_metrics_router(context, collection, alarms, mqtt, keys, health),
         create_lookup_router(context, delivery),
         create_page_router(context),

@@ -40,6 +40,8 @@ class AcknowledgeAlarms(msgspec.Struct, tag=2):
     user: str
     comment: str
     occurrence_counts: dict[str, int] = {}
+    # Unless empty, an alarm that also concerns another dam is treated as unknown.
+    dams: tuple[str, ...] = ()
 
 
 class ShelveAlarms(msgspec.Struct, tag=3):
@@ -49,6 +51,8 @@ class ShelveAlarms(msgspec.Struct, tag=3):
     user: str
     comment: str
     duration_seconds: int
+    # As in `AcknowledgeAlarms`.
+    dams: tuple[str, ...] = ()
 
 
 class RecordOutage(msgspec.Struct, tag=4):
@@ -117,7 +121,7 @@ class AlarmDirectory:
         links = self._find_links(operation.alarm_ids)
         parts, _ = await self._query_owners(links, operation, response_type, False)
         results = [result for part in parts for result in part]
-        _require_alarms(operation.alarm_ids, [alarm for alarm, _ in results], "alarm")
+        _require_alarms(operation, [alarm for alarm, _ in results], "alarm")
         return results
 
     async def shelve_alarms(self, operation: ShelveAlarms) -> list[AlarmView]:
@@ -125,7 +129,7 @@ class AlarmDirectory:
         links = self._find_links(operation.alarm_ids)
         parts, _ = await self._query_owners(links, operation, Response[list[AlarmView]], False)
         alarms = [alarm for part in parts for alarm in part]
-        _require_alarms(operation.alarm_ids, alarms, "open alarm")
+        _require_alarms(operation, alarms, "open alarm")
         return alarms
 
     async def record_outage(self, link: str, events: list[AlarmEvent]) -> None:
@@ -178,7 +182,11 @@ class AlarmDirectory:
             return None
 
 
-def _require_alarms(alarm_ids: set[str], alarms: list[AlarmView], noun: str) -> None:
+def _require_alarms(
+    operation: AcknowledgeAlarms | ShelveAlarms, alarms: list[AlarmView], noun: str
+) -> None:
+    alarm_ids = operation.alarm_ids
+    noun += " that concerns only the token's dams" if operation.dams else ""
     if unknown := alarm_ids - {alarm.id for alarm in alarms}:
         raise InvalidInputError(
             f"no {noun} has the id {min(unknown)!r}; "

@@ -9,7 +9,7 @@ import msgspec
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
 from rokstad.alarms.model import Acknowledgement, Condition, Shelf
-from rokstad.alarms.views import AlarmList, create_alarm_view
+from rokstad.alarms.views import AlarmList, create_alarm_view, list_dams
 from rokstad.cluster.actions import OperatorAction
 from rokstad.cluster.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.errors import UnavailableError
@@ -150,15 +150,21 @@ class AlarmService:
         self, link: str, worker: LinkWorker, operation: AcknowledgeAlarms | ShelveAlarms
     ) -> list[object]:
         table, sensors = worker.state.table, self._context.configuration.links[link]
+        alarm_ids = operation.alarm_ids
+        if operation.dams:
+            known = table.index_known_alarms()
+            alarm_ids = {
+                alarm_id
+                for alarm_id in alarm_ids & known.keys()
+                if set(list_dams(known[alarm_id], sensors)).issubset(operation.dams)
+            }
         response = Acknowledgement(operation.user, time.time(), operation.comment)
         if isinstance(operation, ShelveAlarms):
             shelf = Shelf(response, response.wall_time + operation.duration_seconds)
-            alarms = table.shelve_alarms(operation.alarm_ids, shelf)
+            alarms = table.shelve_alarms(alarm_ids, shelf)
             await worker.committer.commit_state()
             return [create_alarm_view(alarm, sensors) for alarm in alarms]
-        results = table.acknowledge_alarms(
-            operation.alarm_ids, response, operation.occurrence_counts
-        )
+        results = table.acknowledge_alarms(alarm_ids, response, operation.occurrence_counts)
         await worker.committer.commit_acknowledgements()
         return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]
 

@@ -1,7 +1,7 @@
 """The alarm rules and notification channels in the cluster's configuration."""
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from typing import Literal
 
@@ -58,13 +58,19 @@ class AlarmSettingsHandle(DocumentHandle[AlarmSettings]):
                         _logger.warning("alarm_limit_switched_off", message=exemption.message)
         return self._rules
 
-    async def edit_rules(self, edit: RuleEdit, user: str) -> None:
-        """Validate `edit` against the newest configuration, and commit it with its log entries."""
+    async def edit_rules(
+        self, edit: RuleEdit, user: str, authorize: Callable[[Sequence[Rule]], None]
+    ) -> None:
+        """Validate `edit` against the newest configuration, and commit it with its log entries.
+
+        `authorize` gets the newest rules, and raises if `user` may not apply `edit` to them.
+        """
         now = time.time()
 
         def edit_configuration(configuration: Configuration) -> Configuration:
             settings = self._decode_value(configuration.documents.get(self._key))
             old_rules = settings.upgrade_rules(configuration.links)
+            authorize(old_rules)
             new_rules = edit.apply_to(old_rules)
             check_rule_change(old_rules, new_rules, iterate_sensors(configuration.links))
             edited = self._store_value(configuration, replace(settings, rules=new_rules, version=2))

@@ -8,6 +8,7 @@ from fastapi import Depends
 
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api import limits
+from rokstad.server.api.dam_scope import DamScope
 from rokstad.server.api.parameters import SelectionParameters
 from rokstad.server.delivery.service import DeliveryService
 
@@ -43,11 +44,13 @@ class Admission:
         return limits.PREFETCH_BYTES
 
     async def admit_query(
-        self, reservations: ExitStack, parameters: SelectionParameters
+        self, reservations: ExitStack, scope: DamScope, parameters: SelectionParameters
     ) -> Sequence[SensorInfo]:
-        """Return the installations that the query selects."""
+        """Return the installations in `scope` that the query selects."""
         reservations.enter_context(self._queries.reserve_units())
         catalog = await self._delivery.get_catalog()
-        sensors = catalog.select_installations(parameters.build_selection())
+        sensors = catalog.select_installations(
+            scope.restrict_selection(parameters.build_selection())
+        )
         reservations.enter_context(self._sensors.reserve_units(len(sensors)))
         return sensors

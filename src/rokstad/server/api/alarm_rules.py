@@ -1,5 +1,7 @@
 """The routes of the alarm rules."""
 
+from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -9,13 +11,15 @@ from fastapi import APIRouter, Query, Request, Response, status
 from rokstad.alarms.exemptions import list_exemptions
 from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
 from rokstad.alarms.rule_effects import LimitView, check_rule_change, create_limit_view
-from rokstad.alarms.rules import Rule
+from rokstad.alarms.rules import Rule, find_matched_scopes
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.delivery.selection import Selection
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.alarms.directory import AlarmDirectory, ListAlarms
 from rokstad.server.alarms.settings import AlarmSettingsHandle, iterate_sensors
 from rokstad.server.api.authentication import Operator
 from rokstad.server.api.bodies import JsonBody
+from rokstad.server.api.dam_scope import CallerScope, DamScope, OutOfScopeError
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
@@ -41,23 +45,28 @@ def create_rule_router(
     router = APIRouter(prefix="/api/v1/alarms/rules", tags=["alarms"])
     run_function = delivery.query_workers.run_function
 
-    async def commit_edit(edit: RuleEdit, user: str) -> None:
-        await settings.edit_rules(edit, user)
+    def iterate_visible_sensors(scope: DamScope) -> Iterator[SensorInfo]:
+        sensors = iterate_sensors(context.configuration.links)
+        return (sensor for sensor in sensors if scope.includes_dam(sensor.dam))
+
+    async def commit_edit(edit: RuleEdit, user: str, scope: DamScope) -> None:
+        await settings.edit_rules(edit, user, partial(_authorize_edit, scope, edit))
         for name in edit.delete:
             _logger.info("alarm_rule_deleted", user=user, rule=name)
         for rule in edit.put:
             _logger.info("alarm_rule_set", user=user, rule=msgspec.to_builtins(rule))
 
     @router.get("")
-    async def list_rules(sensor: str | None = None) -> Response:
+    async def list_rules(scope: CallerScope, sensor: str | None = None) -> Response:
         """All rules, or those in force for `sensor` with the origin of each of its limits."""
         all_rules, body = settings.get_rules(), dict[str, object]()
         rules, sensors = (
             sorted(all_rules, key=lambda rule: rule.name),
-            iterate_sensors(context.configuration.links),
+            iterate_visible_sensors(scope),
         )
         if sensor is not None:
-            newest = (await delivery.get_catalog()).select_installations(Selection((sensor,)))[-1]
+            selection = scope.restrict_selection(Selection((sensor,)))
+            newest = (await delivery.get_catalog()).select_installations(selection)[-1]
             resolver, sensors = TriggerResolver(all_rules), iter([newest])
             rules, triggers = resolver.find_effective_rules(newest), resolver.get_triggers(newest)
             body["limits"] = {
@@ -66,35 +75,46 @@ def create_rule_router(
                 else LimitView(None, rule.name)
                 for name, rule in resolver.find_limit_origins(newest).items()
             }
+        elif scope.dams:
+            matched = await run_function(
+                find_matched_scopes, [rule.scope for rule in rules], iterate_visible_sensors(scope)
+            )
+            rules = [rule for rule in rules if rule.scope in matched]
         body["revisions"] = {rule.name: rule.revision for rule in rules}
         body["switched_off"] = await run_function(list_exemptions, all_rules, sensors)
         return encode_json_response({"rules": rules} | body)
 
     @router.post("", openapi_extra=_RULE_BODY.openapi)
-    async def set_rule(caller: Operator, request: Request, revision: _Revision = None) -> Response:
+    async def set_rule(
+        caller: Operator, scope: CallerScope, request: Request, revision: _Revision = None
+    ) -> Response:
         """Create a rule, or replace the rule of the same name."""
         rule = await _RULE_BODY.read_value(request)
         revisions = {} if revision is None else {rule.name: revision}
-        await commit_edit(RuleEdit(put=[rule], revisions=revisions), caller.name)
+        await commit_edit(RuleEdit(put=[rule], revisions=revisions), caller.name, scope)
         return encode_json_response(rule)
 
     @router.patch("", openapi_extra=_RULE_LIST_BODY.openapi)
-    async def set_rules(caller: Operator, request: Request) -> Response:
+    async def set_rules(caller: Operator, scope: CallerScope, request: Request) -> Response:
         """Create or replace several rules, all or none."""
         rules = await _RULE_LIST_BODY.read_value(request)
-        await commit_edit(RuleEdit(put=rules), caller.name)
+        await commit_edit(RuleEdit(put=rules), caller.name, scope)
         return encode_json_response({"rules": rules})
 
     @router.post("/preview", openapi_extra=_EDIT_BODY.openapi)
-    async def preview_edit(_caller: Operator, request: Request) -> Response:
+    async def preview_edit(_caller: Operator, scope: CallerScope, request: Request) -> Response:
         """Validate an edit without saving it. List the limits that change and alarms that end."""
-        old_rules, inventory = settings.get_rules(), context.configuration.links
-        rules = (await _EDIT_BODY.read_value(request)).apply_to(old_rules)
+        old_rules = settings.get_rules()
+        edit = await _EDIT_BODY.read_value(request)
+        _authorize_edit(scope, edit, old_rules)
+        rules = edit.apply_to(old_rules)
         changes = await run_function(
-            check_rule_change, old_rules, rules, iterate_sensors(inventory)
+            check_rule_change, old_rules, rules, iterate_visible_sensors(scope)
         )
-        operation = ListAlarms(Selection(), _MAX_PREVIEWED_ALARMS, ended_by=rules)
-        ending = await AlarmDirectory(context).list_alarms(inventory, operation, is_partial=True)
+        operation = ListAlarms(Selection(dams=scope.dams), _MAX_PREVIEWED_ALARMS, ended_by=rules)
+        ending = await AlarmDirectory(context).list_alarms(
+            scope.list_links(), operation, is_partial=True
+        )
         return encode_json_response(
             {
                 "changes": changes,
@@ -106,9 +126,21 @@ def create_rule_router(
         )
 
     @router.delete("/{name}", status_code=status.HTTP_204_NO_CONTENT)
-    async def delete_rule(caller: Operator, name: str, revision: _Revision = None) -> None:
+    async def delete_rule(
+        caller: Operator, scope: CallerScope, name: str, revision: _Revision = None
+    ) -> None:
         """Delete a rule. Its sensors fall back to the broader rules of its type."""
         revisions = {} if revision is None else {name: revision}
-        await commit_edit(RuleEdit(delete=[name], revisions=revisions), caller.name)
+        await commit_edit(RuleEdit(delete=[name], revisions=revisions), caller.name, scope)
 
     return router
+
+
+def _authorize_edit(scope: DamScope, edit: RuleEdit, old_rules: Sequence[Rule]) -> None:
+    """Each rule must name a dam or a sensor in `scope`. A link can get other dams' sensors."""
+    names = {*edit.delete, *edit.revisions, *(rule.name for rule in edit.put)}
+    for rule in (*edit.put, *(rule for rule in old_rules if rule.name in names)):
+        if not (
+            scope.includes_dam(rule.dam) or (rule.sensor and scope.includes_sensor(rule.sensor))
+        ):
+            raise OutOfScopeError(f"the dam or sensor of rule {rule.name!r}")

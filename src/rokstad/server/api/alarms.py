@@ -22,6 +22,7 @@ from rokstad.server.alarms.directory import (
     ShelveAlarms,
 )
 from rokstad.server.api.authentication import Operator
+from rokstad.server.api.dam_scope import CallerScope, DamScope
 from rokstad.server.api.limits import Quota
 from rokstad.server.api.parameters import LatestParameters, RangeParameters
 from rokstad.server.api.responses import ChunkedResponse, encode_json_response
@@ -45,11 +46,15 @@ class LogParameters(ListingParameters, RangeParameters):
     format: Literal["json", "csv"] = Field("json", description="`csv` has every page.")
     dialect: CsvDialect = CsvDialect.STANDARD
 
-    def build_query(self) -> LogQuery:
+    def build_query(self, scope: DamScope) -> LogQuery:
         start, end = parse_time_range(self.start, self.end)
         before = None if self.cursor is None else parse_log_cursor(self.cursor)
         query = LogQuery(
-            self.build_selection(), start=start, end=end, clock=self.clock, before=before
+            scope.restrict_selection(self.build_selection()),
+            start=start,
+            end=end,
+            clock=self.clock,
+            before=before,
         )
         return query if self.format == "csv" else replace(query, limit=self.limit)
 
@@ -93,18 +98,24 @@ def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIR
         return {sensor.link for sensor in sensors}
 
     @router.get("", response_model=AlarmList)
-    async def list_alarms(parameters: Annotated[ListingParameters, Query()]) -> Response:
+    async def list_alarms(
+        parameters: Annotated[ListingParameters, Query()], scope: CallerScope
+    ) -> Response:
         """The alarms that are active or unacknowledged, most urgent first."""
-        operation = ListAlarms(parameters.build_selection(), parameters.limit)
+        operation = ListAlarms(
+            scope.restrict_selection(parameters.build_selection()), parameters.limit
+        )
         with quota.reserve_units():
             links = await select_links(operation.selection)
             result = await directory.list_alarms(links, operation, is_partial=parameters.partial)
         return encode_json_response(result)
 
     @router.get("/events", response_model=EventList)
-    async def list_events(parameters: Annotated[LogParameters, Query()]) -> Response:
+    async def list_events(
+        parameters: Annotated[LogParameters, Query()], scope: CallerScope
+    ) -> Response:
         """The log of alarm events and of operators' actions such as rule changes, newest first."""
-        query, dialect = parameters.build_query(), parameters.dialect
+        query, dialect = parameters.build_query(scope), parameters.dialect
         with quota.reserve_units():
             links = await select_links(query.selection)
             if parameters.format == "json":
@@ -124,13 +135,15 @@ def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIR
         return ChunkedResponse(format_pages(first_page), "text/csv; charset=utf-8", headers)
 
     @router.post("/acknowledgements")
-    async def acknowledge_alarms(caller: Operator, body: AcknowledgementBody) -> Response:
+    async def acknowledge_alarms(
+        caller: Operator, scope: CallerScope, body: AcknowledgementBody
+    ) -> Response:
         """Acknowledge alarms in the name of the caller's token. Repeating it changes nothing.
 
         For the outcomes `already_acknowledged` and `raised_again`, only the comment is logged.
         """
         operation = AcknowledgeAlarms(
-            set(body.ids), caller.name, body.comment, body.occurrence_counts
+            set(body.ids), caller.name, body.comment, body.occurrence_counts, dams=scope.dams
         )
         results = await directory.acknowledge_alarms(operation)
         outcomes = {alarm.id: outcome for alarm, outcome in results}
@@ -139,9 +152,11 @@ def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIR
         )
 
     @router.post("/shelves")
-    async def shelve_alarms(caller: Operator, body: ShelfBody) -> Response:
+    async def shelve_alarms(caller: Operator, scope: CallerScope, body: ShelfBody) -> Response:
         """Stop the notifications of alarms for a time. Their events are still logged."""
-        operation = ShelveAlarms(set(body.ids), caller.name, body.comment, body.duration_seconds)
+        operation = ShelveAlarms(
+            set(body.ids), caller.name, body.comment, body.duration_seconds, dams=scope.dams
+        )
         return encode_json_response({"alarms": await directory.shelve_alarms(operation)})
 
     return router

@@ -20,6 +20,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.server.api.admission import Admission, Reservations
 from rokstad.server.api.authentication import Operator
 from rokstad.server.api.bodies import JsonBody
+from rokstad.server.api.dam_scope import CallerScope, DamScope, OutOfScopeError
 from rokstad.server.api.parameters import RangeParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.delivery.service import AnnotationLog, DeliveryService
@@ -58,16 +59,21 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
     router = APIRouter(prefix="/api/v1/annotations", tags=["annotations"])
     log = delivery.annotation_log
 
+    def list_visible_annotations(scope: DamScope) -> list[Annotation]:
+        return [each for each in log.get_value().annotations if scope.includes_dam(each.dam)]
+
     @router.get("", response_model=register_views.AnnotationList)
     async def list_annotations(
-        parameters: Annotated[AnnotationParameters, Query()], reservations: Reservations
+        parameters: Annotated[AnnotationParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
     ) -> Response:
         """The flags and notes on the selected sensors and their dams that overlap a range."""
         start, end = parse_time_range(parameters.start, parameters.end)
-        sensors = await admission.admit_query(reservations, parameters)
+        sensors = await admission.admit_query(reservations, scope, parameters)
         body = await delivery.query_workers.run_function(
             register_views.build_annotation_list,
-            log.get_value().annotations,
+            list_visible_annotations(scope),
             sensors,
             start,
             end,
@@ -82,11 +88,11 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
         openapi_extra=_BODY.openapi,
     )
     async def add_annotation(
-        caller: Operator, request: Request, reservations: Reservations
+        caller: Operator, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
         """Flag a range of a sensor as invalid, or comment on a range of a sensor or a dam."""
         body = await _BODY.read_value(request)
-        sensors = await admission.admit_query(reservations, body.build_selectors())
+        sensors = await admission.admit_query(reservations, scope, body.build_selectors())
         annotation = Annotation(
             secrets.token_hex(6),
             body.type,
@@ -104,8 +110,10 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
         return encode_json_response(view, status.HTTP_201_CREATED)
 
     @router.delete("/{annotation_id}", status_code=status.HTTP_204_NO_CONTENT)
-    async def delete_annotation(caller: Operator, annotation_id: str) -> None:
+    async def delete_annotation(caller: Operator, annotation_id: str, scope: CallerScope) -> None:
         """Undo a flag or a note. It stays in the log. Repeating this changes nothing."""
+        if scope.dams and all(each.id != annotation_id for each in list_visible_annotations(scope)):
+            raise OutOfScopeError(f"annotation {annotation_id[:60]!r}")
         now = int(time.time())
         await log.update_value(
             lambda old: AnnotationLog(

@@ -14,6 +14,7 @@ from rokstad.errors import ConflictError, InvalidFieldError, InvalidInputError, 
 from rokstad.server.api.admission import Admission
 from rokstad.server.api.annotations import create_annotation_router
 from rokstad.server.api.authentication import AuthenticationMiddleware
+from rokstad.server.api.dam_scope import OutOfScopeError, refuse_undeclared_route
 from rokstad.server.api.limits import MAX_BODY_BYTES
 from rokstad.server.api.overview import create_overview_router, create_probe_router
 from rokstad.server.api.readings import create_readings_router
@@ -52,12 +53,20 @@ def create_app(
 ) -> FastAPI:
     """Return the application, with `routers` behind the same authentication and limits."""
     # The interactive documentation pages would load scripts from the internet.
-    app = FastAPI(title="Rokstad", version="1", docs_url=None, redoc_url=None)
+    app = FastAPI(
+        title="Rokstad",
+        version="1",
+        docs_url=None,
+        redoc_url=None,
+        dependencies=[Depends(refuse_undeclared_route)],
+    )
+    app.state.get_catalog = delivery.get_catalog
     app.add_middleware(RequestShapeMiddleware)
     app.add_middleware(RequestBodyLimitMiddleware, max_body_size=MAX_BODY_BYTES)
     app.add_middleware(AuthenticationMiddleware, context=context)
     app.add_middleware(CancellationMiddleware)
     app.exception_handler(InvalidInputError)(_report_invalid_input)
+    app.exception_handler(OutOfScopeError)(_report_out_of_scope)
     app.exception_handler(RequestValidationError)(_report_invalid_parameter)
     app.exception_handler(UnavailableError)(_report_unavailability)
     admission = Admission(delivery)
@@ -79,6 +88,10 @@ async def _report_invalid_input(_request: Request, error: InvalidInputError) -> 
     is_conflict = isinstance(error, ConflictError)
     status_code = status.HTTP_409_CONFLICT if is_conflict else status.HTTP_400_BAD_REQUEST
     return JSONResponse({"detail": str(error)} | field, status_code)
+
+
+async def _report_out_of_scope(_request: Request, error: OutOfScopeError) -> JSONResponse:
+    return JSONResponse({"detail": str(error)}, status.HTTP_403_FORBIDDEN)
 
 
 async def _report_invalid_parameter(

@@ -16,6 +16,7 @@ from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api.authentication import Operator
+from rokstad.server.api.dam_scope import CallerScope, DamScope
 from rokstad.server.api.limits import MAX_STEP_SECONDS, Quota
 from rokstad.server.api.parameters import LatestParameters, RangeParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
@@ -47,41 +48,47 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
     router = APIRouter(prefix="/api/v1/drift", tags=["drift"])
     quota = Quota(MAX_CONCURRENT_QUERIES, "drift queries")
 
-    async def select_sensors(parameters: SelectionParameters) -> list[SensorInfo]:
-        catalog, selection = await delivery.get_catalog(), parameters.build_selection()
-        workers = delivery.query_workers
+    async def select_sensors(scope: DamScope, parameters: SelectionParameters) -> list[SensorInfo]:
+        selection = scope.restrict_selection(parameters.build_selection())
+        catalog, workers = await delivery.get_catalog(), delivery.query_workers
         return list(await workers.run_function(catalog.select_installations, selection))
 
     @router.get("", response_model=DepartureList)
-    async def list_departures(parameters: Annotated[LatestParameters, Query()]) -> Response:
+    async def list_departures(
+        parameters: Annotated[LatestParameters, Query()], scope: CallerScope
+    ) -> Response:
         """The sensors that depart from their expected values, alone or in a link-wide change."""
         with quota.reserve_units():
-            addresses = group_addresses(await select_sensors(parameters))
+            addresses = group_addresses(await select_sensors(scope, parameters))
             request = SurveyRequest(addresses, is_partial=parameters.partial)
             replies = await survey_owners(context, calls.DEPARTURES, request)
         departures = [view for link in sorted(replies) for view in replies[link]]
         return encode_json_response(DepartureList(departures, sorted(addresses.keys() - replies)))
 
     @router.get("/series", response_model=DriftSeries)
-    async def get_series(parameters: Annotated[SeriesParameters, Query()]) -> Response:
+    async def get_series(
+        parameters: Annotated[SeriesParameters, Query()], scope: CallerScope
+    ) -> Response:
         """One sensor's expected value and residual per `step`. They are estimates, not readings."""
         if len(parameters.sensor) != 1:
             raise InvalidInputError(f"sensor must be given once, got {len(parameters.sensor)}")
         start, end = parse_time_range(parameters.start, parameters.end)
         with quota.reserve_units():
-            if not (sensors := await select_sensors(parameters)):
+            if not (sensors := await select_sensors(scope, parameters)):
                 raise InvalidInputError(f"no sensor {parameters.sensor[0]!r} matches the selectors")
             series = await _query_series(
-                context, delivery, sensors[-1], start, end, parameters.step
+                context, delivery, scope, sensors[-1], start, end, parameters.step
             )
         return encode_json_response(series)
 
     @router.post("/acceptances", response_model=AcceptedList)
-    async def accept_departures(caller: Operator, body: AcceptanceBody) -> Response:
+    async def accept_departures(
+        caller: Operator, scope: CallerScope, body: AcceptanceBody
+    ) -> Response:
         """Accept the new behaviour of each `sensor`, or else each `link`'s link-wide change."""
         if not (body.sensor or body.link):
             raise InvalidInputError("sensor or link is required")
-        addresses, accepted = group_addresses(await select_sensors(body)), []
+        addresses, accepted = group_addresses(await select_sensors(scope, body)), []
         replies = await survey_owners(context, calls.DEPARTURES, SurveyRequest(addresses))
         for link in sorted(link for link, views in replies.items() if views):
             if (owner := context.owners.get(link)) is None:
@@ -106,6 +113,7 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
 async def _query_series(
     context: NodeContext,
     delivery: DeliveryService,
+    scope: DamScope,
     sensor: SensorInfo,
     start: int,
     end: int,
@@ -119,6 +127,10 @@ async def _query_series(
         if max(drift.reference.addresses) >= len(inventory):
             raise UnavailableError(f"this node's inventory of link {sensor.link!r} is outdated")
         sensors = [inventory[address] for address in drift.reference.addresses]
+        if not all(scope.includes_dam(each.dam) for each in sensors):
+            # The expected values would reveal the readings of another dam.
+            drift.reference = None
+    if drift.reference:
         plan = await delivery.plan_query(sensors, start, end, FixedGrid(step))
         if (point_count := plan.count_rows() // len(sensors)) > MAX_SERIES_POINTS:
             raise InvalidInputError(

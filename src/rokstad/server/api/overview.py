@@ -16,6 +16,7 @@ from rokstad.delivery.times import parse_time_range
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api.admission import Admission, Reservations
+from rokstad.server.api.dam_scope import CallerScope, DamScope
 from rokstad.server.api.parameters import GapParameters, LatestParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.calls import Call
@@ -46,20 +47,24 @@ def create_overview_router(
 
     @router.get("/sensors", response_model=views.SensorList)
     async def get_sensors(
-        parameters: Annotated[SelectionParameters, Query()], reservations: Reservations
+        parameters: Annotated[SelectionParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
     ) -> Response:
         """The inventory, with each sensor's mode, rate version and age."""
-        sensors = await admission.admit_query(reservations, parameters)
+        sensors = await admission.admit_query(reservations, scope, parameters)
         request = SurveyRequest(group_addresses(sensors), is_partial=True)
         build_body = partial(overview.build_sensor_list, max_age=context.configuration.max_age)
         return await answer_survey(calls.SENSORS, request, sensors, build_body)
 
     @router.get("/latest", response_model=views.LatestList)
     async def get_latest(
-        parameters: Annotated[LatestParameters, Query()], reservations: Reservations
+        parameters: Annotated[LatestParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
     ) -> Response:
         """Each sensor's newest verified reading, even while older ones are being backfilled."""
-        sensors = await admission.admit_query(reservations, parameters)
+        sensors = await admission.admit_query(reservations, scope, parameters)
         request = SurveyRequest(group_addresses(sensors), is_partial=parameters.partial)
         build_body = partial(
             overview.build_latest_list,
@@ -70,28 +75,32 @@ def create_overview_router(
 
     @router.get("/gaps", response_model=views.GapList)
     async def get_gaps(
-        parameters: Annotated[GapParameters, Query()], reservations: Reservations
+        parameters: Annotated[GapParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
     ) -> Response:
         """The undecoded and lost ranges before each sensor's newest reading or its retirement."""
         start, end = parse_time_range(parameters.start, parameters.end)
-        sensors = await admission.admit_query(reservations, parameters)
+        sensors = await admission.admit_query(reservations, scope, parameters)
         request = SurveyRequest(group_addresses(sensors), start, end, parameters.partial)
         return await answer_survey(calls.GAPS, request, sensors, overview.build_gap_list)
 
     @router.get("/links", response_model=views.LinkList)
-    async def get_links() -> Response:
+    async def get_links(scope: CallerScope) -> Response:
         """The placement and health of every link."""
         return encode_json_response(
-            views.LinkList((await _survey_cluster(context, delivery)).links)
+            views.LinkList((await _survey_cluster(context, delivery, scope)).links)
         )
 
     @router.get("/cluster", response_model=views.ClusterView)
-    async def get_cluster() -> Response:
+    async def get_cluster(scope: CallerScope) -> Response:
         """The nodes and links, as the answering node sees them."""
         health_request = NODE_HEALTH.gather_replies(
             context.transport, context.configuration.nodes, None, calls.SURVEY_TIMEOUT_SECONDS
         )
-        view, reports = await asyncio.gather(_survey_cluster(context, delivery), health_request)
+        view, reports = await asyncio.gather(
+            _survey_cluster(context, delivery, scope), health_request
+        )
         add_health(view, context.configuration, reports)
         return encode_json_response(view)
 
@@ -119,7 +128,9 @@ def create_probe_router(context: NodeContext) -> APIRouter:
     return router
 
 
-async def _survey_cluster(context: NodeContext, delivery: DeliveryService) -> views.ClusterView:
+async def _survey_cluster(
+    context: NodeContext, delivery: DeliveryService, scope: DamScope
+) -> views.ClusterView:
     reports: dict[str, NodeReport] = {}
 
     async def survey_node(node: str) -> None:
@@ -129,10 +140,24 @@ async def _survey_cluster(context: NodeContext, delivery: DeliveryService) -> vi
             )
 
     await asyncio.gather(*map(survey_node, context.configuration.nodes))
-    return await delivery.stream_workers.run_function(
+    view = await delivery.stream_workers.run_function(
         overview.build_cluster_view,
         context.name,
         context.configuration,
         dict(context.owners),
         reports,
     )
+    if scope.dams:
+        _restrict_view(view, scope)
+    return view
+
+
+def _restrict_view(view: views.ClusterView, scope: DamScope) -> None:
+    for link in view.links:
+        link.dams = list(filter(scope.includes_dam, link.dams))
+    view.links = [link for link in view.links if link.dams]
+    view.is_healthy = all(link.is_available for link in view.links)
+    visible = {link.link for link in view.links}
+    for node in view.nodes:
+        for links in node.owned_links, node.replica_links, node.recovering_links:
+            links[:] = [link for link in links if link in visible]

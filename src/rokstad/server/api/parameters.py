@@ -3,6 +3,8 @@
 An unknown parameter is refused: a misspelled selector would otherwise select the whole fleet.
 """
 
+from collections.abc import Callable
+from dataclasses import replace
 from typing import Annotated, Literal, Self, get_origin
 
 from fastapi.datastructures import QueryParams
@@ -115,12 +117,14 @@ class StreamParameters(SelectionParameters):
     format: Literal["ndjson", "arrow"] = "ndjson"
     column: _Columns = []
 
-    def build_cursor(self) -> Cursor:
+    def build_cursor(self, restrict: Callable[[Selection], Selection]) -> Cursor:
+        """`restrict` also applies to the selection of a cursor, which the client controls."""
         selection = self.build_selection()
         if self.cursor is None:
             start = LATEST if self.start == "latest" else parse_time_range(self.start, None)[0]
-            return Cursor(selection, start)
+            return Cursor(restrict(selection), start)
         cursor = decode_cursor(self.cursor)
-        if selection not in (Selection(), cursor.selection):
+        cursor = replace(cursor, selection=restrict(cursor.selection))
+        if selection != Selection() and restrict(selection) != cursor.selection:
             raise InvalidInputError("the selectors must be omitted or equal the cursor's")
         return cursor

@@ -10,10 +10,15 @@ from rokstad.delivery import formats
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.schemas import ROW_COUNT_HEADER, get_result_schema, get_stream_schema
+from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api.admission import Admission, Reservations
+from rokstad.server.api.dam_scope import (
+    CallerScope,
+    DamScope,
+)
 from rokstad.server.api.limits import MAX_PARQUET_ROWS
 from rokstad.server.api.parameters import ReadingParameters, StreamParameters
 from rokstad.server.api.responses import ChunkedResponse, prefetch_chunks
@@ -37,33 +42,37 @@ def create_readings_router(delivery: DeliveryService, admission: Admission) -> A
 
     @router.get("/readings", responses=_RESULT_RESPONSES)
     async def get_readings(
-        parameters: Annotated[ReadingParameters, Query()], reservations: Reservations
+        parameters: Annotated[ReadingParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
     ) -> Response:
         """A row per sensor and second, or with `step` per interval. It is complete, or it fails."""
-        return await _answer_query(delivery, admission, parameters, reservations)
+        return await _answer_query(delivery, admission, parameters, reservations, scope)
 
     @router.post("/readings", responses=_RESULT_RESPONSES)
     async def query_readings(
-        body: ReadingParameters, request: Request, reservations: Reservations
+        body: ReadingParameters, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
         """The same as GET, for selections that are too long for a URL."""
         parameters = body.merge_query(request.query_params)
-        return await _answer_query(delivery, admission, parameters, reservations)
+        return await _answer_query(delivery, admission, parameters, reservations, scope)
 
     @router.get("/stream", responses=_STREAM_RESPONSES)
     async def open_stream(
-        parameters: Annotated[StreamParameters, Query()], reservations: Reservations
+        parameters: Annotated[StreamParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
     ) -> Response:
         """Each sensor's readings in order with no gaps, and a checkpoint after every batch."""
-        return await _answer_stream(delivery, admission, parameters, reservations)
+        return await _answer_stream(delivery, admission, parameters, reservations, scope)
 
     @router.post("/stream", responses=_STREAM_RESPONSES)
     async def resume_stream(
-        body: StreamParameters, request: Request, reservations: Reservations
+        body: StreamParameters, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
         """The ordered stream after `cursor`, with no gap or repeat."""
         parameters = body.merge_query(request.query_params)
-        return await _answer_stream(delivery, admission, parameters, reservations)
+        return await _answer_stream(delivery, admission, parameters, reservations, scope)
 
     return router
 
@@ -73,14 +82,16 @@ async def _answer_query(
     admission: Admission,
     parameters: ReadingParameters,
     reservations: ExitStack,
+    scope: DamScope,
 ) -> Response:
     start, end = parse_time_range(parameters.start, parameters.end)
     last_row, grid = parameters.parse_last_row(), parameters.build_grid()
     schema = get_result_schema(grid, parameters.column)
-    sensors = await admission.admit_query(reservations, parameters)
+    sensors = await admission.admit_query(reservations, scope, parameters)
     plan = await delivery.plan_query(sensors, start, end, grid, schema, parameters.state)
     workers = delivery.query_workers
     if last_row is not None:
+        scope.restrict_selection(Selection(last_row[:1]))
         await workers.run_function(plan.skip_rows, await delivery.get_catalog(), *last_row)
     row_count = await workers.run_function(plan.count_rows)
     if parameters.format is formats.ResultFormat.PARQUET and row_count > MAX_PARQUET_ROWS:
@@ -128,10 +139,11 @@ async def _answer_stream(
     admission: Admission,
     parameters: StreamParameters,
     reservations: ExitStack,
+    scope: DamScope,
 ) -> Response:
     admission.admit_stream(reservations)
     schema = get_stream_schema(parameters.column)
-    batches = delivery.follow_stream(parameters.build_cursor(), schema)
+    batches = delivery.follow_stream(parameters.build_cursor(scope.restrict_selection), schema)
     # An invalid cursor or selection raises here, before the status line is sent.
     first_batch = await anext(batches)
     is_arrow = parameters.format == "arrow"

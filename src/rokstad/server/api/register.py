@@ -14,6 +14,7 @@ from rokstad.server import installations
 from rokstad.server.api.admission import Admission, Reservations
 from rokstad.server.api.authentication import Operator
 from rokstad.server.api.bodies import JsonBody
+from rokstad.server.api.dam_scope import CallerScope
 from rokstad.server.api.limits import MAX_EDITED_SENSORS
 from rokstad.server.api.parameters import SelectionParameters
 from rokstad.server.api.responses import encode_json_response
@@ -49,20 +50,23 @@ def create_register_router(
 
     @router.get("/installations", response_model=InstallationList)
     async def list_installations(
-        parameters: Annotated[SelectionParameters, Query()], reservations: Reservations
+        parameters: Annotated[SelectionParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
     ) -> Response:
         """Each sensor's installations, with the log of their changes."""
-        sensors = await admission.admit_query(reservations, parameters)
+        sensors = await admission.admit_query(reservations, scope, parameters)
         return await delivery.query_workers.run_function(
             lambda: encode_json_response(build_installation_list(sensors))
         )
 
     @router.patch("/sensors", response_model=InstallationList, openapi_extra=_EDIT_BODY.openapi)
     async def update_sensors(
-        caller: Operator, request: Request, reservations: Reservations
+        caller: Operator, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
         """Correct the unit, description, valid range or attributes of sensors."""
         edit = await _EDIT_BODY.read_value(request)
+        scope.require_sensors(edit.sensor)
         values = {name: getattr(edit, name) for name in EditableFields.__struct_fields__}
         await context.update_configuration(
             partial(
@@ -72,7 +76,9 @@ def create_register_router(
                 author=Author(caller.name, int(time.time()), edit.reason),
             )
         )
-        return await list_installations(SelectionParameters(sensor=edit.sensor), reservations)
+        return await list_installations(
+            SelectionParameters(sensor=edit.sensor), reservations, scope
+        )
 
     @router.post(
         "/installations/abandonments",
@@ -80,11 +86,13 @@ def create_register_router(
         openapi_extra=_ABANDONMENT_BODY.openapi,
     )
     async def abandon_backlogs(
-        caller: Operator, request: Request, reservations: Reservations
+        caller: Operator, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
         """Make the seconds `lost` that ended installations have not delivered, and list those."""
         body = await _ABANDONMENT_BODY.read_value(request)
-        sensors = await admission.admit_query(reservations, SelectionParameters(sensor=body.sensor))
+        sensors = await admission.admit_query(
+            reservations, scope, SelectionParameters(sensor=body.sensor)
+        )
         author = Author(caller.name, int(time.time()), body.reason)
         abandoned = await installations.abandon_backlogs(context, sensors, author)
         return encode_json_response(build_installation_list(abandoned))

@@ -26,6 +26,7 @@ from rokstad.report.readings import Aggregate, SpanReadings
 from rokstad.server.alarms.directory import AlarmDirectory, ListAlarms
 from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.api.authentication import Viewer
+from rokstad.server.api.dam_scope import CallerScope
 from rokstad.server.api.limits import Quota
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
@@ -70,10 +71,11 @@ def create_report_router(
 
     @router.get("/report", response_class=HTMLResponse)
     async def get_report(
-        caller: Viewer, parameters: Annotated[ReportParameters, Query()]
+        caller: Viewer, scope: CallerScope, parameters: Annotated[ReportParameters, Query()]
     ) -> HTMLResponse:
         """A dam's report for a period, as self-contained HTML. It is complete, or it fails."""
-        period, selection = parameters.parse_period(), Selection(dams=(parameters.dam,))
+        period = parameters.parse_period()
+        selection = scope.restrict_selection(Selection(dams=(parameters.dam,)))
         with quota.reserve_units():
             sensors = (await delivery.get_catalog()).select_installations(selection)
             # Read before the log, so that the log has every change that led to them.

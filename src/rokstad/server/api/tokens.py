@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 import structlog
@@ -17,13 +17,16 @@ from rokstad.cluster.configuration import (
     hash_token,
 )
 from rokstad.cluster.token_commands import CreateToken, RevokeToken
+from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime, parse_time
 from rokstad.errors import InvalidInputError
 from rokstad.server.api.authentication import Admin
 from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.context import NodeContext
+from rokstad.server.delivery.service import DeliveryService
 
+MAX_TOKEN_DAMS = 1000
 # Longer than the coordinator needs to find out that a node does not respond.
 _CONFIRMATION_TIMEOUT_SECONDS = 10.0
 _POLL_SECONDS = 0.1
@@ -35,13 +38,15 @@ class TokenRequest(msgspec.Struct, forbid_unknown_fields=True):
     name: Name
     role: Literal["viewer", "operator", "admin"] = "viewer"
     expires_at: str | None = None
+    # An empty list is refused, because it would mean all dams.
+    dams: Annotated[list[str], msgspec.Meta(min_length=1, max_length=MAX_TOKEN_DAMS)] | None = None
 
 
 _TOKEN_BODY = JsonBody[TokenRequest](TokenRequest)
 _logger = structlog.get_logger()
 
 
-def create_token_router(context: NodeContext) -> APIRouter:
+def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIRouter:
     """Return the routes of /tokens."""
     router = APIRouter(prefix="/api/v1/tokens", tags=["tokens"])
 
@@ -79,6 +84,7 @@ def create_token_router(context: NodeContext) -> APIRouter:
         """Create a token. Only this response contains its secret."""
         body = await _TOKEN_BODY.read_value(request)
         secret, token = generate_token_secret(), _build_token(body, caller)
+        (await delivery.get_catalog()).select_installations(Selection(dams=token.dams))
         await context.update_configuration(CreateToken(hash_token(secret), token).apply_to)
         _logger.info("token_created", user=caller.name, name=token.name, role=token.role)
         content = _describe_token(token) | {"token": secret}
@@ -103,7 +109,10 @@ def create_token_router(context: NodeContext) -> APIRouter:
 
 def _build_token(body: TokenRequest, caller: Token) -> Token:
     expires_at = None if body.expires_at is None else parse_time("expires_at", body.expires_at)
-    token = Token(body.name, Role(body.role), int(time.time()), caller.name, expires_at)
+    dams = tuple(sorted(set(body.dams or ())))
+    token = Token(body.name, Role(body.role), int(time.time()), caller.name, expires_at, dams)
+    if dams and token.role is Role.ADMIN:
+        raise InvalidInputError("dams must be omitted for the role admin, which manages all tokens")
     if token.is_expired(token.created_at):
         raise InvalidInputError(f"expires_at must be in the future, got {body.expires_at!r}")
     return token
@@ -128,6 +137,7 @@ def _describe_token(token: Token) -> dict[str, object]:
         "name": token.name,
         "role": token.role,
         "created_at": convert_to_datetime(token.created_at),
+        "dams": token.dams or None,
         "created_by": token.created_by or None,
         "expires_at": convert_optional_second(token.expires_at),
     }

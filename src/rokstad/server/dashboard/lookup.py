@@ -2,13 +2,13 @@
 
 import heapq
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from itertools import chain
 from typing import Literal
 
 from rokstad.cluster.configuration import Inventory
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, group_by_link
 
 # The number of matches that a search returns by default.
 DEFAULT_MATCH_COUNT = 20
@@ -36,9 +36,12 @@ class SearchResult:
 
 
 def search_inventory(
-    inventory: Inventory, text: str, limit: int, *, sensors_only: bool
+    inventory: Inventory, text: str, limit: int, *, sensors_only: bool, dams: Collection[str] = ()
 ) -> SearchResult:
     """Find the entries that contain every word of `text`, ignoring case. Exact ids come first."""
+    if dams:
+        sensors = chain.from_iterable(inventory.values())
+        inventory = dict(group_by_link(sensor for sensor in sensors if sensor.dam in dams))
     text = text.casefold()
     matches = [
         match

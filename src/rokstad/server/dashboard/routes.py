@@ -10,7 +10,9 @@ from fastapi import APIRouter, HTTPException, Query, Request, Response, status
 from fastapi.responses import FileResponse, HTMLResponse, RedirectResponse
 
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.times import convert_optional_second
 from rokstad.server.api.authentication import SIGN_IN_PATH, Viewer
+from rokstad.server.api.dam_scope import NO_DAM_DATA, CallerScope
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.api.session_cookies import SessionCookies
 from rokstad.server.context import NodeContext
@@ -84,11 +86,11 @@ def create_page_router(context: NodeContext) -> APIRouter:
         SessionCookies.encrypt_secret(secret).set_cookies(response)
         return response
 
-    @router.get("/")
+    @router.get("/", dependencies=[NO_DAM_DATA])
     async def get_index_page() -> Response:
         return FileResponse(files["index.html"], headers=_create_headers(_list_node_urls(context)))
 
-    @router.get("/dashboard/{name:path}")
+    @router.get("/dashboard/{name:path}", dependencies=[NO_DAM_DATA])
     async def get_static_file(name: str) -> Response:
         if name not in files:
             raise HTTPException(status.HTTP_404_NOT_FOUND)
@@ -103,14 +105,21 @@ def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> API
     router = APIRouter(prefix="/api/v1", tags=["dashboard"])
     tickets = SessionTickets(context.radio_key)
 
-    @router.get("/session")
-    async def get_session(caller: Viewer, request: Request) -> dict[str, str]:
-        """The name and role of the caller's token, and a ticket that moves a browser's session."""
+    @router.get("/session", dependencies=[NO_DAM_DATA])
+    async def get_session(caller: Viewer, request: Request) -> dict[str, object]:
+        """The caller's token without its secret, and a ticket that moves a browser's session."""
         ticket = tickets.issue_ticket(SessionCookies.read_cookies(request.cookies).encrypted_token)
-        return {"name": caller.name, "role": caller.role, "ticket": ticket}
+        return {
+            "name": caller.name,
+            "role": caller.role,
+            "dams": caller.dams or None,
+            "expires_at": convert_optional_second(caller.expires_at),
+            "ticket": ticket,
+        }
 
     @router.get("/search")
     async def search_text(
+        scope: CallerScope,
         text: Annotated[str, Query(min_length=1, max_length=200)],
         limit: Annotated[int, Query(ge=1, le=MAX_MATCH_COUNT)] = DEFAULT_MATCH_COUNT,
         sensors_only: bool = False,
@@ -118,15 +127,17 @@ def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> API
         """The first `limit` dams, links and sensors that match every word of `text`."""
         catalog = await delivery.get_catalog()
         result = await delivery.query_workers.run_function(
-            lambda: search_inventory(catalog.links, text, limit, sensors_only=sensors_only)
+            lambda: search_inventory(
+                catalog.links, text, limit, sensors_only=sensors_only, dams=scope.dams
+            )
         )
         return encode_json_response(result)
 
     @router.get("/neighbours")
-    async def get_neighbours(sensor: str) -> dict[str, list[str]]:
+    async def get_neighbours(sensor: str, scope: CallerScope) -> dict[str, list[str]]:
         """The ids of the four nearest sensors of the same dam, kind and unit."""
         catalog = await delivery.get_catalog()
-        origin = catalog.select_installations(Selection((sensor,)))[-1]
+        origin = catalog.select_installations(scope.restrict_selection(Selection((sensor,))))[-1]
         nearest = await delivery.query_workers.run_function(find_neighbours, catalog.links, origin)
         return {"neighbours": [neighbour.sensor_id for neighbour in nearest]}
 

@@ -1,0 +1,226 @@
+"""Tokens that expire or are limited to a dam. Each name of the other dam contains "hidden"."""
+
+import asyncio
+import contextlib
+import json
+from unittest.mock import AsyncMock, MagicMock
+
+import httpx
+import pytest
+from fastapi import APIRouter
+
+from rokstad.cluster.configuration import Role, Token
+from rokstad.delivery.cursor import Cursor, encode_cursor
+from rokstad.delivery.selection import Selection
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import SeriesStart
+from rokstad.server.admin.creation import create_cluster
+from rokstad.server.admin.local_cluster import find_base_port
+from rokstad.server.api.app import create_app
+from rokstad.server.api.dam_scope import NO_DAM_DATA, CallerScope
+from rokstad.storage.store import Store
+from tests.monitoring.test_administration import invoke_command
+from tests.support.cluster import ProcessCluster
+from tests.support.delivery import create_block
+from tests.support.preloaded import START, create_http_client
+
+SENSORS = [
+    SensorInfo("own-a", "own", "shared", "strain", address=0),
+    SensorInfo("hidden-a", "hidden", "shared", "strain", address=1),
+    SensorInfo("hidden-b", "hidden", "hidden-link", "strain", address=0),
+]
+RANGE = {"start": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:01Z"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("token_limits") / "cluster"
+    create_cluster(directory, SENSORS, base_port=find_base_port(1), node_count=1)
+    with ProcessCluster(directory) as cluster:
+        with contextlib.closing(Store(cluster.get_data_directory("node-00") / "store")) as store:
+            for sensor in SENSORS:
+                block = create_block(sensor.address, START, [7.0] * 10)
+                store.write({sensor.link: [SeriesStart(sensor.address, START), block]})
+        cluster.start_nodes("node-00")
+        cluster.wait_until_healthy()
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def admin(cluster):
+    """A client without limits, which has given each sensor a rule, an alarm and a note."""
+    with create_http_client(cluster) as http:
+        for name in (sensor.sensor_id for sensor in SENSORS):
+            invoke_command(cluster, f"alarm rule set {name} --sensor {name} --high 1")
+            note = {"type": "note", "sensor": name, "text": name} | RANGE
+            http.post("/api/v1/annotations", json=note).raise_for_status()
+        for name in "hidden-a", "hidden-b":
+            invoke_command(cluster, f"alarm rule set moved --type drift --sensor {name}")
+        cluster.wait_until(lambda: index_alarms(http).keys() >= {"own-a", "hidden-a", "hidden-b"})
+        cluster.wait_until(lambda: "rule_changed" in http.get("/api/v1/alarms/events").text)
+        yield http
+
+
+@pytest.fixture(scope="module")
+def limited(cluster, admin):
+    secret = invoke_command(cluster, "token create kari --role operator --dam own")
+    with create_http_client(cluster) as http:
+        http.headers["Authorization"] = f"Bearer {secret}"
+        yield http
+
+
+def index_alarms(http):
+    return {each["sensor_id"]: each for each in http.get("/api/v1/alarms").json()["alarms"]}
+
+
+def read_stream(http, **body):
+    """Return the text of a stream up to its second checkpoint after a reading."""
+    with http.stream("POST", "/api/v1/stream", json=body) as response:
+        text = ""
+        for line in response.raise_for_status().iter_lines():
+            text += line + "\n"
+            if text.partition('"value"')[2].count('"cursor"') == 2:
+                return text
+
+
+def test_no_readable_route_reveals_another_dam(admin, limited):
+    variants = [
+        {},
+        {"text": "-a"},
+        {"sensor": "own-a"},
+        {"sensor": "own-a"} | RANGE,
+        {"dam": "own"} | RANGE,
+    ]
+    filtered_paths = set()
+    for path, methods in admin.get("/openapi.json").json()["paths"].items():
+        for parameters in variants if "get" in methods and path != "/api/v1/stream" else ():
+            response = limited.get(path, params=parameters)
+            assert "hidden" not in response.text and not response.is_server_error, path
+            if response.is_success and "hidden" in admin.get(path, params=parameters).text:
+                filtered_paths.add(path.removeprefix("/api/v1"))
+    assert filtered_paths >= {
+        *("/readings", "/sensors", "/latest", "/links", "/cluster", "/installations", "/search"),
+        *("/annotations", "/alarms", "/alarms/events", "/alarms/rules", "/metrics"),
+    }
+    assert all(limited.get(path).is_success for path in ("/", "/dashboard/main.js"))
+    assert limited.get("/api/v1/session").json()["dams"] == ["own"]
+
+
+@pytest.mark.parametrize(
+    "selector",
+    [{"sensor": "hidden-a"}, {"sensor": "unknown"}, {"link": "hidden-link"}, {"dam": "hidden"}],
+)
+def test_selector_of_another_dam_is_refused_on_every_route(limited, selector):
+    statuses = {}
+    for path, methods in limited.get("/openapi.json").json()["paths"].items():
+        names = {each["name"] for each in methods.get("get", {}).get("parameters", ())}
+        if names >= selector.keys():
+            parameters = selector | {name: RANGE[name] for name in names & RANGE.keys()}
+            with limited.stream("GET", path, params=parameters) as response:
+                statuses[path] = response.status_code
+    statuses["acceptances"] = limited.post(
+        "/api/v1/drift/acceptances",
+        json={"link": ["shared"]} | {name: [value] for name, value in selector.items()},
+    ).status_code
+    assert statuses == dict.fromkeys(statuses, 403) and len(statuses) > 5
+
+
+def test_stream_and_cursor_deliver_only_the_own_dam(admin, limited):
+    assert "hidden-a" in read_stream(admin, link=["shared"])
+    selections = Selection(), Selection(links=("shared",)), Selection(origin_link="shared")
+    for body in {}, *({"cursor": encode_cursor(Cursor(each))} for each in selections):
+        text = read_stream(limited, **body)
+        assert text.count("own-a") == 10 and "hidden" not in text
+    cursor = json.loads(text.splitlines()[-1])["cursor"]
+    with limited.stream("POST", "/api/v1/stream", json={"cursor": cursor}) as response:
+        assert response.is_success
+    body = {"cursor": encode_cursor(Cursor(Selection(dams=("hidden",))))}
+    assert limited.post("/api/v1/stream", json=body).status_code == 403
+
+
+@pytest.mark.parametrize("sensor", ["own-a", "hidden-a"])
+def test_operator_changes_only_the_own_dam(admin, limited, sensor):
+    alarm = {"ids": [index_alarms(admin)[sensor]["id"]]}
+    note = admin.get("/api/v1/annotations", params={"sensor": sensor}).json()["annotations"][0]
+    rule = {"type": "no_data", "name": "added", "sensor": sensor}
+    for method, path, body in [
+        ("POST", "alarms/acknowledgements", alarm),
+        ("POST", "alarms/shelves", alarm | {"duration_seconds": 60}),
+        ("POST", "alarms/rules/preview", {"put": [rule]}),
+        ("POST", "alarms/rules", rule),
+        ("PATCH", "alarms/rules", [{"type": "drift", "name": sensor, "dam": "own"}]),
+        ("DELETE", f"alarms/rules/{sensor}", None),
+        ("POST", "annotations", {"type": "flag", "sensor": sensor, "text": "x"} | RANGE),
+        ("DELETE", f"annotations/{note['id']}", None),
+        ("PATCH", "sensors", {"sensor": [sensor], "unit": "mm"}),
+        ("POST", "installations/abandonments", {"sensor": [sensor]}),
+        ("POST", "readings", {"sensor": [sensor]}),
+    ]:
+        response = limited.request(method, f"/api/v1/{path}", json=body)
+        assert response.is_success if sensor == "own-a" else "dams" in response.json()["detail"], (
+            path
+        )
+    assert index_alarms(admin)["hidden-a"]["acknowledged_by"] is None
+
+
+@pytest.mark.parametrize("selector", [{}, {"kind": "strain"}, {"link": "shared"}])
+def test_rule_that_could_cover_another_dam_is_refused(limited, selector):
+    rule = {"type": "limit", "name": "broad", "high": 9} | selector
+    assert limited.post("/api/v1/alarms/rules", json=rule).status_code == 403
+
+
+@pytest.mark.parametrize(("dams", "expected"), [((), [200] * 3), (("own",), [403, 200, 200])])
+def test_new_route_is_closed_until_it_declares_how_it_filters(dams, expected):
+    async def get_dams(scope: CallerScope):
+        return scope.dams
+
+    router, context = APIRouter(), MagicMock()
+    router.get("/undeclared")(lambda: "data")
+    router.get("/neutral", dependencies=[NO_DAM_DATA])(lambda: "data")
+    router.get("/filtered")(get_dams)
+    context.find_valid_token.return_value = Token("kari", Role.VIEWER, dams=dams)
+    app = create_app(context, MagicMock(get_catalog=AsyncMock()), [router])
+
+    async def get_statuses():
+        options = {"base_url": "https://node.test", "headers": {"Authorization": "Bearer secret"}}
+        async with httpx.AsyncClient(transport=httpx.ASGITransport(app), **options) as http:
+            return [(await http.get(route.path)).status_code for route in router.routes]
+
+    assert asyncio.run(get_statuses()) == expected
+
+
+def test_expiry_ends_a_stream_and_is_listed(cluster, admin):
+    secret = invoke_command(cluster, "token create brief --expires 5s")
+    headers = {"Authorization": f"Bearer {secret}"}
+    with admin.stream("GET", "/api/v1/stream", headers=headers) as response:
+        assert response.is_success
+        with pytest.raises(httpx.TransportError):
+            response.read()
+    assert admin.get("/api/v1/latest", headers=headers).status_code == 401
+    assert "expired" in invoke_command(cluster, "token list")
+    invoke_command(cluster, "token create brief --role admin --expires 2999-01-01T00:00:00Z")
+    with pytest.raises(InvalidInputError, match="last admin token that does not expire"):
+        invoke_command(cluster, "token revoke admin")
+    assert admin.delete("/api/v1/tokens/brief").status_code == 204
+    events = json.loads(invoke_command(cluster, "token log --json"))["events"][:3]
+    assert [(event["type"], event["user"], event["token"]["role"]) for event in events] == [
+        ("revoked", "admin", "admin"),
+        ("created", "admin", "admin"),
+        ("created", "admin", "viewer"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"dams": []}, "dams"),
+        ({"dams": ["unknown"]}, "dam 'unknown'"),
+        ({"dams": ["own"], "role": "admin"}, "dams must be omitted"),
+        ({"expires_at": "2020-01-01T00:00:00Z"}, "must be in the future"),
+        ({"expires_at": "soon"}, "RFC 3339"),
+    ],
+)
+def test_invalid_limit_is_refused(admin, fields, message):
+    response = admin.post("/api/v1/tokens", json={"name": "other"} | fields)
+    assert response.status_code == 400 and message in response.json()["detail"]
