@@ -5,6 +5,7 @@ import signal
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from rokstad.cluster.configuration import Role, Token
 from rokstad.cluster.node_commands import ChangeSettings
@@ -53,7 +54,15 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
         with pytest.raises(UnavailableError, match="may hold a newer configuration"):
             change_configuration(cluster, ChangeSettings(retention_days=1), timeout_seconds=2)
 
+        # The operator was told that this could happen. A's return completes the revocation.
+        (revocation,) = cluster.read_configuration(A).incomplete_revocations
+        assert B in revocation.unconfirmed_nodes
         cluster.start_nodes(A)
+        cluster.wait_until(lambda: not cluster.read_configuration(A).incomplete_revocations)
+        generation, updated_at_ns = cluster.read_configuration(A).version
+        confirmed = replace(
+            confirmed, generation=generation, updated_at_ns=updated_at_ns, incomplete_revocations=()
+        )
         cluster.wait_until(lambda: get_etcd_generation(cluster) == confirmed.generation)
         for name in NODES:
             cluster.wait_until(lambda name=name: cluster.read_configuration(name) == confirmed)
