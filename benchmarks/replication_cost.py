@@ -52,7 +52,7 @@ class BlockGenerator:
         records, self._metadata = self._metadata, []
         for address in range(second % BLOCK_SECONDS, SENSOR_COUNT, BLOCK_SECONDS):
             records.append(Block(address, second - BLOCK_SECONDS, second, PAYLOAD))
-        return Step(records, PACKET if can_transmit else None, [])
+        return Step(records, [PACKET] * can_transmit)
 
     def confirm_records(self, _records):
         pass

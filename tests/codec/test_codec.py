@@ -21,9 +21,10 @@ from rokstad.codec.quantizer import (
     reconstruct_values,
 )
 from rokstad.codec.search import Search
-from rokstad.codec.self_contained import decode_block, encode_block, get_max_code_size
+from rokstad.codec.self_contained import decode_block, encode_block
 from rokstad.prediction.group import Group
 from rokstad.prediction.readings import Readings
+from rokstad.protocol.bodies import get_max_body_size
 from tests.support.strategies import seeded, symbol_lists
 
 
@@ -78,7 +79,7 @@ def test_self_contained_code_fits_its_buffer_at_every_scale(length):
         symbols = rng.integers(-(2**exponent), 2**exponent, length)
         symbols[0] = rng.integers(2**30)
         code = encode_block(symbols)
-        assert len(code) < get_max_code_size(length)
+        assert len(code) < get_max_body_size(length)
         assert (decode_block(code, length) == symbols).all()
 
 

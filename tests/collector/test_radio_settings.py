@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from rokstad.simulation.radio import Radio
+from rokstad.protocol import uplink
+from rokstad.protocol.link import MICROSECONDS
 from rokstad.simulation.scenario import RadioSettings
 from tests.support.link import LinkRun, create_values
 
@@ -36,15 +37,15 @@ def test_radio_faults_lose_no_reading(options):
     ],
 )  # fmt: skip
 def test_schedule_fits_the_budget_without_collisions(
-    monkeypatch, bytes_per_second, overhead, max_age, sensor_count
+    bytes_per_second, overhead, max_age, sensor_count
 ):
-    # The radio must not hide an excess by dropping it.
-    monkeypatch.setattr(Radio, "count_affordable", lambda _, packets: len(packets))
     radio = RadioSettings(bytes_per_second, overhead)
     values = create_values(sensor_count, max(200, 4 * max_age))
     run = LinkRun(values, radio=radio, max_age=max_age).run_to_completion()
+    # The radio must not have hidden an excess by dropping it.
+    assert not run.field.radio.counters["over_budget_packets"]
     starts = np.array([time_us for time_us, _, _ in run.packets])
-    durations = [run.collector.state.airtime.get_duration(len(data)) for _, _, data in run.packets]
+    durations = [run.airtime.get_duration(len(data)) for _, _, data in run.packets]
     assert (np.diff(starts) >= durations[:-1]).all()
     if bytes_per_second >= 250:
         assert np.percentile(run.ages, 99, axis=0).max() <= 2 * max_age
@@ -80,15 +81,63 @@ def test_overload_only_increases_age():
     assert run.get_bits_per_reading(1450, 1700) < 1.3 * run.get_bits_per_reading(180, 300)
 
 
-def test_corrupted_body_size_does_not_stall_its_block():
+def test_corrupted_body_size_does_not_stall_its_block(monkeypatch):
     values = np.random.default_rng(1).normal(0, 1e6, (100, 1))
     run = LinkRun(values, radio=RadioSettings(64, loss=0.0))
-    decoder = run.collector.state.decoder
-    start_reception = decoder.start_reception
+    decode_message = uplink.decode_message
 
-    def inflate_body_size(request, *arguments):
-        start_reception(request, *arguments)
-        request.reception.body_size += 100 * (request.reception.lanes is None)
+    def inflate_body_size(*arguments):
+        message = decode_message(*arguments)
+        return message._replace(body_size=message.body_size + 100)
 
-    decoder.start_reception = inflate_body_size
+    monkeypatch.setattr(uplink, "decode_message", inflate_body_size)
     assert run.run_to_completion().ages.max() < 120
+
+
+HARDWARE = {
+    "packet_overhead_bytes": 8, "guard_ms": 3, "sensor_delay_ms": 50, "timestamp_jitter_ms": 1,
+    "max_packet_bytes": 64, "downlink_duty_cycle": 0.1,
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("offset_ms", [0, 0.6, 7, 40])
+@pytest.mark.parametrize("options", [{}, HARDWARE], ids=["ideal", "hardware"])
+def test_timestamp_offset_is_calibrated(offset_ms, options):
+    radio = RadioSettings(timestamp_offset_ms=offset_ms, **options)
+    run = LinkRun(create_values(30, 400), radio=radio).run_to_completion()
+    assert np.percentile(run.ages[60:], 99) <= 62
+    assert run.counters["unscheduled_packets"] <= 10
+    assert not run.field.radio.counters["collisions"]
+    assert max(len(payload) for _, _, payload in run.packets) <= radio.max_packet_bytes
+
+
+def test_no_packet_starts_within_the_sensor_delay_of_a_beacon():
+    radio = RadioSettings(loss=0.0, sensor_delay_ms=200)
+    run, ready_us = LinkRun(create_values(100, 300), radio=radio).run_to_completion(), 0
+    for time_us, direction, payload in run.packets:
+        if direction == "down":
+            ready_us = time_us + run.airtime.get_duration(len(payload)) + 200_000
+        else:
+            assert time_us >= ready_us
+
+
+def test_beacons_keep_to_the_duty_cycle_in_every_hour():
+    radio = RadioSettings(loss=0.3, packet_overhead_bytes=8, downlink_duty_cycle=0.005)
+    run = LinkRun(create_values(10, 4000), radio=radio).run_to_completion(10_000)
+    beacons = [packet for packet in run.packets if packet[1] == "down"]
+    times_us = np.array([time_us for time_us, _, _ in beacons])
+    totals_us = np.cumsum([0, *(run.airtime.get_duration(len(data)) for _, _, data in beacons)])
+    hourly_us = (
+        totals_us[np.searchsorted(times_us, times_us + 3600 * MICROSECONDS)] - totals_us[:-1]
+    )
+    assert 0.8 < hourly_us.max() / (0.005 * 3600 * MICROSECONDS) <= 1
+
+
+@pytest.mark.parametrize("interval_seconds", [2, 60, 900])
+def test_slow_sensors_deliver_their_samples_on_time(interval_seconds):
+    values = create_values(40, 1000)
+    values[(np.arange(1000)[:, None] + 23 * np.arange(40)) % interval_seconds > 0] = np.nan
+    run = LinkRun(values, sensor_fields={"interval_seconds": interval_seconds}).run_to_completion()
+    assert np.percentile(run.ages, 99) <= 60
+    if interval_seconds >= 60:
+        assert run.counters["self_contained_bytes"] <= 8 * run.counters["self_contained_packets"]

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from rokstad.collector import ingest
-from rokstad.protocol import uplink
+from rokstad.collector.events import ReportVerified
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
-from rokstad.protocol.records import RateRecord
+from rokstad.protocol.reports import SeriesReport
+from rokstad.sensor.answers import AnswerEncoder
 from rokstad.simulation.scenario import RadioSettings
-from tests.support.link import EPOCH, LinkRun, create_values
+from tests.support.link import EPOCH, START, LinkRun, create_values
 
 NEXT_EPOCH = Epoch(2, 7)
 
@@ -22,25 +22,24 @@ def run():
 
 
 def get_stable_address(run):
-    entries = run.collector.state.table.entries
+    entries = run.collector.rate_controller.table.entries
     return next(
         index for index, item in enumerate(entries) if item.active.coding and not item.pending
     )
 
 
-def propose_rate(run, address, coding, slot_offset):
-    record = run.collector.state.table.propose_rate(address, coding, slot_offset)
-    run.collector.state.records.append(record)
+def propose_rate(run, address, coding):
+    record = run.collector.rate_controller.table.propose_rate(address, coding)
+    run.collector.rate_controller._publish_record(record)
     return record.pending
 
 
-@pytest.mark.parametrize("slot_shift", [0, 100], ids=["same_slot", "former_slot"])
-def test_stale_version_is_refused_and_counted(run, monkeypatch, slot_shift):
-    monkeypatch.setattr(run.collector.state.controller, "review_rate", lambda *_, **__: None)
+def test_stale_version_is_refused_and_counted(run, monkeypatch):
+    monkeypatch.setattr(run.collector.rate_controller, "review_rates", lambda *_, **__: None)
     address = get_stable_address(run)
     sensor = run.field.devices[address].sensor
     old_rate = sensor.settings.rate
-    new_rate = propose_rate(run, address, old_rate.coding, old_rate.slot_offset + slot_shift)
+    new_rate = propose_rate(run, address, old_rate.coding)
     assert run.run_until(530).summary.rates[address].active == new_rate
     sensor.settings = replace(sensor.settings, rate=old_rate)
     assert run.run_until(588).counters["stale_version_packets"] == 1
@@ -52,7 +51,7 @@ def test_stale_table_with_a_matching_version_bit_is_corrected(run):
     address = get_stable_address(run)
     rate = run.get_sensor_rates()[address]
     stale = replace(rate, version=RateVersion(Epoch(1, 1), rate.version.counter))
-    run.summary.rates[address] = RateRecord(address, (1, 0), stale, None)
+    run.summary.rates[address] = replace(run.summary.rates[address], revision=(1, 0), active=stale)
     run.start_collector(NEXT_EPOCH)
     assert run.run_until(900).counters["wrong_candidates"]
     record = run.summary.rates[address]
@@ -110,31 +109,31 @@ def test_steady_sensors_cause_no_command_loop():
 def test_command_is_repeated_after_a_long_absence(run):
     address = get_stable_address(run)
     run.field.devices[address].reboot(run.start + 650)
-    rate = propose_rate(run, address, Coding(Mode.SELF_CONTAINED, 60, 40), 100)
+    rate = propose_rate(run, address, Coding(Mode.SELF_CONTAINED, 0, 40))
     assert run.run_until(950).get_sensor_rates()[address].version >= rate.version
 
 
-def test_status_that_precedes_a_command_keeps_the_change_pending(run):
+def test_report_that_precedes_a_command_keeps_the_change_pending(run):
     address = get_stable_address(run)
-    status = uplink.Status(run.start, run.start, run.get_sensor_rates()[address])
-    rate = propose_rate(run, address, Coding(Mode.SELF_CONTAINED, 60, 40), 100)
-    ingest.ingest_status(run.run_until(401).collector.state, address, status)
-    assert run.collector.state.table.entries[address].pending == rate
+    report = ReportVerified(address, run.get_sensor_rates()[address])
+    rate = propose_rate(run, address, Coding(Mode.SELF_CONTAINED, 0, 40))
+    run.run_until(401).collector.rate_controller.handle_event(report)
+    assert run.collector.rate_controller.table.entries[address].pending == rate
 
 
 @pytest.mark.parametrize(
-    "body",
+    "report",
     [
-        b"\x01",
-        uplink.encode_status(
-            uplink.Status(0, 0, Rate(RateVersion(EPOCH, 1), Coding(Mode.SELF_CONTAINED, 2**33, 40)))
-        ),
-        uplink.encode_status(uplink.Status(0, 2**34, Rate(RateVersion(EPOCH, 1)))),
+        Rate(RateVersion(EPOCH, 1), Coding(Mode.SELF_CONTAINED, 0, 8)),
+        Rate(RateVersion(EPOCH, 1), Coding(Mode.SYNDROME, 0, 40, 0, 7, 2**20)),
+        SeriesReport(1, START + 5000, START + 5000),
     ],
-    ids=["truncated", "oversized_slot", "oldest_second_in_the_future"],
+    ids=["short_tag", "oversized_offset", "oldest_second_in_the_future"],
 )
-def test_authentic_but_invalid_status_is_refused(run, monkeypatch, body):
-    monkeypatch.setattr(uplink, "encode_status", lambda _: body)
+def test_authentic_but_invalid_report_is_refused(run, monkeypatch, report):
+    monkeypatch.setattr(AnswerEncoder, "_create_report", lambda *_: report)
+    if isinstance(report, SeriesReport):
+        run.summary.rates.clear()
     rates = copy.copy(run.summary.rates)
     run.start_collector(NEXT_EPOCH, is_rate_table_complete=False)
     assert run.run_until(470).counters["malformed_packets"]
@@ -142,7 +141,7 @@ def test_authentic_but_invalid_status_is_refused(run, monkeypatch, body):
 
 
 @pytest.mark.parametrize("is_table_stale", [False, True])
-def test_packets_under_an_incomplete_table_wait_for_the_status(is_table_stale):
+def test_packets_under_an_incomplete_table_wait_for_the_report(is_table_stale):
     run = LinkRun(create_values(60, 600), radio=RadioSettings(loss=0.0)).run_until(400)
     for address, record in run.summary.rates.items() if is_table_stale else ():
         version = RateVersion(Epoch(1, 1), record.active.version.counter)
@@ -151,5 +150,6 @@ def test_packets_under_an_incomplete_table_wait_for_the_status(is_table_stale):
     arrivals = [packet for _ in range(50) for packet in run.field.run_second()]
     assert not run.collector.advance(run.field.second, arrivals, can_transmit=False).records
     assert (run.run_until(480).ages[:400] > 0).all()
-    assert (run.counters["stale_version_packets"] > 40) == is_table_stale
-    assert (run.counters["granted_syndrome_packets"] > 20) == is_table_stale
+    # The packets have the versions that the sensors reported, so none is requested again.
+    assert run.counters["syndrome_packets"] > 60 and run.counters["granted_syndrome_packets"] < 20
+    assert all(run.summary.rates[each].active.version.epoch != Epoch(1, 1) for each in range(60))

@@ -1,26 +1,33 @@
-"""What a new owner's collector restores before it sends its first grant."""
+"""A new owner's collector continues where its predecessor stopped."""
 
-import pytest
+import numpy as np
 
-from rokstad.collector.requests import Priority
 from rokstad.protocol.rates import Epoch
 from tests.support.link import START, LinkRun, create_values
 
 
-def test_new_collector_has_cost_estimates_and_continues_retries():
+def test_new_collector_continues_retries_with_syndromes():
     run = LinkRun(create_values(30, 400)).run_until(300)
     run.transform_arrivals = lambda arrivals: []
-    previous = run.run_until(306).collector.state
-    run.start_collector(Epoch(2, 1))
-    state = run.collector.state
-    for actual, expected in zip(state.costs, previous.costs, strict=True):
-        assert actual.last_activity == pytest.approx(expected.last_activity, rel=0.1)
-        assert actual.body.mean == pytest.approx(expected.body.mean, abs=1.0)
-
-    slots = run.run_until(307).collector.state.scheduler.granted[state.second + 1]
-    assert {slot.request.priority for slot in slots} == {Priority.LIVE}
+    run.run_until(306).start_collector(Epoch(2, 1))
     run.transform_arrivals = list
+    assert (run.run_until(322).ages[:250] >= 0).all()
+    assert run.counters["granted_syndrome_packets"] and run.counters["syndrome_packets"]
+    assert not run.counters["granted_self_contained_packets"]
     run.run_to_completion()
+
+
+def test_failover_adds_at_most_a_tenth_of_the_budget():
+    undisturbed, run = (LinkRun(create_values(300, 640)).run_until(400) for _ in range(2))
+    run.start_collector(Epoch(2, 1))
+    for second in range(400, 640, 60):
+        byte_counts = [
+            sum(each.run_until(second + 60).byte_counts[second + index] for index in range(60))
+            for each in (undisturbed, run)
+        ]
+        assert byte_counts[1] - byte_counts[0] < 0.1 * 60 * 250
+    assert np.percentile(run.ages[400:570], 99) <= 62
+    assert len({each[0] for each in run.acknowledgements if each[2] > START + 420}) > 270
 
 
 def test_new_collector_requests_the_first_blocks_that_its_predecessor_lost():
@@ -28,6 +35,6 @@ def test_new_collector_requests_the_first_blocks_that_its_predecessor_lost():
     run.transform_arrivals = lambda arrivals: []
     run.run_until(26).start_collector(Epoch(2, 1))
     run.transform_arrivals = list
-    grid = run.run_until(36).collector.state.grid
+    grid = run.run_until(36).grid
     due = [address for address in range(30) if grid.get_boundary(address, START + 26) > START]
     assert due and (run.ages[0, due] >= 0).all()

@@ -99,7 +99,7 @@ class VirtualLink:
         if (second := link_us // MICROSECONDS) > self.radio.second:
             if not self.gateway_error_us:
                 self.verified_us = link_us
-            if beacon := self.collector.advance(second, self.radio.drain_arrivals(second)).beacon:
+            for beacon in self.collector.advance(second, self.radio.drain_arrivals(second)).beacons:
                 yield from (data for data, _ in self.radio.address_beacon(beacon, now_us=link_us))
 
 

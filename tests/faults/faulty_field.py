@@ -65,7 +65,7 @@ class FaultyField:
         self._forgery_end = self._field.second + seconds
         self._field.radio.draw_arrivals = self._draw_arrivals
 
-    def _draw_arrivals(self, arrival: Packet) -> Sequence[Packet]:
+    def _draw_arrivals(self, arrival: Packet, path_loss: float | None) -> Sequence[Packet]:
         rng, payloads = self._rng, []
         if self._field.second < self._forgery_end:
             earlier = self._payloads[round(arrival.time_us / 1000) % self._period_ms]
@@ -76,7 +76,7 @@ class FaultyField:
             if arrival.payload not in earlier:
                 earlier.append(arrival.payload)
         injected = [Packet(arrival.time_us, payload) for payload in payloads]
-        return [*injected, *self._draw_authentic_arrivals(arrival)]
+        return [*injected, *self._draw_authentic_arrivals(arrival, path_loss)]
 
 
 def install_field_faults(directory: Path) -> None:

@@ -1,15 +1,14 @@
 """Defects that the launcher patches into each node, to show that the checkers detect them."""
 
-import dataclasses
 from collections.abc import Callable
 from typing import NamedTuple
 
 from rokstad.cluster.configuration import Configuration
 from rokstad.cluster.disk import DiskQueue
 from rokstad.cluster.replica_set import ReplicaSet
-from rokstad.collector import receiver
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.rate_table import RateTable
+from rokstad.collector.receiver import Receiver
 from rokstad.delivery.stream import OrderedStream
 from rokstad.storage import database
 
@@ -64,25 +63,18 @@ def swap_delivered_readings() -> None:
 
 def accept_stale_version() -> None:
     """The collector keeps accepting a sensor's previous rate version after a change."""
-    adopt_rate, match_rate = RateTable.adopt_rate, receiver._match_rate
+    adopt_rate, match_rate = RateTable.adopt_rate, Receiver._match_rate
     previous_rates = {}
 
     def adopt_and_retain(self, address, rate):
         if self.entries[address].active != rate:
-            previous_rates[self, address] = self.entries[address].active
+            previous_rates[id(self.entries), address] = self.entries[address].active
         return adopt_rate(self, address, rate)
 
-    def match_either_rate(state, address, arrivals):
-        packets, entry = list(arrivals.unmatched), state.table.entries[address]
-        rate, payload = match_rate(state, address, arrivals)
-        if rate is None and (previous := previous_rates.get((state.table, address))):
-            state.table.entries[address] = dataclasses.replace(entry, active=previous)
-            arrivals.unmatched = packets
-            rate, payload = match_rate(state, address, arrivals)
-            state.table.entries[address] = entry
-        return rate, payload
+    def match_either_rate(self, address, payload):
+        return match_rate(self, address, payload) or previous_rates.get((id(self._rates), address))
 
-    RateTable.adopt_rate, receiver._match_rate = adopt_and_retain, match_either_rate
+    RateTable.adopt_rate, Receiver._match_rate = adopt_and_retain, match_either_rate
 
 
 class Plant(NamedTuple):

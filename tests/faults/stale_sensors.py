@@ -48,11 +48,14 @@ class StaleSender:
         if settings.rate != self.rate:
             self.stale_rate, self.rate, self.report = self.rate, settings.rate, None
             self.remaining_count = _PACKETS_PER_CHANGE if self.stale_rate else 0
-        # A packet outside the sensor's current slot would jam another sensor.
-        if not self.remaining_count or self.stale_rate.slot_offset != self.rate.slot_offset:
+        if not self.remaining_count:
             return None
-        if self.report is None or self.report[0] != settings.epoch:
-            self.report = (settings.epoch, second) if self._is_in_use(settings.epoch) else None
+        if self.report is None or self.report[0] != settings.session.epoch:
+            self.report = (
+                (settings.session.epoch, second)
+                if self._is_in_use(settings.session.epoch)
+                else None
+            )
             return None
         # The same owner's acknowledgement of a later block shows that its table is replicated.
         if (settings.acknowledged_until or 0) <= self.report[1]:
@@ -67,21 +70,20 @@ class StaleSender:
         return is_current_owner and report[1:] == [version.epoch.number, version.counter]
 
     def _encode_packet(self, sensor: Sensor, second: int) -> Packet | None:
-        rate, start = self.stale_rate, second + 1 - sensor._provisioning.block_length
+        rate, start = self.stale_rate, second + 1 - sensor._provisioning.rotation.block_length
         symbols = sensor._flash.read_block(start, second + 1).copy()
         if abs(int(symbols[-1])) > _MAX_ORDINARY_SYMBOL:
             return None
         symbols[-1] += 2
-        payload = sensor._encode_block(start, symbols, rate.version, rate.coding)
-        if len(payload) > self.rate.coding.size:
-            return None
+        payload = sensor._encoder.encode_block(
+            start, symbols, rate.version, rate.coding, sensor._plan.width
+        )
         self.remaining_count -= 1
         with (self.directory / "packets.ndjson").open("a") as log:
             print(
                 json.dumps([self.sensor_id, second - sensor._flash.bounds.first_second]), file=log
             )
-        start_us = sensor._airtime.get_slot_start(rate.slot_offset)
-        return sensor._create_packet(second, start_us, payload)
+        return Packet(sensor.clock.to_local_time(sensor.get_slot_time(second)), payload)
 
 
 def install_stale_senders(directory: Path) -> None:

@@ -50,7 +50,7 @@ class ScriptedNodes:
         self.send_reply(node, report)
 
     def answer_ticks(self, node, epoch, answered, committed):
-        reply = messages.TickReply(self.session, epoch, answered, committed, BEACON)
+        reply = messages.TickReply(self.session, epoch, answered, committed, [BEACON])
         return self.send_reply(node, reply)
 
     def attach_old_owner(self, tick_count):
@@ -151,6 +151,6 @@ def test_beacon_is_dropped_if_its_frame_also_reveals_a_higher_epoch(nodes):
     nodes.attach_old_owner(1)
     report = messages.OwnerReport(nodes.session, ReplicaSet(tuple("ABC")), NEW_EPOCH, True, None, 0)
     outbox = Outbox()
-    for reply in messages.TickReply(nodes.session, OLD_EPOCH, 1, 1, BEACON), report:
+    for reply in messages.TickReply(nodes.session, OLD_EPOCH, 1, 1, [BEACON]), report:
         outbox.add_message("gateway", "link", reply)
     assert nodes.host.receive_frame("A", outbox.drain_frames()[0][1]) == []

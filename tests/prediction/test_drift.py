@@ -1,13 +1,13 @@
-"""Correlation drift gives no wrong reading, is reported, and costs bits only while it lasts."""
+"""Correlation drift gives no wrong reading, and costs bits only while it lasts."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from scipy.signal import lfilter
 
-from rokstad.codec.quantizer import STEP
-from rokstad.simulation.scenario import RadioOutage
-from tests.support.link import LINK, LinkRun, create_values
+from rokstad.codec.quantizer import STEP, quantize_values
+from rokstad.protocol.rates import Mode
+from rokstad.protocol.uplink import get_syndrome_size
+from tests.support.link import LinkRun, create_values
 
 ONSET, END, ROW_COUNT = 700, 1000, 1900
 KINDS = ("step", "small_step", "ramp", "noise", "stuck", "spikes")
@@ -35,17 +35,6 @@ def run():
     return run_with_rising_loss(values).run_until(ROW_COUNT - 20)
 
 
-@pytest.mark.parametrize("kind", KINDS[:-1])
-def test_sustained_drift_is_reported_within_three_minutes(run, kind):
-    reports = [item for item in run.drift_reports if item[1].address == KINDS.index(kind)]
-    assert ONSET < reports[0][0] <= ONSET + 180
-    assert reports[0][1].is_drifting and not reports[-1][1].is_drifting
-
-
-def test_steady_sensors_are_not_reported(run):
-    assert [report for _, report in run.drift_reports if report.address >= len(KINDS)] == []
-
-
 def test_drifting_sensors_meet_the_age_limit(run):
     ages = run.ages[: ROW_COUNT - 120, : len(KINDS)]
     assert ages.min() > 0 and np.percentile(ages, 99) <= 60
@@ -53,7 +42,10 @@ def test_drifting_sensors_meet_the_age_limit(run):
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_rate_comes_down_after_drift(run, kind):
-    sizes = [rate.coding.size for rate in run.get_sensor_rates()]
+    blocks = [quantize_values(column.copy()) for column in run.values[-80:-24].T]
+    codings = [rate.coding for rate in run.get_sensor_rates()]
+    assert codings[KINDS.index(kind)].mode == Mode.SYNDROME
+    sizes = list(map(get_syndrome_size, codings, blocks))
     assert sizes[KINDS.index(kind)] <= 1.5 * np.median(sizes[len(KINDS) :])
 
 
@@ -80,33 +72,9 @@ def test_whole_link_cost_comes_down_after_drift(whole_link_run):
     assert run.get_bits_per_reading(1600, 1832) <= 1.2 * run.get_bits_per_reading(468, ONSET)
 
 
-def test_isolated_fault_values_are_not_drift():
+def test_isolated_fault_values_cost_few_bits():
     values, rng = create_values(100, 1200), np.random.default_rng(0)
     is_faulty = rng.random(values.shape) < 0.001
     values[is_faulty] = rng.choice([-7999, np.inf, 1e300], is_faulty.sum())
     run = LinkRun(values).run_until(1180)
-    assert run.drift_reports == []
     assert run.get_bits_per_reading(844, 1180) < 4
-
-
-def test_large_step_does_not_reach_the_other_sensors_through_a_refit():
-    values = create_values(40, 1500)
-    values[420:, 0] += 500
-    run = LinkRun(values).run_until(1480)
-    assert {report.address for _, report in run.drift_reports} == {0}
-
-
-def test_shift_during_an_outage_is_reported():
-    values = create_values(20, 2400)
-    values[900:, 0] += 1.0
-    run = LinkRun(values, events=[RadioOutage(LINK, 600, 1200)]).run_until(2380)
-    assert {report.address for _, report in run.drift_reports if report.is_drifting} == {0}
-
-
-def test_thermal_lag_is_not_drift():
-    rng = np.random.default_rng(2)
-    surface = lfilter([1], [1, -0.998], rng.normal(0, 0.12, 1200))
-    poles = np.exp(-1 / rng.uniform(1, 180, 60))
-    values = np.array([lfilter([1 - pole], [1, -pole], surface) for pole in poles]).T
-    run = LinkRun(values + rng.normal(0, 0.015, values.shape)).run_until(1180)
-    assert len({report.address for _, report in run.drift_reports}) <= 2

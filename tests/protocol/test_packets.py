@@ -9,7 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from rokstad.protocol import uplink
+from rokstad.protocol import reports, uplink
 from rokstad.protocol.beacon import (
     Acknowledgement,
     Beacon,
@@ -18,82 +18,134 @@ from rokstad.protocol.beacon import (
     encode_beacon,
 )
 from rokstad.protocol.bits import MalformedPacketError
-from rokstad.protocol.grants import Grant, GrantKind
+from rokstad.protocol.bodies import decode_body, encode_body, get_max_body_size
+from rokstad.protocol.grants import REPORT_KINDS, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import add_range, find_gaps
-from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
+from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion, Session
 from rokstad.protocol.schedule import BlockGrid
-from tests.support.strategies import codings, epochs, profiles, seeded, sizes, tag_lengths
+from tests.support.strategies import (
+    codings,
+    epochs,
+    profiles,
+    seeded,
+    sizes,
+    symbol_lists,
+    tag_lengths,
+)
 
 KEY, SECOND, EPOCH = bytes(32), 1_798_761_600, Epoch(3, 4)
-VERSION = RateVersion(EPOCH, 1)
+VERSION, SESSION, GRID = RateVersion(EPOCH, 1), Session(EPOCH, 0, 300), BlockGrid("link", 300, 60)
+SPANS, INTEGERS = st.integers(1, 4), st.integers(-(2**63), 2**63 - 1)
 
 
-def build_grants(kind, **fields):
-    ends, ranks, spans = (
-        st.integers(SECOND - 10**6, SECOND + 1),
-        st.integers(0, 9),
-        st.integers(0, 7),
-    )
-    return st.builds(Grant, ends, ranks, st.just(kind), sizes, spans, **fields)
+def create_grant(address, age, *fields):
+    return Grant(address, GRID.get_boundary(address, SECOND - age), *fields)
+
+
+def build_grants(kind, *fields, **terms):
+    terms = {name: st.just(0) for name in Terms._fields[1:]} | terms
+    ages = st.integers(-16, 40) | st.integers(0, 10**6)
+    terms = st.builds(Terms, st.just(kind), **terms)
+    return st.builds(create_grant, st.integers(0, 299), ages, terms, sizes, *fields)
 
 
 GRANTS = st.one_of(
-    build_grants(GrantKind.SYNDROME, tag_bits=tag_lengths, profile=profiles),
-    build_grants(GrantKind.ADAPTIVE_SYNDROME, tag_bits=tag_lengths, index=st.integers(0, 99)),
-    build_grants(GrantKind.MESSAGE, tag_bits=tag_lengths),
-    build_grants(GrantKind.INCREMENT, profile=profiles, index=st.integers(1, 4)),
-    build_grants(GrantKind.FRAGMENT, index=st.integers(0, 20_000)),
-)
+    build_grants(GrantKind.SYNDROME, span=SPANS, tag_bits=tag_lengths, profile=profiles),
+    build_grants(GrantKind.ADAPTIVE_SYNDROME, span=SPANS, tag_bits=tag_lengths, parameter=sizes),
+    build_grants(GrantKind.MESSAGE, span=SPANS, tag_bits=tag_lengths),
+    build_grants(GrantKind.INTRODUCTION, span=SPANS, tag_bits=tag_lengths),
+    build_grants(GrantKind.INCREMENT, span=SPANS, profile=profiles, parameter=st.integers(1, 4)),
+    build_grants(GrantKind.FRAGMENT, st.integers(0, 20_000), span=SPANS),
+    build_grants(
+        GrantKind.SETUP, st.just(0), st.none() | st.integers(0, 2**32 - 1),
+        st.tuples(st.none() | INTEGERS, st.none() | INTEGERS),
+    ),
+    *(build_grants(kind, tag_bits=tag_lengths) for kind in REPORT_KINDS),
+)  # fmt: skip
+
+
+def decode_packet(payload, key=KEY, second=SECOND, session=SESSION):
+    return decode_beacon(payload, key, GRID.rotation, second, session)
 
 
 @seeded
-@given(epochs, st.booleans(), st.lists(GRANTS, max_size=5), st.none() | codings, st.integers(0, 50))
+@given(epochs, st.booleans(), st.lists(GRANTS, max_size=9), st.none() | codings, st.integers(0, 50))
 def test_beacon_round_trip(epoch, is_sync, grants, coding, number):
+    session = Session(epoch, number, 300)
     beacon = Beacon(
-        SECOND, epoch, is_sync, Acknowledgement(SECOND - number**3, ((number, 60), (61, 4096))),
-        tuple(sorted(grants, key=lambda grant: -grant.end)),
-        (RateCommand(SECOND + 1 + number, 0, Rate(RateVersion(epoch, number**6), coding)),),
-        is_paused=number % 2 == 1, reserve=4 * number,
+        SECOND, session, is_sync, number % 8, number % 3 == 1, number % 6 + 1, number % 6 // 2,
+        Acknowledgement(SECOND - number**3, ((number, 60), (61, 4096))),
+        (RateCommand(number, Rate(RateVersion(epoch, number**6), coding)),),
+        ((number, 99),), tuple(grants),
     )  # fmt: skip
-    assert decode_beacon(encode_beacon(beacon, KEY), KEY, SECOND, epoch) == beacon
+    assert decode_packet(encode_beacon(beacon, KEY, GRID.rotation), session=session) == beacon
 
 
 @seeded
-@given(st.lists(GRANTS, min_size=5, max_size=5), st.lists(st.integers(0, 4), max_size=12))
-def test_repeated_terms_round_trip(models, indices):
-    grants = tuple(Grant(SECOND, rank, *models[index].terms) for rank, index in enumerate(indices))
-    beacon = Beacon(SECOND, EPOCH, grants=grants)
-    assert decode_beacon(encode_beacon(beacon, KEY), KEY, SECOND, EPOCH) == beacon
+@given(
+    st.lists(GRANTS, min_size=8, max_size=8),
+    st.lists(st.integers(0, 9), max_size=30),
+    st.booleans(),
+)
+def test_round_of_repeated_terms_round_trips(models, indices, has_slots):
+    positions = [
+        (each, end) for end in range(SECOND - 9, SECOND) for each in GRID.get_addresses(end)
+    ]
+    grants = tuple(
+        replace(models[index], address=address, end=end)
+        for (address, end), index in zip(positions, indices, strict=False)
+        if index < len(models)
+    )
+    beacon = Beacon(SECOND, SESSION, slot_level=has_slots, grants=grants)
+    assert decode_packet(encode_beacon(beacon, KEY, GRID.rotation)) == beacon
 
 
 @pytest.mark.parametrize("is_sync", [False, True])
 def test_damaged_beacon_is_refused(is_sync):
-    payload = encode_beacon(Beacon(SECOND, EPOCH, is_sync, Acknowledgement(5, ((0, 9),))), KEY)
+    beacon = Beacon(SECOND, SESSION, is_sync, acknowledgement=Acknowledgement(5, ((0, 9),)))
+    payload = encode_beacon(beacon, KEY, GRID.rotation)
     for bit in range(8 * len(payload)):
-        flipped = (int.from_bytes(payload) ^ 1 << bit).to_bytes(len(payload))
-        assert decode_beacon(flipped, KEY, SECOND, EPOCH) is None
-        assert decode_beacon(payload[: bit // 8], KEY, SECOND, EPOCH) is None
+        assert decode_packet((int.from_bytes(payload) ^ 1 << bit).to_bytes(len(payload))) is None
+        assert decode_packet(payload[: bit // 8]) is None
 
 
-def test_beacon_is_bound_to_its_key_time_and_epoch():
-    payload = encode_beacon(Beacon(SECOND, EPOCH), KEY)
-    assert decode_beacon(payload, b"other", SECOND, EPOCH) is None
-    assert decode_beacon(payload, KEY, SECOND, Epoch(3, 5)) is None
-    assert not any(decode_beacon(payload, KEY, SECOND + 2**bit, EPOCH) for bit in range(40))
+def test_beacon_is_bound_to_its_key_time_and_session():
+    payload = encode_beacon(Beacon(SECOND, SESSION), KEY, GRID.rotation)
+    assert decode_packet(payload) and decode_packet(payload, key=b"other") is None
+    for change in ({"epoch": Epoch(3, 5)}, {"generation": 1}, {"sensor_count": 301}):
+        assert decode_packet(payload, session=SESSION._replace(**change)) is None
+    assert not any(decode_packet(payload, second=SECOND + 2**bit) for bit in range(40))
 
 
 @seeded
-@given(epochs, st.none() | codings, st.integers(-(2**34), 2**34), st.integers(0, 2**33))
-def test_status_round_trip(epoch, coding, second, count):
-    status = uplink.Status(second, second + count, Rate(RateVersion(epoch, count), coding))
-    assert uplink.decode_status(uplink.encode_status(status).rstrip(b"\0")) == status
+@given(epochs, st.none() | codings, INTEGERS, st.integers(0, 2**33))
+def test_report_round_trip(epoch, coding, symbol, count):
+    expected = (
+        reports.Reading(SECOND - 1 - count, symbol),
+        reports.SeriesReport(7, SECOND - 2 * count, SECOND - count),
+        Rate(RateVersion(epoch, count), coding),
+    )
+    for kind, report in zip(REPORT_KINDS, expected, strict=True):
+        payload = reports.encode_report(report, SECOND, 99, 35)
+        assert reports.decode_report(payload, SECOND, Terms(kind, 0, 35)) == (99, report)
+
+
+@seeded
+@given(symbol_lists, st.sampled_from([1, 2, 60, 86_400]), st.binary(max_size=30))
+def test_body_round_trip(symbols, interval_seconds, random_body):
+    body = encode_body(np.array(symbols), interval_seconds)
+    assert len(body) <= get_max_body_size(len(symbols))
+    assert decode_body(body.rstrip(b"\0"), len(symbols), interval_seconds).tolist() == symbols
+    assert len(decode_body(random_body, len(symbols), interval_seconds)) == len(symbols)
 
 
 @seeded
 @given(st.integers(10, 30), tag_lengths, st.integers(0, 2**32 - 1), st.binary(max_size=40))
 def test_message_round_trip(size, tag_bits, tag, body):
     coding = Coding(Mode.SELF_CONTAINED, size, tag_bits)
-    message = uplink.decode_message(uplink.encode_message(VERSION, coding, tag, body), coding)
+    message = uplink.decode_message(
+        uplink.encode_message(VERSION, coding, tag, body, size), coding, size
+    )
     fragment = body[len(message.body) : message.body_size]
     assert (message.tag, (message.body + fragment).rstrip(b"\0")) == (tag, body.rstrip(b"\0"))
 
@@ -101,8 +153,9 @@ def test_message_round_trip(size, tag_bits, tag, body):
 @pytest.mark.parametrize(
     ("parse_packet", "arguments"),
     [
-        (uplink.decode_status, ()),
-        (uplink.decode_message, (Coding(Mode.SELF_CONTAINED, 14, 47),)),
+        *((reports.decode_report, (SECOND, Terms(kind, 0, 32))) for kind in REPORT_KINDS),
+        (reports.decode_alert, (SECOND,)),
+        (uplink.decode_message, (Coding(Mode.SELF_CONTAINED, 14, 47), 14)),
         (uplink.decode_syndrome, (Coding(Mode.SYNDROME, 14, 40),)),
         (uplink.decode_syndrome, (Coding(Mode.SYNDROME, 14, 39, 0, 5),)),
     ],
@@ -123,9 +176,15 @@ def test_random_bytes_parse_or_are_malformed(parse_packet, arguments):
 
 def test_block_tag_covers_every_parameter():
     coding, symbols = Coding(Mode.SYNDROME, 14, 40), np.arange(9)
-    original = {"key": KEY, "start": 0, "symbols": symbols, "version": VERSION, "coding": coding}
+    original = {
+        "identity": uplink.Identity(KEY, 1),
+        "start": 0,
+        "symbols": symbols,
+        "version": VERSION,
+        "coding": coding,
+    }
     changes = {
-        "key": [KEY, b"other"],
+        "identity": [uplink.Identity(*each) for each in ((KEY, 1), (b"other", 1), (KEY, 2))],
         "start": [2**16, 2**32],
         "symbols": [symbols + 2**32, symbols[:-1]],
         "version": [

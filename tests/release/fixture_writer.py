@@ -44,8 +44,8 @@ RECORD_LINK, EPOCH = "records", Epoch(3, 7)
 RATE = RateRecord(
     address=1,
     revision=(3, 2),
-    active=Rate(RateVersion(EPOCH, 1), Coding(Mode.SELF_CONTAINED, 60, 32), 5),
-    pending=Rate(RateVersion(EPOCH, 2), Coding(Mode.SYNDROME, 24, 40, 1, 7, 9), 11),
+    active=Rate(RateVersion(EPOCH, 1), Coding(Mode.SELF_CONTAINED, 60, 32)),
+    pending=Rate(RateVersion(EPOCH, 2), Coding(Mode.SYNDROME, 24, 40, 1, 7, 9)),
 )
 FLASH_SYMBOLS, FLASH_BOUNDS = [7, -3, 1 << 30], Bounds(START, START + 3)
 

@@ -45,8 +45,33 @@ def test_outage_blocks_exactly_its_seconds():
     assert actual == [False, True, True, False]
 
 
+def start_transmissions(radio, times_us, payload=PACKET.payload, is_contention=False):
+    packets = [Packet(time_us, payload) for time_us in times_us]
+    return [radio.start_transmission(each, is_contention=is_contention) for each in packets]
+
+
 def test_overhead_counts_for_the_budget_and_for_collisions():
     radio = create_radio(packet_overhead_bytes=4)
-    assert radio.count_affordable([PACKET] * 12) == 10
-    packets = [Packet(time_us, PACKET.payload) for time_us in (0, 100_000, 199_999, 300_000)]
-    assert radio.find_collisions(packets) == {1, 2}
+    assert sum(map(bool, start_transmissions(radio, [-1_000_000] * 12))) == 10
+    assert radio.counters["over_budget_packets"] == 2
+    transmissions = start_transmissions(radio, (0, 100_000, 199_999, 300_000))
+    assert [each.is_lost for each in transmissions] == [False, True, True, False]
+
+
+def test_contending_packets_collide_and_are_charged_once():
+    transmissions = start_transmissions(create_radio(), [0] * 300, is_contention=True)
+    assert all(each and each.is_lost for each in transmissions)
+
+
+def test_packet_within_the_guard_or_above_the_size_limit_is_lost():
+    radio = create_radio(guard_ms=3, max_packet_bytes=21)
+    transmissions = start_transmissions(radio, (0, 86_999, 173_999))
+    transmissions += start_transmissions(radio, [500_000], bytes(22))
+    assert [each.is_lost for each in transmissions] == [False, True, False, True]
+
+
+def test_jitter_is_uniform_and_a_weak_path_has_its_own_loss():
+    radio = create_radio(loss=0.1, timestamp_jitter_ms=1)
+    times_us = [each.time_us for _ in range(10_000) for each in radio.draw_arrivals(PACKET, 0.6)]
+    assert len(times_us) == pytest.approx(4000, rel=0.05)
+    assert np.percentile(times_us, [0, 25, 100]) == pytest.approx([-1000, -500, 1000], abs=50)

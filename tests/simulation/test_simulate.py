@@ -86,7 +86,7 @@ def test_arrivals_alone_reproduce_every_reading_and_beacon(directory):
     configs = build_link_configs(load_scenario(directory), 60)
     arrivals, expected_beacons = defaultdict(list), defaultdict(list)
     for row in read_packets(directory / "arrivals.parquet"):
-        tick = -(-row["time_us"] // MICROSECONDS)
+        tick = row["time_us"] // MICROSECONDS + 1
         arrivals[row["link"], tick].append(Packet(row["time_us"], row["payload"]))
     for row in read_packets(directory / "packets.parquet"):
         if row["direction"] == "down":
@@ -96,12 +96,13 @@ def test_arrivals_alone_reproduce_every_reading_and_beacon(directory):
     last_ticks = {link: expected_beacons[link][-1].time_us // MICROSECONDS for link in configs}
     for tick in range(START + 1, max(last_ticks.values()) + 1):
         for link in (link for link in configs if tick <= last_ticks[link]):
-            if beacon := links[link].advance(tick, arrivals[link, tick]).beacon:
-                beacons[link].append(beacon)
+            beacons[link] += links[link].advance(tick, arrivals[link, tick]).beacons
             batches += links[link].poll_readings()
 
     assert beacons == expected_beacons
-    delivered = pq.read_table(directory / "delivered.parquet").drop_columns("delivered_at")
+    delivered = pq.read_table(directory / "delivered.parquet").drop_columns(
+        ["delivered_at", "verified_at"]
+    )
     assert pa.Table.from_batches(batches).cast(delivered.schema).equals(delivered)
 
 

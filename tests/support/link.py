@@ -15,6 +15,7 @@ from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary
+from rokstad.protocol.schedule import Airtime, BlockGrid
 from rokstad.simulation.field import LinkField
 from rokstad.simulation.scenario import RadioSettings
 from rokstad.storage.summary import merge_records
@@ -25,9 +26,9 @@ EPOCH = Epoch(1, 0xC0FFEE)
 DEFAULT_RADIO = RadioSettings()
 
 
-def create_config(sensor_count, radio=DEFAULT_RADIO, max_age=60):
+def create_config(sensor_count, radio=DEFAULT_RADIO, max_age=60, **sensor_fields):
     sensors = tuple(
-        SensorInfo(f"s{address}", "dam", LINK, "strain", address=address)
+        SensorInfo(f"s{address}", "dam", LINK, "strain", address=address, **sensor_fields)
         for address in range(sensor_count)
     )
     return LinkConfig(LINK, sensors, bytes(range(32)), radio.budget, max_age)
@@ -54,17 +55,18 @@ class LinkRun:
 
     def __init__(
         self, values, *, radio=DEFAULT_RADIO, events=(), max_age=60, start=START, epoch=EPOCH,
-        seed=1, **field_options,
+        seed=1, sensor_fields=None, **field_options,
     ):  # fmt: skip
         self.values, self.start = values, start
-        self.config = create_config(values.shape[1], radio, max_age)
+        self.config = create_config(values.shape[1], radio, max_age, **sensor_fields or {})
+        self.grid, self.airtime = BlockGrid.from_config(self.config), Airtime(radio.budget)
         self.field = LinkField(
             self.config, radio=radio, events=events, seed=seed, start=start,
             chunks=iter([values]), **field_options,
         )  # fmt: skip
         self.summary, self.is_replicating = LinkSummary(), True
         self.ages = np.full(values.shape, -1)
-        self.packets, self.acknowledgements, self.drift_reports, self.blocks = [], [], [], []
+        self.packets, self.acknowledgements, self.blocks = [], [], []
         self.byte_counts = Counter()
         self.transform_arrivals = list
         self._unconfirmed = []
@@ -81,7 +83,7 @@ class LinkRun:
     def start_collector(self, epoch, *, is_rate_table_complete=True):
         neighbourhood = Neighbourhood({LINK: self.config.sensors}, self.config.max_age)
         neighbourhood.load_history(LINK, self.blocks)
-        self.epoch = epoch
+        self.epoch, self.neighbourhood = epoch, neighbourhood
         self.collector = LinkCollector(
             self.config, epoch=epoch, summary=self.summary, neighbourhood=neighbourhood,
             is_rate_table_complete=is_rate_table_complete, second=self.field.second,
@@ -121,10 +123,9 @@ class LinkRun:
         arrivals = self.transform_arrivals(self.field.run_second())
         self._check_log(self.field.drain_log())
         step = self.collector.advance(self.field.second, arrivals)
-        if step.beacon:
-            self._check_commands(step.beacon.payload)
-            assert self.field.transmit_beacon(step.beacon)
-        self.drift_reports += [(self.elapsed_seconds, report) for report in step.drift_reports]
+        for beacon in step.beacons:
+            self._check_commands(beacon.payload)
+            assert self.field.transmit_beacon(beacon)
         for record in step.records:
             if isinstance(record, Block):
                 self._check_block(record)
@@ -137,7 +138,9 @@ class LinkRun:
     def _check_log(self, log):
         self.packets += log.packets
         self.acknowledgements += log.acknowledgements
-        for time_us, _, payload in log.packets:
+        for index, (time_us, _, payload) in enumerate(log.packets):
+            if index in log.contention_indices:
+                continue
             second = time_us // MICROSECONDS - self.start
             self.byte_counts[second] += len(payload) + self.config.budget.packet_overhead_bytes
             assert self.byte_counts[second] <= self.config.budget.bytes_per_second
@@ -146,9 +149,12 @@ class LinkRun:
 
     def _check_commands(self, payload):
         key = self.config.derive_beacon_key()
-        for command in decode_beacon(payload, key, self.field.second + 1, self.epoch).commands:
-            address = self.collector.state.grid.get_addresses(command.end)[command.rank]
-            assert self.summary.rates[address].pending == command.rate
+        scheduler = self.collector.scheduler
+        beacon = decode_beacon(
+            payload, key, self.grid.rotation, self.field.second + 1, scheduler.session
+        )
+        for command in beacon.commands:
+            assert self.summary.rates[command.address].pending == command.rate
 
     def _check_block(self, block):
         rows = slice(block.start - self.start, block.end - self.start)

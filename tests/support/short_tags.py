@@ -1,6 +1,7 @@
 """Undecodable packets against shortened tags, so that undetected errors become frequent."""
 
 import random
+from collections import Counter
 from unittest.mock import patch
 
 import numpy as np
@@ -8,23 +9,29 @@ import numpy as np
 from rokstad.codec.quantizer import quantize_values
 from rokstad.codec.self_contained import encode_block
 from rokstad.codec.tags import compute_tag
-from rokstad.collector.requests import Priority, Request
+from rokstad.collector.decoder import Decoder
+from rokstad.collector.events import BlockId
+from rokstad.collector.reception import Reception
+from rokstad.collector.risk import RiskBudget
 from rokstad.protocol import uplink
 from rokstad.protocol.rates import Coding, Mode
-from tests.support.link import LinkRun, create_values
+from tests.support.link import LINK, LinkRun, create_values
 
 
 def count_undetected_errors(mode, effective_bits, trial_count, seed=1):
     """Return how many wrong blocks the decoder accepts, and how many its own counter predicts."""
     run, rng = LinkRun(create_values(8, 300), max_age=20).run_until(200), random.Random(seed)
     key, start = run.config.derive_sensor_key(0), run.start + 150
-    decoder = run.collector.state.decoder
+    decoder, identity = Decoder(RiskBudget(8, 18, None), Counter()), uplink.Identity(key, 1)
+    block = BlockId(start + 18, 0, start)
+    group, index = run.neighbourhood.find_group(LINK, 0, start, block.end)
+    estimate = group.predict_block(index, start, block.end)
     version, tree_seed = uplink.GRANTED_VERSION, uplink.derive_seed(key, start)
     # The syndrome has far fewer bits than the block's entropy, so most candidates are wrong.
     coding = Coding(mode, 10 if mode == Mode.SYNDROME else 100, 62)
     original = quantize_values(run.values[150:168, 0].copy())
     header = encode_block(original)[:6]
-    wrong_before, undetected_count = run.counters["wrong_candidates"], 0
+    undetected_count = 0
 
     def compute_short_tag(*arguments):
         return compute_tag(*arguments) % 2**effective_bits
@@ -32,14 +39,21 @@ def count_undetected_errors(mode, effective_bits, trial_count, seed=1):
     with patch.object(uplink, "compute_tag", compute_short_tag):
         for _ in range(trial_count):
             symbols = original + rng.choices((-1, 0, 1), k=18)
-            tag = uplink.compute_block_tag(key, start, symbols, version, coding)
+            tag = uplink.compute_block_tag(identity, start, symbols, version, coding)
             if mode == Mode.SYNDROME:
-                payload = uplink.encode_syndrome(version, coding, tag, symbols, tree_seed)
+                payload = uplink.encode_syndrome(
+                    version, coding, tag, symbols, tree_seed, coding.size
+                )
             else:
-                payload = uplink.encode_message(version, coding, tag, header + rng.randbytes(10))
-            request = Request(0, start, start + 18, Priority.LIVE)
-            decoder.start_reception(request, payload, version, coding, start + 17)
-            if block := decoder.decode_request(request, is_thorough=True):
-                undetected_count += not np.array_equal(block.symbols, symbols)
-    wrong_count = run.counters["wrong_candidates"] - wrong_before
+                body = header + rng.randbytes(10)
+                payload = uplink.encode_message(version, coding, tag, body, coding.size)
+            reception = Reception(block, identity, version, coding, payload, coding.size)
+            if mode == Mode.SYNDROME:
+                actual = decoder.search_block(
+                    block, reception, reception.lanes, group, estimate, is_thorough=True
+                )
+            else:
+                actual = decoder.decode_message(block, reception, 1)
+            undetected_count += actual is not None and not np.array_equal(actual, symbols)
+    wrong_count = decoder.counters["wrong_candidates"]
     return undetected_count, wrong_count / (2**effective_bits - 1)

@@ -22,9 +22,8 @@ symbol_lists = st.lists(_symbols, min_size=1, max_size=60) | st.lists(
 )
 epochs = st.builds(Epoch, st.integers(0, 2**32 - 1), st.integers(0, 2**32 - 1))
 sizes, tag_lengths, profiles = st.integers(10, 300), st.integers(32, 62), st.integers(0, 31)
-_syndrome_fields = st.just(Mode.SYNDROME), sizes, tag_lengths, profiles
+_syndrome_fields = st.just(Mode.SYNDROME), st.just(0), tag_lengths, profiles
 codings = st.one_of(
     st.builds(Coding, *_syndrome_fields, st.integers(1, 7), st.integers(-99, 99)),
-    st.builds(Coding, *_syndrome_fields),
-    st.builds(Coding, st.just(Mode.SELF_CONTAINED), sizes, tag_lengths),
+    st.builds(Coding, st.just(Mode.SELF_CONTAINED), st.just(0), tag_lengths),
 )

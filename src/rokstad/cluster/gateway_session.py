@@ -39,7 +39,7 @@ class GatewaySession:
         if is_after_gap or len(self.ticks) >= messages.TICK_WINDOW:
             return
         if batch.ticks[-1].second <= self._answered_second:
-            self.send_reply(None)
+            self.send_reply([])
             return
         for tick in batch.ticks:
             if tick.second > self._received_second:
@@ -57,12 +57,12 @@ class GatewaySession:
         self._uncommitted_seconds.popleft()
         # Otherwise the reply to the next tick reports it, which saves a message per second.
         if self._reports_commits:
-            self.send_reply(None)
+            self.send_reply([])
 
-    def send_reply(self, beacon: Packet | None) -> None:
+    def send_reply(self, beacons: list[Packet]) -> None:
         uncommitted = self._uncommitted_seconds
         committed_second = uncommitted[0] - 1 if uncommitted else self._answered_second
         reply = messages.TickReply(
-            self.session, self._epoch, self._answered_second, committed_second, beacon
+            self.session, self._epoch, self._answered_second, committed_second, beacons
         )
         self._context.runtime.outbox.add_message(self._peer, self._context.link, reply)

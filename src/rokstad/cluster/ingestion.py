@@ -79,8 +79,7 @@ class Ingestion:
             writer.submit_write(records, self._confirm_write)
         if self._collector is None:
             return
-        state = self._collector.state
-        self._owned.collector, self._owned.second = self._collector, state.second
+        self._owned.collector, self._owned.second = self._collector, self._collector.second
 
     def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
         if self.session is None:
@@ -100,10 +99,10 @@ class Ingestion:
         collector = self._collector or self._start_collector(session)
         if collector is None:
             return
-        beacon = None
+        beacons: list[Packet] = []
         while session.ticks:
-            beacon = self._process_tick(collector, session, session.ticks.popleft())
-        session.send_reply(beacon)
+            beacons = self._process_tick(collector, session, session.ticks.popleft())
+        session.send_reply(beacons)
         if self._overwritten:
             self._declare_losses(collector)
 
@@ -158,7 +157,7 @@ class Ingestion:
 
     def _process_tick(
         self, collector: LinkCollector, session: GatewaySession, tick: messages.Tick
-    ) -> Packet | None:
+    ) -> list[Packet]:
         link = self._context.link
         can_transmit = tick.second == session.current_second and not session.ticks
         step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
@@ -175,7 +174,7 @@ class Ingestion:
         if records:
             self._submit_write(records, partial(self._confirm_tick, collector, session, records))
             self._inputs.side_information.publish_blocks(link, records)
-        return step.beacon
+        return step.beacons
 
     def _submit_write(self, records: list[Record], on_commit: Callable[[], None]) -> None:
         self._pending_writes.append((records, on_commit))

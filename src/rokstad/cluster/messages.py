@@ -218,7 +218,7 @@ class TickReply(_Message, frozen=True, tag=19):
     epoch: Epoch
     answered_second: int
     committed_second: int
-    beacon: Packet | None
+    beacons: list[Packet]
 
 
 # From a node to a node.

@@ -10,7 +10,8 @@ from rokstad.codec.difference_coder import code_differences
 from rokstad.codec.linear_coder import choose_header, code_linear_block
 from rokstad.codec.range_coder import CODER_SIZE, code_bits, finish_encoder, start_coder
 
-_MAX_BYTES_PER_SYMBOL, _MAX_TRIAL_BYTES_PER_SYMBOL = 10, 14
+# No model takes more bytes than this for a symbol.
+_MAX_TRIAL_BYTES_PER_SYMBOL = 14
 _DIFFERENCES = -1
 
 
@@ -23,11 +24,6 @@ def _code_block(symbols: IntArray, data: ByteArray, header: int, is_decoding: bo
     else:
         code_differences(coder, data, symbols)
     return 0 if is_decoding else finish_encoder(coder, data)
-
-
-def get_max_code_size(length: int) -> int:
-    """Return an upper bound on the size in bytes of the code of `length` symbols."""
-    return _MAX_BYTES_PER_SYMBOL * length + 8
 
 
 def encode_block(symbols: IntArray) -> bytes:

@@ -12,6 +12,8 @@ _INITIAL_BITS_PER_SYMBOL = 6.0
 NATURAL_DEVIATION = 0.8
 _CLIP_DEVIATIONS = 4.0
 _MEAN_GAIN, _MOMENT_GAIN, _KIND_GAIN = 0.06, 0.03, 0.01
+# More failed syndromes than this share are not coincidences.
+_MODEL_FAILURE_SHARE = 0.3
 # In bits per symbol.
 _MAX_SLOW_ACTIVITY = 1.7
 _SLOW_SLOPE, _FAST_SLOPE, _SLOPE_PRIOR_VARIANCE = 0.9, 0.2, 10.0
@@ -59,6 +61,17 @@ class KindCosts:
         self.bias = self.covariance = self.activity_variance = self.retry_bits = 0.0
         # Extra margin in spreads, which keeps failures at their intended share.
         self.grant_caution, self.periodic_caution = 1.0, 0.0
+        # The share of the recent syndromes that needed a retry.
+        self.failure_share = 0.0
+        # The share of the recent blocks whose model had settled, or that will never have one.
+        self.settled_share = 0.0
+        # The share of the recent increments that sufficed, and the extra bits of a first one.
+        self.increment_success, self.increment_step = 0.75, 2.0
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether so many syndromes fail that the model is the cause, rather than one sensor."""
+        return self.failure_share > _MODEL_FAILURE_SHARE
 
 
 class SensorCosts:
@@ -74,7 +87,10 @@ class SensorCosts:
         self.excess_bits = 0.0
         # The probability that the next block has a spike or step, which takes several increments.
         self.jump_probability = 0.0
-        self.has_departed = False
+        # Whether the last block took several retries.
+        self.is_erratic = False
+        # Whether the last block had a raw float64, which no search can find.
+        self.has_raw_symbols = False
         self._body_excess = Average(0.0, 0.25, 0.0, 0.2)
         self._deviation, self._was_outlier = kind.deviation, False
         self._covariance = self._activity_variance = self._retry_bits = 0.0
@@ -155,7 +171,8 @@ class SensorCosts:
     @property
     def is_slow(self) -> bool:
         """Whether the sensor's changes are its information, rather than what neighbours explain."""
-        return self.mean_activity <= _MAX_SLOW_ACTIVITY * self.kind.block_length
+        is_known = self.body.weight > 0
+        return is_known and self.mean_activity <= _MAX_SLOW_ACTIVITY * self.kind.block_length
 
     def get_slope(self) -> float:
         """Return the bits of code length per bit of activity."""

@@ -1,24 +1,43 @@
 """Which seconds of each sensor are decoded, which are durable, and which are outstanding."""
 
+from bisect import bisect_right
 from collections.abc import Mapping, Sequence
+from itertools import groupby
+from operator import itemgetter
 
+import numpy as np
+
+from rokstad.arrays import IntArray
+from rokstad.codec.packing import pack_symbols
+from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
-from rokstad.protocol.records import LinkSummary
+from rokstad.protocol.records import Block, LinkSummary, LostRange, Record, SeriesStart
 
-_UNBOUNDED = 1 << 62
+# Stands for the missing end of an installation.
+UNBOUNDED = 1 << 62
+
+
+def has_markers(symbols: IntArray) -> bool:
+    """Return whether a block has an ABSENT or OVERWRITTEN symbol."""
+    return bool(symbols.max() >= ABSENT and np.isin(symbols, (ABSENT, OVERWRITTEN)).any())
 
 
 class Series:
-    """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested."""
+    """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
+
+    `start` is the device's first second, which may precede the installation.
+    """
 
     __slots__ = ("durable", "is_start_durable", "known", "start", "valid_from", "valid_until")
 
     def __init__(
         self, sensor: SensorInfo, summary: LinkSummary, repairing: Sequence[Range]
     ) -> None:
-        self.valid_from = -_UNBOUNDED if sensor.valid_from is None else sensor.valid_from
-        self.valid_until = _UNBOUNDED if sensor.valid_until is None else sensor.valid_until
+        self.valid_from = -UNBOUNDED if sensor.valid_from is None else sensor.valid_from
+        self.valid_until = UNBOUNDED if sensor.valid_until is None else sensor.valid_until
+        if sensor.is_abandoned:
+            self.valid_until = -UNBOUNDED
         self.start = summary.series_starts.get(sensor.address)
         self.is_start_durable = self.start is not None
         self.durable: list[Range] = list(summary.covered.get(sensor.address, ()))
@@ -28,15 +47,23 @@ class Series:
         for repairing_range in repairing:
             add_range(self.known, *repairing_range)
 
-    def is_installed(self, second: int) -> bool:
-        """Return whether `second` is within the sensor's installation."""
-        return self.valid_from <= second < self.valid_until
+    @property
+    def known_end(self) -> int:
+        """The second after the newest known one."""
+        return self.known[-1][1] if self.known else -UNBOUNDED
 
     def find_unknown(self, start: int, end: int) -> list[Range]:
         """Return the parts of `[start, end)` that are in the installation and not yet known."""
         if start < self.valid_from or end > self.valid_until:
             start, end = max(start, self.valid_from), min(end, self.valid_until)
         return find_gaps(self.known, start, end)
+
+    def find_next_unknown(self, second: int) -> int:
+        """Return the installation's first unknown second from `second` on, or UNBOUNDED."""
+        second = max(second, self.valid_from)
+        if index := bisect_right(self.known, second, key=itemgetter(0)):
+            second = max(second, self.known[index - 1][1])
+        return second if second < self.valid_until else UNBOUNDED
 
     def find_outstanding(self, end: int) -> list[Range]:
         """Return the unknown parts of the series before `end`."""
@@ -45,19 +72,60 @@ class Series:
             return []
         return self.find_unknown(start, end)
 
+    def record_bounds(self, address: int, first_second: int, oldest_second: int) -> list[Record]:
+        """Return the records that follow from a device's first and oldest timestamps."""
+        records: list[Record] = []
+        if self.start is None:
+            self.start = min(first_second, self.known[0][0]) if self.known else first_second
+            records.append(SeriesStart(address, self.start))
+        lost = self._claim_unknown(self.start, oldest_second)
+        return records + [LostRange(address, *each) for each in lost]
+
+    def record_symbols(self, address: int, start: int, symbols: IntArray) -> list[Record]:
+        """Return the records for what is new in the verified `symbols`, which may have markers."""
+        if not has_markers(symbols):
+            return [
+                Block(address, low, high, pack_symbols(symbols[low - start : high - start]))
+                for low, high in self._claim_unknown(start, start + len(symbols))
+            ]
+        records: list[Record] = []
+        high = start
+        for marker, run in groupby(symbols * np.isin(symbols, (ABSENT, OVERWRITTEN))):
+            low, high = high, high + len(list(run))
+            if not marker:
+                records += self.record_symbols(address, low, symbols[low - start : high - start])
+            elif marker == OVERWRITTEN:
+                records += [LostRange(address, *each) for each in self._claim_unknown(low, high)]
+            elif high < start + len(symbols):
+                records += self.record_bounds(address, high, high)
+        return records
+
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""
         add_range(self.durable, start, end)
         add_range(self.known, start, end)
 
+    def confirm_start(self, start: int) -> None:
+        """Note that the series start `start` is on a majority of replicas."""
+        if self.start is None or start <= self.start:
+            self.start, self.is_start_durable = start, True
+
     def get_durable_end(self) -> int | None:
         """Return the end of the durable prefix of the series, or None if it is empty."""
         if self.start is None or not self.is_start_durable:
             return None
+        first = max(self.start, self.valid_from)
         for start, end in self.durable:
-            if start <= self.start < end:
-                return end
+            if start <= first < min(end, self.valid_until):
+                return min(end, self.valid_until)
         return None
+
+    def _claim_unknown(self, start: int, end: int) -> list[Range]:
+        """Mark `[start, end)` as known, and return the parts that were not."""
+        gaps = self.find_unknown(start if self.start is None else max(start, self.start), end)
+        for gap in gaps:
+            add_range(self.known, *gap)
+        return gaps
 
 
 def load_series(

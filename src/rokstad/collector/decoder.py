@@ -1,6 +1,5 @@
-"""Turns the packets of a request into verified symbols or a verified status."""
+"""Turns received bits into verified symbols and reports."""
 
-import contextlib
 import math
 from collections import Counter
 
@@ -9,160 +8,89 @@ import msgspec
 from rokstad.arrays import IntArray
 from rokstad.codec.lanes import Lanes
 from rokstad.codec.search import Search
-from rokstad.codec.self_contained import decode_block, get_max_code_size
 from rokstad.codec.tags import MAX_TAG_BITS
-from rokstad.collector.requests import Reception, Request
+from rokstad.collector import tuning
+from rokstad.collector.events import BlockId
+from rokstad.collector.reception import Reception
 from rokstad.collector.risk import RiskBudget
-from rokstad.collector.side_information import BlockModel, SideInformation
+from rokstad.prediction.group import Estimate, Group
 from rokstad.prediction.sensor_model import compute_entropies
 from rokstad.protocol import uplink
-from rokstad.protocol.bits import MalformedPacketError
-from rokstad.protocol.grants import Grant, GrantKind
-from rokstad.protocol.link import LinkConfig
-from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion
+from rokstad.protocol.bodies import decode_body
+from rokstad.protocol.rates import Mode
 
-# (nodes per symbol, candidates tested) of a quick search and of a thorough one.
-_QUICK_EFFORT, _THOROUGH_EFFORT = (12, 1), (130, 3)
-# An outlier makes the true path look bad for many symbols.
-_HEAVY_TAIL_EFFORT = 2
+# A search's node limit grows with the block up to this length.
 _MAX_BUDGETED_SYMBOLS = 200
 # A quick search is repeated once new neighbours are worth this much.
 _MIN_GAIN_BITS = 8.0
-_MAX_STATUS_BYTES = 48
 
 
-class VerifiedBlock(msgspec.Struct, frozen=True, gc=False):
-    """Symbols whose tag matched, with the model that they have not yet updated."""
+class Decoder(msgspec.Struct):
+    """Every comparison with a tag is charged to `risk`."""
 
-    symbols: IntArray
-    model: BlockModel
+    risk: RiskBudget
+    counters: Counter[str]
 
+    def can_test(self, tag_bits: int) -> bool:
+        """Return whether the link can pay for a wrong candidate, and count a refusal."""
+        is_affordable = self.risk.can_test(tag_bits)
+        self.counters["refused_short_tags"] += not is_affordable
+        return is_affordable
 
-class Decoder:
-    """Decodes the requests of one link. Every comparison with a tag is charged to `risk`."""
+    def check_tag(self, mode: Mode, tag_bits: int, expected: int, actual: int) -> bool:
+        """Return whether the tags are equal. The caller has asked `can_test`."""
+        is_match = expected == actual
+        self.risk.record_test(mode, tag_bits, is_match=is_match)
+        if not is_match:
+            self.counters["wrong_candidates"] += 1
+            self.counters["risk_units"] += 1 << MAX_TAG_BITS - tag_bits
+        return is_match
 
-    def __init__(
-        self,
-        config: LinkConfig,
-        epoch: Epoch,
-        side_information: SideInformation,
-        risk: RiskBudget,
-        counters: Counter[str],
-    ) -> None:
-        self._keys = [config.derive_sensor_key(address) for address in range(len(config.sensors))]
-        self._epoch, self._side_information = epoch, side_information
-        self._risk, self._counters = risk, counters
+    def decode_message(
+        self, block: BlockId, reception: Reception, interval_seconds: int
+    ) -> IntArray | None:
+        """Return the symbols of a complete body, if they match its tag."""
+        symbols = decode_body(bytes(reception.body), block.end - block.start, interval_seconds)
+        return symbols if self._verify_symbols(block, reception, symbols) else None
 
-    def start_reception(
-        self, request: Request, payload: bytes, version: RateVersion, coding: Coding, second: int
-    ) -> None:
-        """Take the first packet of `request`. Raises MalformedPacketError."""
-        length = request.end - request.start
-        if coding.mode == Mode.SYNDROME:
-            tag, lane, layout = uplink.decode_syndrome(payload, coding)
-            lanes = Lanes(lane, layout, length)
-            seed = uplink.derive_seed(self._keys[request.address], request.start)
-            request.reception = Reception(version, coding, second, tag, lanes, seed)
-            return
-        tag, body, body_size = uplink.decode_message(payload, coding)
-        if body_size > max(get_max_code_size(length), _MAX_STATUS_BYTES):
-            raise MalformedPacketError(f"body_size is {body_size} for {length} symbols")
-        request.reception = Reception(version, coding, second, tag, body=body, body_size=body_size)
-
-    def extend_reception(self, reception: Reception, payload: bytes, grant: Grant) -> None:
-        """Take an increment or a fragment. Raises MalformedPacketError."""
-        if grant.kind == GrantKind.FRAGMENT:
-            reception.body += payload[: grant.size]
-            if len(payload) < grant.size:  # The stated size was corrupted, or the body has changed.
-                reception.body_size = len(reception.body)
-            return
-        if len(payload) != grant.size or reception.lanes is None:
-            raise MalformedPacketError(f"expected {grant.size} bytes, got {len(payload)}")
-        reception.lanes.add_increment(int.from_bytes(payload), 8 * grant.size, grant.profile)
-
-    def decode_request(
-        self, request: Request, *, is_thorough: bool
-    ) -> VerifiedBlock | uplink.Status | None:
-        """Return the verified result, or None while undecoded. A useless reception is dropped.
+    def search_block(
+        self, block: BlockId, reception: Reception, lanes: Lanes, group: Group, estimate: Estimate,
+        *, is_thorough: bool,
+    ) -> IntArray | None:  # fmt: skip
+        """Return the symbols that fit `lanes` and match the tag, if the search finds them.
 
         Most blocks that resist a quick search become easy once the blocks that follow have told
         the factors at their end. A search `is_thorough` only if its failure would cost a grant.
         """
-        reception = request.reception
-        assert reception is not None
-        if not self._risk.can_test(reception.coding.tag_bits):
-            self._counters["refused_short_tags"] += 1
-            request.reception = None
-            return None
-        if reception.lanes is not None:
-            return self._search_block(request, reception, reception.lanes, is_thorough)
-        if len(reception.body) < reception.body_size:
-            return None
-        if request.start == request.end:
-            tag = uplink.compute_status_tag(
-                self._keys[request.address], reception.second, self._epoch,
-                reception.body, reception.coding.tag_bits,
-            )  # fmt: skip
-            if self._check_tag(reception, tag) and (status := self._parse_status(reception)):
-                return status
-        else:
-            symbols = decode_block(reception.body, request.end - request.start)
-            if self._verify_symbols(request, reception, symbols):
-                return VerifiedBlock(symbols, self._side_information.predict_block(request))
-        request.reception = None
-        return None
-
-    def _parse_status(self, reception: Reception) -> uplink.Status | None:
-        """Return None for an authentic but invalid body, as faulty firmware would send."""
-        with contextlib.suppress(MalformedPacketError):
-            status = uplink.decode_status(reception.body)
-            if status.oldest_second <= reception.second:
-                return status
-        self._counters["malformed_packets"] += 1
-        return None
-
-    def _search_block(
-        self, request: Request, reception: Reception, lanes: Lanes, is_thorough: bool
-    ) -> VerifiedBlock | None:
-        model = self._side_information.predict_block(request)
-        if model.estimate is None:
-            return None
-        prediction = model.estimate.prediction
-        if request.is_retry and not is_thorough:
+        prediction = estimate.prediction
+        if reception.is_searched and not is_thorough:
             entropy = compute_entropies(prediction.side, prediction.table, math.nan).sum()
             if entropy > reception.searched_entropy - _MIN_GAIN_BITS:
                 return None
             reception.searched_entropy = entropy
-        nodes_per_symbol, max_tests = _THOROUGH_EFFORT if is_thorough else _QUICK_EFFORT
-        if model.group and model.group.has_heavy_tails:
-            nodes_per_symbol *= _HEAVY_TAIL_EFFORT
-        node_limit = nodes_per_symbol * min(request.end - request.start, _MAX_BUDGETED_SYMBOLS)
-        search, block = Search(lanes, prediction, reception.seed, node_limit), None
-        max_tests += len(reception.rejected)
+        reception.is_searched = True
+        node_limit = tuning.THOROUGH_SEARCH_NODES if is_thorough else tuning.QUICK_SEARCH_NODES
+        # An outlier makes the true path look bad for many symbols.
+        node_limit *= 1 + group.has_heavy_tails
+        node_limit *= min(block.end - block.start, _MAX_BUDGETED_SYMBOLS)
+        search, result = Search(lanes, prediction, reception.seed, node_limit), None
+        max_tests = len(reception.rejected) + (tuning.THOROUGH_SEARCH_TESTS if is_thorough else 1)
         while (symbols := search.find_candidate()) is not None:
             if reception.rejected and symbols.tobytes() in reception.rejected:
                 continue
-            if self._verify_symbols(request, reception, symbols):
-                block = VerifiedBlock(symbols, model)
+            if self._verify_symbols(block, reception, symbols):
+                result = symbols
                 break
             reception.rejected.append(symbols.tobytes())
-            can_test = self._risk.can_test(reception.coding.tag_bits)
+            can_test = self.risk.can_test(reception.coding.tag_bits)
             if len(reception.rejected) == max_tests or not can_test:
                 break
-        self._counters["search_nodes"] += search.node_count
-        return block
+        self.counters["search_nodes"] += search.node_count
+        return result
 
-    def _verify_symbols(self, request: Request, reception: Reception, symbols: IntArray) -> bool:
-        key = self._keys[request.address]
+    def _verify_symbols(self, block: BlockId, reception: Reception, symbols: IntArray) -> bool:
+        coding = reception.coding
         tag = uplink.compute_block_tag(
-            key, request.start, symbols, reception.version, reception.coding
+            reception.identity, block.start, symbols, reception.version, coding
         )
-        return self._check_tag(reception, tag)
-
-    def _check_tag(self, reception: Reception, tag: int) -> bool:
-        is_match = tag == reception.tag
-        self._risk.record_test(reception.coding.mode, reception.coding.tag_bits, is_match=is_match)
-        if not is_match:
-            self._counters["wrong_candidates"] += 1
-            self._counters["risk_units"] += 1 << MAX_TAG_BITS - reception.coding.tag_bits
-        return is_match
+        return self.check_tag(coding.mode, coding.tag_bits, tag, reception.tag)

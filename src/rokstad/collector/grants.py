@@ -1,262 +1,271 @@
-"""What to ask for next, for one request: a first packet, an increment, a fragment or a fallback."""
+"""What to ask for next, for one block: a first packet, an increment or a fallback."""
 
 import math
-from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from rokstad.arrays import FloatArray
 from rokstad.codec.hash_tree import MAX_INCREMENTS
-from rokstad.codec.lanes import Lanes
-from rokstad.collector.congestion import Congestion
+from rokstad.collector import tuning
 from rokstad.collector.cost_history import Average, SensorCosts
-from rokstad.collector.coverage import Series
+from rokstad.collector.events import BlockId, SyndromeProgress
 from rokstad.collector.prices import Prices
-from rokstad.collector.requests import Priority, Request
 from rokstad.collector.risk import RiskBudget
 from rokstad.collector.side_information import SideInformation
-from rokstad.collector.sizing import (
-    SEARCH_BITS_PER_SYMBOL,
-    Demand,
-    compute_penalties,
-    create_demand,
-    get_packet_size,
-)
+from rokstad.collector.sizing import Demand, compute_penalties, create_demand, get_packet_size
+from rokstad.prediction.group import Group
 from rokstad.protocol.fields import DEFAULT_TAG_BITS
-from rokstad.protocol.grants import OFFSET_UNIT_BITS, Grant, GrantKind
+from rokstad.protocol.grants import OFFSET_UNIT_BITS, Grant, GrantKind, Terms
 from rokstad.protocol.rates import Mode
-from rokstad.protocol.schedule import BlockGrid
-from rokstad.protocol.uplink import count_syndrome_bits
+from rokstad.protocol.uplink import SERIES_ID_BYTES, count_syndrome_bits
 
-_STATUS_BYTES, _STATUS_TAG_BITS = 28, 47
-# Bits that the first, second, ... increment adds, over the square root of the block's length. It
-# also adds this many deviations of the sensor's code length.
-_INCREMENT_STEPS = (0.8, 9.5, 12.0, 18.0)
-_INCREMENT_DEVIATIONS = 1.9
-_GENEROUS_STEP = 3.5
-# An increment may fail too, so it must be well below the size of a self-contained block.
-_FALLBACK_SHARE = 0.8
-_MIN_DEFICIT_BITS, _MAX_UNEXPLAINED_INCREMENTS = 4, 2
-# Granted syndromes gain or lose margin, in spreads, so that about this share of them fails.
-_FAILURE_SHARE, _CAUTION_GAIN, _MAX_CAUTION = 0.09, 0.2, 2.0
-# A syndrome was corrupted if its block cost at most _BRIDGED_BITS more than it held.
-_CORRUPTION_GAIN, _MIN_CORRUPTED_SHARE, _BRIDGED_BITS = 0.2, 0.6, 8
-# A message sizes itself, so a syndrome of a fixed size must be clearly smaller. That saves bits
-# but no airtime, since the message's slot is reserved in full.
-_FIXED_SIZE_PREMIUM = 1.15
+# The step of first increments adapts so that this share of them fails.
+_INCREMENT_FAILURE_SHARE = 0.25
+# The largest such step, in bits per square root of the block's length.
+_MAX_INCREMENT_STEP = 8.0
+# A smaller deficit of hash bits does not explain a failure.
+_MIN_DEFICIT_BITS = 4
+# The increments that may follow a failure that the model cannot explain.
+_MAX_UNEXPLAINED_INCREMENTS = 2
+# The margin, in spreads, that one failed granted syndrome adds.
+_CAUTION_GAIN = 0.2
+# The most margin that failures add, in spreads.
+_MAX_CAUTION = 2.0
+# A syndrome was corrupted if its block cost at most this many bits more than it held.
+_BRIDGED_BITS = 8
 # What a grant saves if it repeats the terms of another one in its beacon.
 _REPETITION_BITS = 8.0
-_FALLBACK_SPARE_BYTES = 16
+# A planned block counts as a known neighbour of later ones for this many seconds.
+_EXPECTED_SECONDS = 24
 
 
-@dataclass
+class FrameContext(NamedTuple):
+    """The frame that a grant is for.
+
+    `airtime_price` is what a reserved but unused bit costs, relative to a transmitted one.
+    `known_terms` are those that the beacon can repeat cheaply.
+    """
+
+    second: int
+    has_slots: bool
+    airtime_price: float
+    miss_probability: float
+    known_terms: Sequence[Terms]
+
+
+class _Plan(NamedTuple):
+    """When a block was last planned, its sensor's index in the model, and its expected bits."""
+
+    second: int
+    index_in_group: int
+    expected_bits: float | None
+    increment_count: int
+
+
 class GrantPlanner:
-    """Sizes the grants of one link, whose collector began at `first_second`."""
+    """Sizes the grants of one link, given that the blocks that it planned earlier decode first."""
 
-    grid: BlockGrid
-    series: list[Series]
-    costs: list[SensorCosts]
-    side_information: SideInformation
-    risk: RiskBudget
-    prices: Prices
-    congestion: Congestion
-    counters: Counter[str]
-    first_second: int
-    _corrupted_share: float = 0.0
+    def __init__(
+        self,
+        costs: list[SensorCosts],
+        side_information: SideInformation,
+        risk: RiskBudget,
+        prices: Prices,
+    ) -> None:
+        self._costs, self._side_information = costs, side_information
+        self._risk, self._prices = risk, prices
+        self._length = costs[0].kind.block_length
+        self._plans: dict[Group, dict[BlockId, _Plan]] = {}
+        self._corrupted_share = 0.0
 
-    def record_abandonment(self, request: Request, cost_bits: float) -> None:
+    def expire_plans(self, second: int) -> None:
+        """Stop expecting the blocks that have not been planned for a long time."""
+        oldest = second - _EXPECTED_SECONDS
+        self._plans = {
+            group: {block: plan for block, plan in plans.items() if plan.second >= oldest}
+            for group, plans in self._plans.items()
+            if plans
+        }
+
+    def take_expected_bits(self, block: BlockId) -> float | None:
+        """Forget a decoded block. Return the entropy from which its first packet was sized."""
+        for plans in self._plans.values():
+            if plan := plans.pop(block, None):
+                return plan.expected_bits
+        return None
+
+    def record_abandonment(self, abandoned_bits: int, cost_bits: float) -> None:
         """Note whether an abandoned syndrome should have sufficed, which shows a corruption."""
-        was_corrupted = cost_bits < request.abandoned_bits + _BRIDGED_BITS
-        self._corrupted_share += _CORRUPTION_GAIN * (was_corrupted - self._corrupted_share)
+        was_corrupted = cost_bits < abandoned_bits + _BRIDGED_BITS
+        self._corrupted_share += (was_corrupted - self._corrupted_share) / 5
 
     def record_outcome(self, address: int, *, has_failed: bool) -> None:
         """Note whether a granted syndrome needed an increment."""
-        kind = self.costs[address].kind
-        caution = kind.grant_caution + _CAUTION_GAIN * (has_failed - _FAILURE_SHARE)
+        kind = self._costs[address].kind
+        caution = kind.grant_caution + _CAUTION_GAIN * (has_failed - tuning.GRANTED_FAILURE_SHARE)
         kind.grant_caution = min(max(caution, -1.0), _MAX_CAUTION)
 
-    def plan_grant(
-        self, request: Request, second: int, earlier: Sequence[Request], others: Sequence[Grant]
+    def record_increment(self, address: int, lane: int, *, has_failed: bool) -> None:
+        """Note whether the increment in `lane` sufficed."""
+        kind = self._costs[address].kind
+        kind.increment_success += (1 - has_failed - kind.increment_success) / 8
+        if lane == 1:
+            step = kind.increment_step + has_failed - _INCREMENT_FAILURE_SHARE
+            kind.increment_step = min(max(step, 0.0), _MAX_INCREMENT_STEP)
+
+    def choose_tag_bits(self, mode: Mode) -> int:
+        """Return the tag length of grants. Stating a slightly shorter one would cost more."""
+        tag_bits, default = self._risk.get_tag_bits(mode), DEFAULT_TAG_BITS[mode]
+        return default if -3 <= tag_bits - default <= mode else tag_bits
+
+    def plan_message(
+        self, block: BlockId, sample_count: int, context: FrameContext, kind: GrantKind
     ) -> Grant:
-        """Return the next grant of `request`, at its preferred size if `earlier` ones succeed.
+        """Return a grant of `kind` for a self-contained block, which is rarely too small."""
+        tag_bits = self.choose_tag_bits(Mode.SELF_CONTAINED)
+        use = self._prices.get_message_use(self._costs[block.address], sample_count)
+        size = self._prices.choose_max_size(use, tag_bits, context.airtime_price)
+        size += SERIES_ID_BYTES * (kind == GrantKind.INTRODUCTION)
+        return Grant(block.address, block.end, Terms(kind, self._get_span(block), tag_bits), size)
 
-        `others` are the grants that its beacon already has.
-        """
-        reception, end = request.reception, request.end
-        rank = self.grid.positions[request.address].rank
-        span = (end - request.start) // self.grid.block_length
-        if reception is not None:
-            if reception.lanes is None:
-                size, offset = reception.body_size - len(reception.body), len(reception.body)
-                return Grant(end, rank, GrantKind.FRAGMENT, size, span, index=offset)
-            if increment := self._plan_increment(request, reception.lanes, earlier):
-                (size, profile), lane = increment, len(reception.lanes.increments) + 1
-                return Grant(
-                    end, rank, GrantKind.INCREMENT, size, span, profile=profile, index=lane
-                )
-            request.needs_fallback = not self._suspects_corruption(request)
-            request.reception, request.abandoned_bits = None, reception.lanes.layout.bit_count
-            self.counters["fallbacks"] += request.needs_fallback
-        if not span:
-            return Grant(end, rank, GrantKind.MESSAGE, _STATUS_BYTES, span, _STATUS_TAG_BITS)
-
-        costs, tag_bits = self.costs[request.address], self._choose_tag_bits()
-        is_next = any(other.end == end and other.rank == rank - 1 for other in others)
-        repeatable = [other for other in others if other.span == span] if is_next else []
-        entropies = self._get_entropies(request, second, earlier)
-        if entropies is not None:
-            request.expected_bits = float(entropies.sum())
-            grant = Grant(end, rank, GrantKind.SYNDROME, 0, span, tag_bits)
-            if not costs.is_slow:
-                syndrome = self._plan_syndrome(grant, costs, entropies, repeatable)
+    def plan_grant(
+        self, block: BlockId, progress: SyndromeProgress | None, context: FrameContext
+    ) -> Grant:
+        """Return the next grant of a block that has no markers before its samples."""
+        entropies, option = self._compute_entropies(block, context, progress), None
+        if progress and entropies is not None:
+            option = self._plan_increment(block, progress, entropies, context)
+        is_first = progress is None or self._suspects_corruption(progress)
+        if not option and is_first and entropies is not None:
+            if self._costs[block.address].is_slow:
+                option = self._plan_adaptive_syndrome(block, float(entropies.sum()), context)
             else:
-                syndrome = self._plan_adaptive_syndrome(
-                    grant, costs, request.expected_bits, repeatable
-                )
-            if syndrome:
-                return syndrome
-        price = self.congestion.get_grant_price()
-        size = self.prices.choose_message(costs, self._count_samples(request), tag_bits, price).size
-        if request.needs_fallback and not self.congestion.is_congested:
-            # Whatever defeated the syndrome may have made the message longer than usual too.
-            size += size // 4 + _FALLBACK_SPARE_BYTES
-        return self._repeat_size(
-            Grant(end, rank, GrantKind.MESSAGE, size, span, tag_bits), repeatable
-        )
+                option = self._plan_syndrome(block, entropies, context)
+        if option:
+            return Grant(block.address, block.end, *option)
+        return self.plan_message(block, block.end - block.start, context, GrantKind.MESSAGE)
 
-    def _suspects_corruption(self, request: Request) -> bool:
-        """Return whether a second syndrome is a better bet than a fallback."""
-        is_eligible = not request.abandoned_bits and request.priority != Priority.DRIFTING
-        return is_eligible and self._corrupted_share > _MIN_CORRUPTED_SHARE
+    def _get_span(self, block: BlockId) -> int:
+        return (block.end - block.start) // self._length
 
-    def _limit_increments(self, request: Request) -> int:
-        """Return how many increments may follow a failure that the model cannot explain."""
-        if request.priority == Priority.DRIFTING:
-            return 1
-        # Failures all over the link come from the model, which the next blocks will correct. A
-        # single one is a step, a corrupted packet or the like.
-        if self.congestion.should_pause or not self.congestion.is_calm:
-            return MAX_INCREMENTS
-        return 1 if self._suspects_corruption(request) else _MAX_UNEXPLAINED_INCREMENTS
-
-    def _repeat_size(self, grant: Grant, repeatable: Sequence[Grant]) -> Grant:
-        """Return `grant`, whose size is only a maximum, with the terms of a similar one."""
-        tolerance = 1 if self.congestion.has_backlog else 3
-        for other in repeatable:
-            if (other.kind, other.index) == (grant.kind, grant.index) and (
-                -1 <= other.size - grant.size <= tolerance
-            ):
-                return Grant(grant.end, grant.rank, *other.terms)
-        return grant
-
-    def _choose_tag_bits(self) -> int:
-        """Return one length for both modes. A beacon that states another one costs more bits."""
-        tag_bits = max(map(self.risk.get_tag_bits, Mode))
-        return DEFAULT_TAG_BITS if -3 <= tag_bits - DEFAULT_TAG_BITS <= 1 else tag_bits
-
-    def _count_samples(self, request: Request) -> int:
-        # A series whose start is unknown has probably begun with this collector.
-        start = self.series[request.address].start
-        start = max(request.start, self.first_second if start is None else start)
-        return max(request.end - start, 1)
-
-    def _get_entropies(
-        self, request: Request, second: int, earlier: Sequence[Request]
+    def _compute_entropies(
+        self, block: BlockId, context: FrameContext, progress: SyndromeProgress | None
     ) -> FloatArray | None:
-        series_start = self.series[request.address].start
-        # The search cannot find the markers that precede a series.
-        if request.needs_fallback or series_start is None or series_start > request.start:
+        """Return each symbol's expected bits, and expect `block` as a neighbour of later ones."""
+        group, index = self._side_information.find_group(block)
+        if group is None:
             return None
-        if request.end > second:
-            return self.side_information.forecast_entropies(request)
-        return self.side_information.compute_entropies(request, earlier)
+        plans = self._plans.setdefault(group, {})
+        if context.has_slots and block.end >= context.second:
+            entropies = group.forecast_entropies(index, block.start, block.end)
+        else:
+            expected = [
+                (plan.index_in_group, other.start, other.end)
+                for other, plan in plans.items()
+                if other < block and other.end > block.start and other.address != block.address
+            ]
+            entropies = group.compute_entropies(index, block.start, block.end, expected)
+        expected_bits = None if entropies is None else float(entropies.sum())
+        count, previous = progress.increment_count if progress else 0, plans.get(block)
+        if progress:
+            expected_bits = previous.expected_bits if previous else None
+        if previous and count > previous.increment_count:
+            self.record_increment(block.address, count, has_failed=True)
+        plans[block] = _Plan(context.second, index, expected_bits, count)
+        return entropies
+
+    def _suspects_corruption(self, progress: SyndromeProgress) -> bool:
+        """Return whether a second syndrome is more likely to decode than not."""
+        return not progress.is_second_syndrome and self._corrupted_share > 0.6
 
     def _get_demand(self, costs: SensorCosts, error: Average, bits: float, span: int) -> Demand:
-        deviation, length = error.deviation * math.sqrt(span), span * self.grid.block_length
+        deviation, length = error.deviation * math.sqrt(span), span * self._length
         return create_demand(bits + span * error.mean, deviation, length, costs.kind.grant_caution)
 
     def _is_message_cheaper(self, costs: SensorCosts, syndrome_bits: float, span: int) -> bool:
-        syndrome_bits += costs.jump_probability * self.prices.jump_bits * span
-        return syndrome_bits >= costs.estimate_body_bits(span * self.grid.block_length)
+        syndrome_bits += costs.jump_probability * self._prices.jump_bits * span
+        syndrome_bits += DEFAULT_TAG_BITS[Mode.SYNDROME] - DEFAULT_TAG_BITS[Mode.SELF_CONTAINED]
+        return syndrome_bits >= costs.estimate_body_bits(span * self._length)
 
     def _plan_adaptive_syndrome(
-        self, grant: Grant, costs: SensorCosts, entropy: float, repeatable: Sequence[Grant]
-    ) -> Grant | None:
-        """Return `grant` as a syndrome that the sensor sizes, or None if a message is cheaper."""
-        kind, span = costs.kind, grant.span
+        self, block: BlockId, entropy: float, context: FrameContext
+    ) -> tuple[Terms, int] | None:
+        """Return a syndrome that the sensor sizes, or None if a message is cheaper."""
+        costs, span = self._costs[block.address], self._get_span(block)
+        kind, tag_bits = costs.kind, self.choose_tag_bits(Mode.SYNDROME)
         demand = self._get_demand(costs, kind.activity_error, 0.0, span)
-        offset = max(demand.get_best_bits(self.prices.retry_bits), 0.0)
+        offset = max(demand.get_best_bits(self._prices.retry_bits), 0.0)
         margin = offset + span * (costs.excess_bits - kind.activity_error.mean)
         bit_count = max(entropy + span * kind.grant_error.mean + margin, offset)
         if self._is_message_cheaper(costs, bit_count + demand.spread_bits, span):
             return None
         use = Demand(bit_count, 0.7 * kind.grant_error.deviation * math.sqrt(span) + 1)
         # An overflow costs increments, about three times the cost of a message's fragment.
-        price = self.congestion.get_grant_price() / 3
-        size = self.prices.choose_max_size(use, grant.tag_bits, price)
-        index = round(offset / OFFSET_UNIT_BITS)
-        grant = replace(grant, kind=GrantKind.ADAPTIVE_SYNDROME, size=size, index=index)
-        return self._repeat_size(grant, repeatable)
+        size = self._prices.choose_max_size(use, tag_bits, context.airtime_price / 3)
+        parameter = round(offset / OFFSET_UNIT_BITS)
+        return Terms(GrantKind.ADAPTIVE_SYNDROME, span, tag_bits, 0, parameter), size
 
     def _plan_syndrome(
-        self, grant: Grant, costs: SensorCosts, entropies: FloatArray, repeatable: Sequence[Grant]
-    ) -> Grant | None:
-        """Return `grant` with its size and profile, or None if a message is cheaper."""
-        tag_bits, bits = grant.tag_bits, float(entropies.sum()) + grant.span * costs.excess_bits
-        demand = self._get_demand(costs, costs.kind.grant_error, bits, grant.span)
+        self, block: BlockId, entropies: FloatArray, context: FrameContext
+    ) -> tuple[Terms, int] | None:
+        """Return a syndrome of a fixed size, or None if a message is cheaper."""
+        costs, span = self._costs[block.address], self._get_span(block)
+        tag_bits = self.choose_tag_bits(Mode.SYNDROME)
+        bits = float(entropies.sum()) + span * costs.excess_bits
+        demand = self._get_demand(costs, costs.kind.grant_error, bits, span)
         # A longer or less certain block needs a larger increment.
-        retry_bits = self.prices.retry_bits + 2 * demand.spread_bits
+        retry_bits = self._prices.retry_bits + 2 * demand.spread_bits
         bit_count = demand.get_best_bits(retry_bits)
-        size = get_packet_size(bit_count, tag_bits)
-        premium = 1.0 if self.congestion.lacks_airtime else _FIXED_SIZE_PREMIUM
-        if self._is_message_cheaper(costs, premium * bit_count + demand.spread_bits, grant.span):
+        # A message sizes itself. That saves bits but no airtime, which is reserved in full.
+        premium = 1 + tuning.FIXED_SIZE_PREMIUM * (1 - context.airtime_price)
+        if self._is_message_cheaper(costs, premium * bit_count + demand.spread_bits, span):
             return None
+        size = get_packet_size(bit_count, tag_bits)
         penalties = compute_penalties(entropies, count_syndrome_bits(size, tag_bits))
-        saving = _REPETITION_BITS * (1 + self.congestion.is_beacon_full)
-        savings = {(size, int(penalties.argmin())): 0.0}
-        for other in repeatable:
-            if other.kind == GrantKind.SYNDROME:
-                savings[other.size, other.profile] = saving
-
-        def estimate_cost(option: tuple[int, int]) -> float:
-            useful_bits = count_syndrome_bits(option[0], tag_bits) - penalties.item(option[1])
-            retry_cost = demand.estimate_retry_cost(useful_bits, retry_bits)
-            return (
-                8 * option[0] + retry_cost * (1 + self.congestion.is_beacon_full) - savings[option]
-            )
-
-        size, profile = min(savings, key=estimate_cost)
-        return replace(grant, size=size, profile=profile)
+        best = Terms(GrantKind.SYNDROME, span, tag_bits, int(penalties.argmin()))
+        repeatable = [terms for terms in context.known_terms if terms[:3] == best[:3]]
+        terms = min(
+            [*repeatable, best],
+            key=lambda each: (
+                penalties.item(each.profile) - _REPETITION_BITS / 2 * (each in repeatable)
+            ),
+        )
+        return terms, get_packet_size(bit_count + penalties.item(terms.profile) / 2, tag_bits)
 
     def _plan_increment(
-        self, request: Request, lanes: Lanes, earlier: Sequence[Request]
-    ) -> tuple[int, int] | None:
-        """Return the size and profile of the next increment, or None if a fallback is cheaper."""
-        entropies = self.side_information.compute_entropies(request, earlier)
-        increment_count = len(lanes.increments)
-        if entropies is None or increment_count >= MAX_INCREMENTS:
-            return None
-        length, deficits = len(entropies), entropies - lanes.estimate_symbol_bits()
+        self,
+        block: BlockId,
+        progress: SyndromeProgress,
+        entropies: FloatArray,
+        context: FrameContext,
+    ) -> tuple[Terms, int] | None:
+        """Return the next increment, or None if starting again is cheaper."""
+        costs, count = self._costs[block.address], progress.increment_count
+        length, deficits = len(entropies), entropies - progress.symbol_bits
         # No earlier bit checks the end of a block, so the worst suffix decides the size.
         deficit_bits = max(0.0, float(np.cumsum(deficits[::-1]).max()))
-        # Spare bits save a grant, for which full beacons have no room and drift leaves no time.
-        is_generous = self.congestion.is_beacon_full or request.priority == Priority.DRIFTING
-        bit_count = (1.15 + 0.15 * is_generous) * deficit_bits
-        step = _INCREMENT_STEPS[increment_count] + _GENEROUS_STEP * is_generous
-        deviation = self.costs[request.address].get_deviation()
-        bit_count += step * math.sqrt(length) + _INCREMENT_DEVIATIONS * deviation
-        if request.is_truncated and not increment_count:
-            bit_count += SEARCH_BITS_PER_SYMBOL * length - max(0.0, -float(deficits.sum()))
-        if deficit_bits < _MIN_DEFICIT_BITS and increment_count >= self._limit_increments(request):
+        is_explained = deficit_bits >= _MIN_DEFICIT_BITS
+        step_bits = costs.kind.increment_step + tuning.INCREMENT_STEP_BITS * count
+        # Spare bits save a further grant, which a lossy link repeats and delays.
+        step_bits += tuning.INCREMENT_STEP_BITS * context.miss_probability
+        bit_count = 1.15 * deficit_bits + tuning.INCREMENT_DEVIATIONS * costs.get_deviation()
+        bit_count += step_bits * math.sqrt(length)
+        if progress.is_truncated and not count:
+            bit_count += tuning.SEARCH_BITS_PER_SYMBOL * length - max(0.0, -float(deficits.sum()))
+        # Failures all over the link come from the model, which the next blocks will correct. A
+        # single one is a step, a corrupted packet or the like.
+        max_count = _MAX_UNEXPLAINED_INCREMENTS
+        if is_explained or costs.kind.is_failing:
+            max_count = MAX_INCREMENTS
+        elif costs.is_erratic or self._suspects_corruption(progress):
+            max_count = 1
+        message_bits = DEFAULT_TAG_BITS[Mode.SYNDROME] + costs.estimate_body_bits(length)
+        if count >= max_count or bit_count > costs.kind.increment_success * message_bits:
             return None
-        body_bits = self.costs[request.address].estimate_body_bits(length)
-        if bit_count > _FALLBACK_SHARE * (DEFAULT_TAG_BITS + body_bits):
-            return None
-        size = max(1, round(bit_count / 8))
-        if deficit_bits < _MIN_DEFICIT_BITS:
-            return size, 0
-        needs = np.maximum(deficits, 0.0)
-        return size, int(compute_penalties(needs * deficit_bits / needs.sum(), 8 * size).argmin())
+        size, profile = max(1, round(bit_count / 8)), 0
+        if is_explained:
+            needs = np.maximum(deficits, 0.0)
+            profile = int(compute_penalties(needs * deficit_bits / needs.sum(), 8 * size).argmin())
+        return Terms(GrantKind.INCREMENT, self._get_span(block), 0, profile, count + 1), size

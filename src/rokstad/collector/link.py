@@ -1,45 +1,60 @@
-"""The collector of one link. It performs no I/O: ticks go in, records and beacons come out."""
+"""The collector of one link. It performs no I/O: ticks go in, records and beacons come out.
 
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
+A receiver, a rate controller and a scheduler each own their state. This module passes events
+between them, and turns what is verified into records.
+"""
+
+import itertools
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
-from rokstad.collector.rate_table import RateState
-from rokstad.collector.receiver import Arrivals, receive_second
-from rokstad.collector.risk import STATE_KEY
-from rokstad.collector.state import LinkState
-from rokstad.collector.status import DriftReport, LinkStatus, SensorStatus
-from rokstad.collector.takeover import restore_costs, restore_requests
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from rokstad.codec.quantizer import OVERWRITTEN
+from rokstad.collector import events, risk
+from rokstad.collector.coverage import UNBOUNDED, load_series
+from rokstad.collector.decoder import Decoder
+from rokstad.collector.events import Refusal
+from rokstad.collector.identity import RivalDevices
+from rokstad.collector.rate_control import RateController
+from rokstad.collector.rate_table import RateState, RateTable
+from rokstad.collector.receiver import Receiver
+from rokstad.collector.scheduler import Scheduler
+from rokstad.collector.side_information import SideInformation
+from rokstad.collector.slot_matching import SlotMatcher
+from rokstad.collector.statistics import LinkStatistics
+from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.prediction.neighbourhood import Neighbourhood
-from rokstad.protocol.beacon import encode_beacon
-from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
+from rokstad.protocol import reports
+from rokstad.protocol.beacon import Beacon, encode_beacon
+from rokstad.protocol.grants import GrantKind, Limits
+from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import Epoch, Mode
+from rokstad.protocol.rates import Epoch, Mode, Session
 from rokstad.protocol.records import (
     Block,
     LinkSummary,
     LostRange,
     RateRecord,
     Record,
+    Revision,
     SeriesStart,
     StateRecord,
 )
-from rokstad.protocol.schedule import RETRY_SECONDS
+from rokstad.protocol.schedule import MAX_LEASE_SECONDS, Airtime, get_block_length
+from rokstad.protocol.uplink import Identity
 
-# A rate is reviewed this long before its block ends: late enough to know most of the block's
-# side information, and early enough to replicate the change and share a beacon.
-_REVIEW_SECONDS = 15
-_MIN_RATE_ROWS = 60
-_MAX_UNSENT_COMMANDS = 3
-_SILENT_LINK_SYNC_SECONDS = 15
+# The slot level and the alert flag. A new owner needs them to find the periodic packets.
+SLOTS_KEY = "collector/slots/1"
 
 
 class Step(NamedTuple):
-    """Records to replicate, a beacon to transmit at its exact time, and changes of drift."""
+    """Records to replicate, and the copies of a beacon to transmit at their exact times."""
 
     records: list[Record]
-    beacon: Packet | None
-    drift_reports: list[DriftReport]
+    beacons: list[Packet]
 
 
 class LinkCollector:
@@ -61,13 +76,37 @@ class LinkCollector:
         second: int,
         repairing: Mapping[int, Sequence[Range]] | None = None,
     ) -> None:
-        self.state = LinkState(
-            config, epoch, summary, repairing or {}, is_rate_table_complete, neighbourhood, second
+        self.second, self._config, self._epoch = second, config, epoch
+        sensor_count, length = len(config.sensors), get_block_length(config.max_age)
+        self._records: list[Record] = []
+        self._sequence = itertools.count()
+        self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
+        self._series = load_series(config.sensors, summary, repairing or {})
+        self._statistics = LinkStatistics(config)
+        self._matcher, self._rivals = SlotMatcher(self._airtime), RivalDevices(length)
+        saved_risk, saved_slots = map(summary.states.get, (risk.STATE_KEY, SLOTS_KEY))
+        self._risk = risk.RiskBudget(sensor_count, length, saved_risk.value if saved_risk else None)
+        self._saved_slots = (0, False)
+        if saved_slots:
+            self._saved_slots = msgspec.msgpack.decode(saved_slots.value, type=tuple[int, bool])
+
+        side_information = SideInformation(config, neighbourhood)
+        table = RateTable(
+            sensor_count, epoch, summary,
+            is_complete=is_rate_table_complete, get_revision=self._get_revision,
+        )  # fmt: skip
+        decoder = Decoder(self._risk, self._statistics.counters)
+        self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
+        self.rate_controller = RateController(
+            config, table, self._series, side_information, self._risk, second
         )
-        restore_costs(self.state)
-        self._beacon_key = config.derive_beacon_key()
-        self._silent_since: int | None = None
-        self._has_transmitted = False
+        self.scheduler = Scheduler(
+            config, Session(epoch, 0, sensor_count), self._series, self.rate_controller,
+            self._compute_token, slots=self._saved_slots,
+            window_seconds=neighbourhood.open_seconds if neighbourhood else UNBOUNDED,
+            second=second,
+        )  # fmt: skip
+        self._forward_rate_outputs()
 
     def advance(
         self, second: int, arrivals: Sequence[Packet], *, can_transmit: bool = True
@@ -76,59 +115,69 @@ class LinkCollector:
 
         `can_transmit` is false for a tick so old that a beacon would miss its time.
         """
-        state = self.state
-        previous, state.second = state.second, max(state.second, second)
-        if second <= previous:
-            return Step([], None, [])
-        state.statistics.advance_time(second - previous)
-        self._receive_packets(previous, arrivals)
-        beacon = None
+        if second <= self.second:
+            return Step([], [])
+        self._statistics.advance_time(second - self.second)
+        if second - self.second > MAX_LEASE_SECONDS:
+            self.second = second - MAX_LEASE_SECONDS
+            self.scheduler.skip_to(self.second)
+        self._matcher.add_arrivals(arrivals)
+        while self.second < second:
+            self.second += 1
+            self._receive_second(self.second - 1, is_last=self.second == second)
+        beacons: list[Packet] = []
         if can_transmit:
-            state.risk.earn_seconds(1)
-            self._plan_blocks()
-            beacon = self._create_beacon()
-        if (saved_risk := state.risk.save_if_changed()) is not None:
-            state.records.append(StateRecord(STATE_KEY, state.get_revision(), saved_risk))
-        step = Step(state.records, beacon, state.drift_reports)
-        state.records, state.drift_reports = [], []
-        return step
+            self._risk.earn_seconds(1)
+            beacons = self._plan_beacons()
+        self._save_state()
+        records, self._records = self._records, []
+        return Step(records, beacons)
+
+    def set_limits(self, limits: Sequence[Limits]) -> None:
+        """Make each sensor report at once a symbol at or beyond its (low, high), by address."""
+        self.scheduler.set_limits(limits)
 
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
-        state = self.state
         for record in records:
-            if isinstance(record, StateRecord) or record.address >= len(state.series):
+            if isinstance(record, StateRecord) or record.address >= len(self._series):
                 continue
-            series = state.series[record.address]
             match record:
                 case Block() | LostRange():
-                    series.confirm_range(record.start, record.end)
-                case SeriesStart() if series.start is None or record.start <= series.start:
-                    series.start, series.is_start_durable = record.start, True
-                case RateRecord() if state.table.confirm_record(record):
-                    state.scheduler.queue_command(record.address, state.second)
+                    self._series[record.address].confirm_range(record.start, record.end)
+                case SeriesStart():
+                    self._series[record.address].confirm_start(record.start)
+                case RateRecord():
+                    self.rate_controller.confirm_record(record)
+        self._forward_rate_outputs()
 
     def confirm_coverage(self, covered: Mapping[int, Sequence[Range]]) -> None:
         """Note that the ranges in `covered`, by address, are on a majority."""
         for address, ranges in covered.items():
-            for start, end in ranges if address < len(self.state.series) else ():
-                self.state.series[address].confirm_range(start, end)
+            for start, end in ranges if address < len(self._series) else ():
+                self._series[address].confirm_range(start, end)
 
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""
-        state = self.state
-        due_before = state.second - state.config.max_age
-        gaps = (gap for series in state.series for gap in series.find_outstanding(due_before))
-        backlog = sum(end - start for start, end in gaps)
-        return state.statistics.get_status(state.second, backlog, state.queue.silent_count)
+        backlog = available_backlog = sample_rate = 0.0
+        due_before = self.second - self._config.max_age
+        for address, interval in enumerate(self._statistics.intervals):
+            end = min(due_before, self.scheduler.get_series_end(address))
+            count = sum(high - low for low, high in self._series[address].find_outstanding(end))
+            backlog += count / interval
+            if address not in self.scheduler.roster.absences:
+                available_backlog += count / interval
+                sample_rate += (end == due_before < self._series[address].valid_until) / interval
+        return self._statistics.get_status(
+            self.second, int(backlog), available_backlog, sample_rate
+        )
 
     def get_sensor_statuses(self) -> list[SensorStatus]:
         """Return each sensor's state, by address."""
-        return [self._get_sensor_status(address) for address in range(len(self.state.series))]
+        return [self._get_sensor_status(address) for address in range(len(self._series))]
 
     def _get_sensor_status(self, address: int) -> SensorStatus:
-        state = self.state
-        entry, known = state.table.entries[address], state.series[address].known
+        entry, known = self.rate_controller.table.entries[address], self._series[address].known
         mode: Literal["syndrome", "self_contained", "polled", "unknown"] = "polled"
         version_text = None
         if version := entry.durable_version:
@@ -141,94 +190,129 @@ class LinkCollector:
             mode=mode,
             rate_version=version_text,
             newest_second=known[-1][1] - 1 if known else None,
-            is_drifting=address in state.drifting,
-            drift_score=state.drift_scores[address],
+            has_duplicate_device=self._rivals.has_duplicate(address),
         )
 
-    def _receive_packets(self, previous: int, arrivals: Sequence[Packet]) -> None:
-        state = self.state
-        packets: dict[int, list[tuple[int, bytes]]] = defaultdict(list)
-        for packet in arrivals:
-            start_us = packet.time_us - state.airtime.get_duration(len(packet.payload))
-            second, offset_us = divmod(start_us, MICROSECONDS)
-            if packet.payload and previous <= second < state.second:
-                packets[second].append((offset_us, packet.payload))
+    def _get_revision(self) -> Revision:
+        """Return a revision above that of every earlier record of this link."""
+        return self._epoch.number, next(self._sequence)
+
+    def _compute_token(self, address: int, session: Session) -> int:
+        series_id = self.rate_controller.table.entries[address].series_id
+        identity = Identity(self._config.derive_sensor_key(address), series_id)
+        return reports.compute_token(identity, session)
+
+    def _receive_second(self, second: int, *, is_last: bool) -> None:
+        """Process the slots of `second`. Older blocks go first, since they predict newer ones."""
+        scheduler, statistics = self.scheduler, self._statistics
+        slots, alert_start = scheduler.list_slots(second), scheduler.get_alert_start(second)
+        starts = [slot.start_us for slot, _ in slots]
+        starts += [] if alert_start is None else [alert_start]
+        matched, unmatched = self._matcher.match_slots(starts)
+        if matched:
+            statistics.record_arrival(self.second)
+        for payload in () if alert_start is None else matched.get(alert_start, ()):
+            if alert := self.receiver.receive_alert(second, payload):
+                self._dispatch_events([alert])
             else:
-                state.statistics.record_packet("unscheduled", packet.payload)
-        # Blocks that were due in a longer gap between ticks become backlog without being visited.
-        recent = range(max(previous, state.second - state.grid.block_length), state.second)
-        now = state.second
-        for second in sorted({*recent, *packets, *state.scheduler.granted}):
-            if second < now:
-                state.second = second + 1
-                receive_second(state, second, Arrivals(packets.get(second, ())))
+                statistics.record_packet("malformed", payload)
+        for slot, copy_count in sorted(slots, key=lambda item: item[0].block or ()):
+            payloads = matched.get(slot.start_us, ())
+            if scheduler.record_slot(slot, copy_count, is_answered=bool(payloads)):
+                if slot.block:
+                    statistics.record_slot(copy_count, is_empty=not payloads)
+                self._dispatch_events(self.receiver.receive_slot(slot, payloads, scheduler.session))
+        can_request = scheduler.can_plan(self.second)
+        self._dispatch_events(self.receiver.search_waiting(self.second, can_request=can_request))
+        for payload in unmatched + (self._matcher.drain_arrivals(starts) if is_last else []):
+            statistics.record_packet("unscheduled", payload)
 
-    def _plan_blocks(self) -> None:
-        """Review the rates of the blocks that end soon, and poll the sensors without a slot."""
-        state, length = self.state, self.state.grid.block_length
-        if not self._has_transmitted:
-            self._has_transmitted = True
-            restore_requests(state)
-        is_steady = self._silent_since is None and not state.congestion.should_pause
-        end = state.second + min(_REVIEW_SECONDS, length - 1)
-        for address in state.grid.get_addresses(end):
-            if is_steady and not state.queue.is_idle(address):
-                self._review_rate(address, end - length, end)
-        end = state.second + RETRY_SECONDS
-        for address in state.grid.get_addresses(end):
-            entry = state.table.entries[address]
-            has_slot = entry.active.coding or (
-                entry.pending
-                and entry.state is not RateState.REPLICATING
-                and address not in state.scheduler.unsent_commands
-            )
-            is_paused = state.congestion.should_pause
-            if (is_paused or not has_slot) and (request := state.create_live_request(address, end)):
-                state.queue.queue_request(request, state.second)
+    def _dispatch_events(self, receiver_events: Iterable[events.ReceiverEvent]) -> None:
+        for event in receiver_events:
+            if isinstance(event, events.BlockDecoded):
+                self._record_block(event)
+            elif isinstance(event, events.PacketRefused) and event.reason is Refusal.SHARED_SLOT:
+                self._rivals.record_suspicion(event.address, self.second)
+            self.rate_controller.handle_event(event)
+            self.scheduler.handle_event(event)
+            if isinstance(event, events.ReportVerified):
+                self._record_report(event.address, event.report)
+            self._forward_rate_outputs()
 
-    def _review_rate(self, address: int, start: int, end: int) -> None:
-        state = self.state
-        entry = state.table.entries[address]
-        if start >= state.series[address].valid_until:
-            if entry.state is RateState.STABLE and entry.active.coding:
-                state.records.append(state.table.propose_rate(address, None, 0))
-            return
-        congestion = state.congestion
-        if not state.controller.is_review_due(address) or (
-            congestion.is_congested and len(state.scheduler.unsent_commands) >= _MAX_UNSENT_COMMANDS
-        ):
-            return
-        group, index = state.side_information.find_group(address, start, end)
-        # Grants follow a young model's falling code lengths more cheaply. A first slot would also
-        # overtake the blocks that wait for a grant, and fail for lack of those neighbours.
-        is_young = group and group.row_count < _MIN_RATE_ROWS
-        is_catching_up = congestion.is_behind and not congestion.is_poll_limited
-        if entry.active.coding is None and (is_young or is_catching_up):
-            return
-        entropies = group.forecast_entropies(index, start, end, is_typical=True) if group else None
-        if record := state.controller.review_rate(address, entropies):
-            state.records.append(record)
-            state.counters["rate_changes"] += 1
+    def _forward_rate_outputs(self) -> None:
+        for output in self.rate_controller.drain_outputs():
+            if isinstance(output, RateRecord):
+                self._records.append(output)
+                self._statistics.counters["rate_changes"] += output.pending is not None
+            else:
+                self.scheduler.handle_event(output)
 
-    def _create_beacon(self) -> Packet | None:
-        state = self.state
-        is_silent = state.queue.is_link_silent
-        is_restored = self._silent_since is not None and not is_silent
-        state.queue.start_probes(state.second, is_link_restored=is_restored)
-        state.queue.promote_starved_request(state.second)
-        if not is_silent:
-            self._silent_since = None
+    def _record_block(self, event: events.BlockDecoded) -> None:
+        address, start = event.block.address, event.block.start
+        if not self.rate_controller.table.entries[address].series_id:
+            self.rate_controller.bind_series(address, event.series_id)
+        self._rivals.record_bound_device(address, self.second)
+        self._add_records(self._series[address].record_symbols(address, start, event.symbols))
+        if event.symbols.item(-1) == OVERWRITTEN:
+            self.scheduler.handle_event(events.ReportNeeded(address, GrantKind.SERIES_REPORT))
+
+    def _record_report(self, address: int, report: reports.Report) -> None:
+        if isinstance(report, reports.SeriesReport):
+            self._record_series(address, report)
+            return
+        self._rivals.record_bound_device(address, self.second)
+        if isinstance(report, reports.Reading):
+            symbols = np.array([report.symbol], np.int64)
+            self._add_records(self._series[address].record_symbols(address, report.second, symbols))
         else:
-            self._silent_since = self._silent_since or state.second
-            interval = min(1 + (state.second - self._silent_since) // 20, _SILENT_LINK_SYNC_SECONDS)
-            state.scheduler.request_sync(state.second, interval)
-        beacon = state.scheduler.create_beacon(state.second, is_link_silent=is_silent)
-        if beacon is None:
-            return None
-        payload = encode_beacon(beacon, self._beacon_key)
-        state.statistics.record_packet("beacon", payload)
-        state.counters["rate_commands"] += len(beacon.commands)
-        state.counters["grants"] += len(beacon.grants)
-        return Packet(
-            beacon.second * MICROSECONDS - state.airtime.get_duration(len(payload)), payload
-        )
+            self._dispatch_events(self.receiver.release_packets(address))
+
+    def _record_series(self, address: int, report: reports.SeriesReport) -> None:
+        series = self._series[address]
+        series_id = self.rate_controller.table.entries[address].series_id
+        if series_id == report.series_id:
+            self._rivals.record_bound_device(address, self.second)
+        elif not series_id:
+            self.rate_controller.bind_series(address, report.series_id)
+        elif self._rivals.record_rival(address, report, series, self.second):
+            self.scheduler.replace_device(address)
+            self.rate_controller.bind_series(address, report.series_id)
+        else:
+            return
+        self._add_records(series.record_bounds(address, report.first_second, report.oldest_second))
+
+    def _add_records(self, records: list[Record]) -> None:
+        self._records += records
+        for record in records:
+            if isinstance(record, Block):
+                self._statistics.record_block(record, self.second)
+
+    def _plan_beacons(self) -> list[Packet]:
+        scheduler = self.scheduler
+        self.rate_controller.review_rates(self.second, are_slots_useful=scheduler.are_slots_useful)
+        self._forward_rate_outputs()
+        for address in self._rivals.list_due(self.second):
+            scheduler.handle_event(events.ReportNeeded(address, GrantKind.SERIES_REPORT))
+        beacon = scheduler.plan_frame()
+        return self._encode_copies(beacon) if beacon else []
+
+    def _encode_copies(self, beacon: Beacon) -> list[Packet]:
+        counters, packets = self._statistics.counters, []
+        counters["rate_commands"] += len(beacon.commands)
+        counters["grants"] += len(beacon.grants)
+        for index in range(beacon.copy_count):
+            copy = replace(beacon, copy_index=index)
+            payload = encode_beacon(copy, self._beacon_key, self.scheduler.rotation)
+            self._statistics.record_packet("beacon", payload)
+            start_us = self._airtime.get_beacon_start(beacon.second, len(payload), index)
+            packets.append(Packet(start_us, payload))
+        return packets
+
+    def _save_state(self) -> None:
+        if (saved_risk := self._risk.save_if_changed()) is not None:
+            self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
+        plan = self.scheduler.plan
+        if (plan.level, plan.has_alerts) != self._saved_slots:
+            self._saved_slots = plan.level, plan.has_alerts
+            value = msgspec.msgpack.encode(self._saved_slots)
+            self._records.append(StateRecord(SLOTS_KEY, self._get_revision(), value))

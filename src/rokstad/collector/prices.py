@@ -2,13 +2,13 @@
 
 import math
 
+from rokstad.collector import tuning
 from rokstad.collector.cost_history import SensorCosts
 from rokstad.collector.sizing import Demand, get_packet_size
 from rokstad.protocol.link import RadioBudget
-from rokstad.protocol.rates import Coding, Mode
 
-# A retry includes its share of a beacon and a price for its age.
-GRANT_BITS, _COMMAND_BITS, _RETRY_BITS, _BEACON_BITS = 24.0, 44.0, 80.0, 50.0
+# The size of a beacon that carries nothing.
+_BEACON_BITS = 50.0
 # A jump takes three increments or a fallback, and makes its block late.
 _JUMP_RETRIES = 9
 # Up to this share of a sensor's part of the airtime, slots of variable use get more headroom.
@@ -22,10 +22,10 @@ class Prices:
         self._block_length = block_length
         # On a link with few blocks per second, a retry or command rarely shares its beacon.
         beacon_bits = _BEACON_BITS / (1 + (sensor_count / block_length) ** 2)
-        self.retry_bits = _RETRY_BITS + beacon_bits + 12 * budget.packet_overhead_bytes
-        self.retry_framing_bits = self.retry_bits - _RETRY_BITS / 2
+        self.retry_bits = tuning.RETRY_BITS + beacon_bits + 12 * budget.packet_overhead_bytes
+        self.retry_framing_bits = self.retry_bits - tuning.RETRY_BITS / 2
         self.jump_bits = _JUMP_RETRIES * self.retry_bits
-        self.command_bits = _COMMAND_BITS + beacon_bits
+        self.command_bits = tuning.COMMAND_BITS + beacon_bits
         self._ample_bits = (
             _AMPLE_SHARE * 8 * budget.bytes_per_second * block_length / sensor_count
             - 8 * budget.packet_overhead_bytes
@@ -36,13 +36,6 @@ class Prices:
         bit_count = use.get_best_bits(self.retry_framing_bits / airtime_price)
         ample_bits = min(2 * bit_count + 2 * self._block_length, self._ample_bits)
         return get_packet_size(max(bit_count, ample_bits * (1 - airtime_price)), tag_bits)
-
-    def choose_message(
-        self, costs: SensorCosts, length: int, tag_bits: int, airtime_price: float
-    ) -> Coding:
-        """Return a self-contained coding that is rarely too small."""
-        size = self.choose_max_size(self.get_message_use(costs, length), tag_bits, airtime_price)
-        return Coding(Mode.SELF_CONTAINED, size, tag_bits)
 
     def get_message_use(self, costs: SensorCosts, length: int) -> Demand:
         """Return the law of the bits after the tag that a self-contained block needs."""

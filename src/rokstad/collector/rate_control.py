@@ -1,211 +1,259 @@
-"""Chooses each sensor's periodic mode and rate from forecasts and from what its blocks cost."""
+"""The rate controller: it learns what blocks cost, and decides how each one is coded."""
 
-import math
-from dataclasses import dataclass
+from collections.abc import Sequence
 
-import msgspec
+import numpy as np
 
-from rokstad.arrays import FloatArray
-from rokstad.codec.hash_tree import WEIGHT_UNIT
-from rokstad.collector.congestion import Congestion
-from rokstad.collector.cost_history import SensorCosts
-from rokstad.collector.prices import GRANT_BITS, Prices
+from rokstad.codec.activity import measure_activity
+from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
+from rokstad.codec.self_contained import encode_block
+from rokstad.collector import events, tuning
+from rokstad.collector.cost_history import create_costs
+from rokstad.collector.coverage import Series, has_markers
+from rokstad.collector.events import BlockId
+from rokstad.collector.grants import FrameContext, GrantPlanner
+from rokstad.collector.prices import Prices
+from rokstad.collector.rate_review import RateReviewer
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.risk import RiskBudget
-from rokstad.collector.sizing import Demand, compute_penalties, create_demand
-from rokstad.protocol.link import MICROSECONDS
-from rokstad.protocol.rates import Coding, Mode
+from rokstad.collector.side_information import SideInformation
+from rokstad.protocol.grants import Grant, GrantKind
+from rokstad.protocol.link import LinkConfig
+from rokstad.protocol.rates import Mode, Rate
 from rokstad.protocol.records import RateRecord
-from rokstad.protocol.uplink import count_syndrome_bits
+from rokstad.protocol.schedule import BlockGrid
 
-# A change must repay its command within this many blocks, or be overdue by its accumulated loss.
-_PAYBACK_BLOCKS = 1.0
-# Losses below this share of the code length's deviation may be errors of the estimate.
-_IGNORED_LOSS = 0.12
-# On a calm link, a rate is next reviewed when its loss may have paid for a command, or after a
-# few failures.
-_UNFORESEEN_LOSS_BITS, _CALM_REVIEW_BLOCKS, _BLOCKS_PER_FAILURE = 0.5, 24, 7
-# A loss above this, and above that at the last review, is taken to be new.
-_ADEQUATE_LOSS_BITS = 3.0
-# An inherited rate was chosen with more history than a new owner has. It is kept for this many
-# blocks, of which a failed one counts double.
-_TRUSTED_BLOCKS = 5
-# The forecast counts as this many blocks of history. The history may differ from it by this much
-# per symbol, since a slow sensor's cost depends on where its level lies in a quantizer cell.
-_FORECAST_BLOCKS, _MAX_FORECAST_ERROR = 2.0, 0.6
-# The share of syndromes that the demand's law expects to fail. Bursty sensors fail more often.
-_MODELLED_FAILURE_SHARE = 0.1
-# Margin is added while more than this share fails. Heavy tails make the search harder.
-_MAX_FAILURE_SHARE, _MAX_CAUTION = 0.13, 2.5
-_DRIFT_CAUTION = 1.5
-# A slot leaves room for a rise of the activity with this spread per symbol, as in a storm.
-_UNFORESEEN_ACTIVITY = 0.15
-
-
-class _Outlook(msgspec.Struct, frozen=True, gc=False):
-    """The code length at the sensor's mean activity, its slope, and each profile's penalty."""
-
-    cost_bits: float
-    slope: float
-    penalties: FloatArray
-
-
-@dataclass(slots=True)
-class _Review:
-    """`regret_bits` is what a sensor's rate has lost against the best one."""
-
-    trusted_blocks: int
-    unreviewed_blocks: int = 0
-    regret_bits: float = 0.0
-    loss_bits: float = 0.0
-    skipped_blocks: int = 0
+# One syndrome block in this many is also coded self-contained, to compare the modes.
+_COMPARISON_PERIOD = 16
+# A syndrome clearly wins below this share of the self-contained body.
+_MISSED_SAVING_SHARE = 0.5
+# After this many periodic slots without a verified block, the sensor's rate is in doubt. A slot
+# with a packet counts double.
+_MAX_UNVERIFIED_SLOTS = 8
+# The bytes of a first packet that do not grow with its span.
+_HEADER_BYTES = 5
+# A sensor that has no model after this many blocks is not waiting for one.
+_WARM_UP_BLOCKS = 4
 
 
 class RateController:
-    """The rate decisions of one link."""
+    """Its outputs are events for the scheduler and records to replicate. It only reads `series`."""
 
     def __init__(
         self,
+        config: LinkConfig,
         table: RateTable,
+        series: Sequence[Series],
+        side_information: SideInformation,
         risk: RiskBudget,
-        costs: list[SensorCosts],
-        prices: Prices,
-        congestion: Congestion,
+        second: int,
     ) -> None:
-        self._table, self._risk, self._costs = table, risk, costs
-        self._prices, self._congestion = prices, congestion
-        self._length = costs[0].kind.block_length
-        self._reviews = [
-            _Review(_TRUSTED_BLOCKS if entry.active.coding else 0) for entry in table.entries
-        ]
+        self.table, self._series, self._side_information = table, series, side_information
+        self._grid, self._first_second = BlockGrid.from_config(config), second
+        self._costs = create_costs(config.sensors, self._grid.block_length)
+        prices = Prices(config.budget, len(series), self._grid.block_length)
+        is_inherited = [entry.active.coding is not None for entry in table.entries]
+        self._reviewer = RateReviewer(risk, self._costs, prices, is_inherited)
+        self._planner = GrantPlanner(self._costs, side_information, risk, prices)
+        self._unverified_counts = [0] * len(series)
+        self._block_counts = [0] * len(series)
+        self._learned_ends = [second - (1 << 40)] * len(series)
+        self._outputs: list[events.RateEvent | RateRecord] = []
+        for address, entry in enumerate(table.entries):
+            self._announce_rate(address)
+            if entry.series_id:
+                self._outputs.append(events.SeriesBound(address))
 
-    def record_outcome(self, address: int, retry_count: int, retry_bits: int) -> None:
-        """Note the increments and fallback packets that a periodic syndrome needed."""
-        costs, has_failed = self._costs[address], retry_count > 0
-        kind = costs.kind
-        step = (has_failed - _MAX_FAILURE_SHARE) / (kind.sensor_count + 20)
-        kind.periodic_caution = min(max(kind.periodic_caution + step, 0.0), _MAX_CAUTION)
-        costs.record_retries(retry_bits + retry_count * self._prices.retry_framing_bits)
-        if has_failed:
-            self._reviews[address].trusted_blocks -= 1
-            self._reviews[address].skipped_blocks -= _BLOCKS_PER_FAILURE
+    def drain_outputs(self) -> list[events.RateEvent | RateRecord]:
+        """Return the events and records since the previous call."""
+        outputs, self._outputs = self._outputs, []
+        return outputs
 
-    def is_review_due(self, address: int) -> bool:
-        """Count a block, and return whether its rate can change and is worth a review's CPU."""
-        review, costs = self._reviews[address], self._costs[address]
-        review.trusted_blocks -= 1
-        if review.trusted_blocks >= 0 or self._table.entries[address].state is not RateState.STABLE:
-            return False
-        review.unreviewed_blocks += 1
-        if review.unreviewed_blocks <= min(review.skipped_blocks, costs.block_count // 3):
-            return not self._congestion.is_calm
-        return costs.body.weight > 0
+    def handle_event(self, event: events.ReceiverEvent) -> None:
+        """Learn from what the receiver has observed."""
+        match event:
+            case events.BlockDecoded(block=block, verified_rate=rate):
+                if rate and rate in self.table.entries[block.address].list_accepted_rates():
+                    self._adopt_rate(block.address, rate)
+                self._learn_block(event)
+            case events.PeriodicSlotEnded():
+                self._check_rate(event.address, event.rate)
+            case events.ReportVerified(report=Rate() as reported):
+                self._adopt_rate(event.address, reported)
+            case events.PacketRefused(reason=events.Refusal.STALE_VERSION):
+                self._request_rate(event.address)
 
-    def review_rate(self, address: int, entropies: FloatArray | None) -> RateRecord | None:
-        """Propose a new rate if the sensor's current one has cost more than a command would."""
-        table, costs, review = self._table, self._costs[address], self._reviews[address]
-        rate, slots_end = table.entries[address].active, table.get_own_slots_end(address)
-        price = self._congestion.get_slot_price(slots_end / MICROSECONDS)
-        outlook = None if entropies is None else self._create_outlook(costs, entropies)
-        best, best_cost = self._find_best_coding(costs, outlook, price)
-        slot_offset, loss_bits = table.find_slot(address, best.size), GRANT_BITS
-        if current := rate.coding:
-            # A short tag spends risk that longer tags elsewhere must save.
-            shortfall_bits = self._risk.get_required_bits(current.mode) - current.tag_bits
-            loss_bits = self._estimate_cost(costs, current, outlook) - best_cost
-            loss_bits += max(2**shortfall_bits - 1, 0.0) - _IGNORED_LOSS * costs.get_deviation()
-            # A move to a lower offset frees airtime only once the later slots have followed.
-            move = 0 if slot_offset is None else rate.slot_offset - slot_offset
-            freed = current.size - best.size + min(max(move, -best.size), best.size) / 2
-            loss_bits += 8 * price * freed
-        earlier_blocks = min(review.unreviewed_blocks, _CALM_REVIEW_BLOCKS) - 1
-        earlier_bits = earlier_blocks * min(loss_bits, max(review.loss_bits, _ADEQUATE_LOSS_BITS))
-        review.regret_bits = max(review.regret_bits + earlier_bits + loss_bits, 0.0)
-        review.unreviewed_blocks, review.loss_bits = 0, loss_bits
-        remaining_bits = self._prices.command_bits - review.regret_bits
-        due_blocks = remaining_bits / (max(loss_bits, 0.0) + _UNFORESEEN_LOSS_BITS)
-        review.skipped_blocks = min(int(due_blocks), _CALM_REVIEW_BLOCKS)
-        if (
-            (best == current and slot_offset in (rate.slot_offset, None))
-            or review.regret_bits + _PAYBACK_BLOCKS * loss_bits < self._prices.command_bits
-            or (slot_offset is None and (current is None or loss_bits < GRANT_BITS))
-        ):
-            return None
-        is_growing = current and table.takes_grant_airtime(address, slot_offset, best.size)
-        if is_growing and self._congestion.lacks_airtime:
-            return None  # Increments are sized with hindsight, so they use scarce airtime better.
-        review.regret_bits = 0.0
-        # A slot that is too small wastes airtime, so without room the sensor is polled instead.
-        return table.propose_rate(address, None if slot_offset is None else best, slot_offset or 0)
+    def bind_series(self, address: int, series_id: int) -> None:
+        """Store the readings of the device with `series_id` from now on."""
+        self._publish_record(self.table.bind_series(address, series_id))
+        if self.table.entries[address].state is RateState.UNKNOWN:
+            self._request_rate(address)
 
-    def _create_outlook(self, costs: SensorCosts, entropies: FloatArray) -> _Outlook:
-        forecast = float(entropies.sum())
-        slope = costs.get_slope()
-        # The forecast is for the present, and the sensor's last activity stands for that.
-        change_bits = slope * (costs.last_activity - costs.mean_activity)
-        excess = costs.mean_cost + costs.kind.bias + change_bits - forecast
-        excess *= 1 - _FORECAST_BLOCKS / (_FORECAST_BLOCKS + costs.block_count**1.5)
-        limit = _MAX_FORECAST_ERROR * self._length
-        excess = min(max(excess, -limit), limit + costs.get_deviation())
-        costs.excess_bits += 0.4 * (excess - costs.excess_bits)
-        cost_bits = forecast + excess - change_bits
-        demand = create_demand(forecast + excess, costs.get_deviation(), self._length, 0.0)
-        needs = entropies * (max(forecast + excess, 8.0) / forecast)
-        bit_count = max(int(demand.get_best_bits(self._prices.retry_bits)), 16)
-        return _Outlook(cost_bits, slope, compute_penalties(needs, bit_count))
+    def confirm_record(self, record: RateRecord) -> None:
+        """Note that `record` is on a majority of replicas."""
+        self.table.confirm_record(record)
+        self._announce_rate(record.address)
+        if record.series_id == self.table.entries[record.address].series_id:
+            self._outputs.append(events.SeriesBound(record.address))
 
-    def _get_demand(self, costs: SensorCosts, outlook: _Outlook, weight: int) -> Demand:
-        """Return the demand at the mean activity, for a syndrome of the activity `weight`."""
-        mismatch = (weight / WEIGHT_UNIT - outlook.slope) ** 2 * costs.get_activity_variance()
-        deviation = math.sqrt(costs.get_deviation() ** 2 + 2 / math.pi * mismatch)
-        caution = costs.kind.periodic_caution + _DRIFT_CAUTION * costs.has_departed
-        return create_demand(outlook.cost_bits, deviation, self._length, caution)
+    def review_rates(self, second: int, *, are_slots_useful: bool) -> None:
+        """Review the rates of the blocks that end soon, now that most neighbours are known."""
+        self._planner.expire_plans(second)
+        length = self._grid.block_length
+        end = second + min(tuning.REVIEW_SECONDS, length - 1)
+        for address in self._grid.get_addresses(end):
+            entry, series = self.table.entries[address], self._series[address]
+            is_installed = end - length < series.valid_until
+            if entry.state is RateState.UNKNOWN and is_installed:
+                self._request_rate(address)
+            elif entry.state is not RateState.STABLE:
+                continue
+            elif not is_installed and entry.active.coding:
+                self._publish_record(self.table.propose_rate(address, None))
+            elif (
+                are_slots_useful
+                and is_installed
+                and self._learned_ends[address] >= end - 2 * length
+            ):
+                self._review_rate(BlockId(end, address, end - length))
 
-    def _get_use(self, costs: SensorCosts, weight: int, offset: int) -> Demand:
-        """Return the law of the bits that an adaptive syndrome takes."""
-        spread = 0.5 * math.sqrt(costs.get_activity_variance())
-        spread = max(spread, _UNFORESEEN_ACTIVITY * self._length)
-        share = weight / WEIGHT_UNIT
-        return Demand(max(share * costs.mean_activity + offset, 0.0), share * spread + 1)
+    def allows_long_blocks(self, address: int) -> bool:
+        """Long blocks would delay the complete seconds from which a young model learns."""
+        kind = self._costs[address].kind
+        return kind.settled_share > 0.5 and not kind.is_failing
 
-    def _find_best_coding(
-        self, costs: SensorCosts, outlook: _Outlook | None, price: float
-    ) -> tuple[Coding, float]:
-        message_tag_bits = self._risk.get_tag_bits(Mode.SELF_CONTAINED)
-        if outlook is not None:
-            tag_bits = self._risk.get_tag_bits(Mode.SYNDROME)
-            profile = int(outlook.penalties.argmin())
-            weight = min(max(round(outlook.slope * WEIGHT_UNIT), 1), WEIGHT_UNIT)
-            demand = self._get_demand(costs, outlook, weight)
-            bit_count = demand.get_best_bits(self._prices.retry_bits)
-            bit_count += outlook.penalties.item(profile)
-            offset = round(bit_count - weight / WEIGHT_UNIT * costs.mean_activity)
-            use = self._get_use(costs, weight, offset)
-            size = self._prices.choose_max_size(use, tag_bits, price)
-            coding = Coding(Mode.SYNDROME, size, tag_bits, profile, weight, offset)
-            cost = self._estimate_cost(costs, coding, outlook)
-            if cost < 2 + message_tag_bits + costs.estimate_mean_body_bits():
-                return coding, cost
-        coding = self._prices.choose_message(costs, self._length, message_tag_bits, price)
-        return coding, self._estimate_cost(costs, coding, outlook)
+    def get_report_tag_bits(self) -> int:
+        """Return the tag length for a report."""
+        return self._planner.choose_tag_bits(Mode.SELF_CONTAINED)
 
-    def _estimate_cost(self, costs: SensorCosts, coding: Coding, outlook: _Outlook | None) -> float:
-        """Return the expected bits of a block in a periodic slot, with its retries."""
-        prices, capacity_bits = self._prices, count_syndrome_bits(coding.size, coding.tag_bits)
-        message_bits = 2 + coding.tag_bits + costs.estimate_mean_body_bits()
-        if coding.mode == Mode.SELF_CONTAINED:
-            use = prices.get_message_use(costs, self._length)
-            return message_bits + use.estimate_retry_cost(capacity_bits, prices.retry_framing_bits)
-        if outlook is None or not coding.activity_weight:
-            return 8 * coding.size + prices.retry_bits + message_bits
-        use = self._get_use(costs, coding.activity_weight, coding.activity_offset)
-        demand = self._get_demand(costs, outlook, coding.activity_weight)
-        bit_count = min(use.median_bits, capacity_bits)
-        unmodelled_bits = costs.get_retry_bits() - _MODELLED_FAILURE_SHARE * prices.retry_bits
-        useful_bits = bit_count - outlook.penalties.item(coding.profile)
-        return (
-            (1 + coding.tag_bits + bit_count)
-            + demand.estimate_retry_cost(useful_bits, prices.retry_bits)
-            + use.estimate_retry_cost(capacity_bits + 4, prices.retry_bits)
-            + max(unmodelled_bits, costs.jump_probability * prices.jump_bits)
+    def plan_grant(
+        self, block: BlockId, progress: events.SyndromeProgress | None, context: FrameContext
+    ) -> Grant:
+        """Return the grant that continues `block` most cheaply, at its preferred size."""
+        start = self._series[block.address].start
+        is_bound = self.table.entries[block.address].series_id != 0
+        # The search cannot find the markers that precede a series.
+        is_searchable = is_bound and not self._costs[block.address].has_raw_symbols
+        if is_searchable and start is not None and start <= block.start:
+            return self._planner.plan_grant(block, progress, context)
+        # A series whose start is unknown has probably begun with this collector.
+        first = max(block.start, self._first_second if start is None else start)
+        kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION
+        return self._planner.plan_message(block, max(block.end - first, 1), context, kind)
+
+    def _publish_record(self, record: RateRecord | None) -> None:
+        if record:
+            self._outputs.append(record)
+            self._announce_rate(record.address)
+
+    def _announce_rate(self, address: int) -> None:
+        entry = self.table.entries[address]
+        command = entry.pending if entry.state is RateState.COMMANDED else None
+        self._outputs.append(events.RateUpdated(address, command, entry.active.coding is not None))
+
+    def _request_rate(self, address: int) -> None:
+        is_bound = self.table.entries[address].series_id != 0
+        kind = GrantKind.RATE_REPORT if is_bound else GrantKind.SERIES_REPORT
+        self._outputs.append(events.ReportNeeded(address, kind))
+
+    def _adopt_rate(self, address: int, rate: Rate) -> None:
+        self._unverified_counts[address] = 0
+        self._publish_record(self.table.adopt_rate(address, rate))
+
+    def _check_rate(self, address: int, used_rate: Rate | None) -> None:
+        """Repeat a command that the sensor missed, or ask for its rate when that is in doubt."""
+        entry = self.table.entries[address]
+        self._unverified_counts[address] += bool(entry.active.coding or entry.pending) + bool(
+            used_rate
         )
+        is_unconfirmed = entry.pending is not None and used_rate != entry.pending
+        # A sensor that gave up its slot sends no packet that could confirm the change.
+        is_released = entry.pending and entry.pending.coding is None and used_rate is None
+        if (
+            entry.state is RateState.UNKNOWN
+            or (entry.state is RateState.INHERITED and is_unconfirmed)
+            or (entry.state is RateState.COMMANDED and is_released)
+            or self._unverified_counts[address] > _MAX_UNVERIFIED_SLOTS
+        ):
+            self._request_rate(address)
+        if is_unconfirmed:
+            self._announce_rate(address)
+
+    def _review_rate(self, block: BlockId) -> None:
+        if not self._reviewer.is_review_due(block.address):
+            return
+        current = self.table.entries[block.address].active.coding
+        group, index = self._side_information.find_group(block)
+        # Grants follow a young model's falling code lengths more cheaply.
+        if current is None and group and group.row_count < tuning.MIN_RATE_ROWS:
+            return
+        entropies = None
+        if group and not self._costs[block.address].has_raw_symbols:
+            entropies = group.forecast_entropies(index, block.start, block.end, is_typical=True)
+        if coding := self._reviewer.review_coding(block.address, current, entropies):
+            self._publish_record(self.table.propose_rate(block.address, coding))
+
+    def _learn_block(self, event: events.BlockDecoded) -> None:
+        block, fit, samples = event.block, event.fit, event.symbols
+        address, length = block.address, self._grid.block_length
+        costs, expected_bits = self._costs[address], self._planner.take_expected_bits(block)
+        if has_markers(samples):
+            samples = samples[~np.isin(samples, (ABSENT, OVERWRITTEN))]
+        if not len(samples):
+            return
+        activity, count = measure_activity(samples), len(samples) / length
+        self._block_counts[address] += 1
+        if event.body_size is not None:
+            costs.has_raw_symbols = bool(samples.min() < -MISSING or samples.max() > MISSING)
+            costs.record_body_size(event.body_size, len(samples), activity)
+        elif (
+            (self._block_counts[address] + address) % _COMPARISON_PERIOD == 0
+            or event.transfer.retry_count > 1
+            or costs.body.weight < 1
+        ):
+            costs.record_body_size(len(encode_block(samples)), len(samples), activity)
+        self._record_transfer(address, event.transfer)
+        is_whole = len(samples) == len(event.symbols)
+        if block.end > self._learned_ends[address]:
+            self._learned_ends[address] = block.end
+            was_erratic, costs.is_erratic = costs.is_erratic, event.transfer.retry_count > 1
+            if not (fit and fit.is_settled) or (was_erratic and costs.is_erratic):
+                costs.restart_line(round(activity / count))
+            elif is_whole:
+                costs.record_cost(fit.cost_bits / count, round(activity / count))
+        if fit:
+            costs.jump_probability = min(fit.jump_probability * length, 1.0)
+            if event.transfer.abandoned_bits:
+                self._planner.record_abandonment(event.transfer.abandoned_bits, fit.cost_bits)
+            if fit.cost_bits < _MISSED_SAVING_SHARE * 8 * (event.body_size or 0):
+                costs.fade_retries(0.3)  # The model predicted this self-contained block well.
+            if expected_bits is not None and is_whole:
+                costs.record_grant(fit.cost_bits, expected_bits, activity, count)
+        if is_whole:
+            self._estimate_size(event, count)
+
+    def _record_transfer(self, address: int, transfer: events.Transfer) -> None:
+        costs, has_failed = self._costs[address], transfer.retry_count > 0
+        # Increments that are no longer tried regain their chance.
+        costs.kind.increment_success += max(0.7 - costs.kind.increment_success, 0.0) / 200
+        if has_failed and not transfer.abandoned_bits:
+            self._planner.record_increment(address, transfer.retry_count, has_failed=False)
+        if not transfer.is_syndrome:
+            costs.fade_retries(0.01)
+            costs.kind.failure_share *= 1 - 1 / (20 + costs.kind.sensor_count)
+            return
+        costs.kind.failure_share += (has_failed - costs.kind.failure_share) / 40
+        if transfer.rate or transfer.abandoned_bits:
+            self._reviewer.record_outcome(address, transfer.retry_count, transfer.retry_bits)
+        elif not transfer.is_truncated:
+            self._planner.record_outcome(address, has_failed=has_failed)
+
+    def _estimate_size(self, event: events.BlockDecoded, span: float) -> None:
+        address, transfer = event.block.address, event.transfer
+        size = transfer.first_size + transfer.retry_bits / 8 - _HEADER_BYTES
+        size = size if event.body_size is None else event.body_size
+        kind, is_settled = self._costs[address].kind, self._block_counts[address] > _WARM_UP_BLOCKS
+        kind.settled_share += (
+            (event.fit.is_settled if event.fit else is_settled) - kind.settled_share
+        ) / 4
+        self._outputs.append(events.SizeEstimated(address, _HEADER_BYTES, size / span))

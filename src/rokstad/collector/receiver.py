@@ -1,250 +1,325 @@
-"""Matches the packets of one second to its slots."""
+"""The receiver: it keeps every received bit until its block decodes, and reports the outcomes."""
 
-from bisect import bisect_left
-from collections.abc import Sequence
-from operator import itemgetter
+from collections import Counter
+from collections.abc import Iterator, Sequence
 
-from rokstad.collector import attempts
-from rokstad.collector.grant_layout import GrantedSlot
-from rokstad.collector.rate_table import RateState
-from rokstad.collector.requests import Request
-from rokstad.collector.state import LinkState
-from rokstad.protocol import uplink
+from rokstad.arrays import IntArray
+from rokstad.collector import events
+from rokstad.collector.decoder import Decoder
+from rokstad.collector.events import BlockId, ReceiverEvent, Refusal, Slot
+from rokstad.collector.rate_table import RateEntry, RateState
+from rokstad.collector.reception import Reception
+from rokstad.collector.side_information import SideInformation
+from rokstad.collector.statistics import LinkStatistics
+from rokstad.prediction.group import Estimate, Group
+from rokstad.protocol import reports, uplink
 from rokstad.protocol.bits import MalformedPacketError
-from rokstad.protocol.grants import GrantKind
-from rokstad.protocol.rates import Mode, Rate
-from rokstad.protocol.schedule import GUARD_US
+from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, GrantKind
+from rokstad.protocol.link import MICROSECONDS, LinkConfig
+from rokstad.protocol.rates import Mode, Rate, Session
+from rokstad.protocol.schedule import ALERT_BYTES
 
-# After this many periodic slots without a verified block, the rate table is in doubt.
-_MAX_UNVERIFIED_SLOTS = 4
-# After this many empty slots in a row, the sensor may have lost the time or the epoch.
-_SYNC_AFTER_SLOTS = 4
-_MIN_SYNC_SECONDS, _DEAD_SENSOR_SYNC_SECONDS = 6, 60
+# In one second, a model's waiting blocks are searched until this many have failed. It bounds the
+# search time that an overloaded link takes from the others.
+_MAX_FAILED_SEARCHES = 6
+_PURPOSES = {
+    GrantKind.SYNDROME: "granted_syndrome",
+    GrantKind.ADAPTIVE_SYNDROME: "granted_syndrome",
+    GrantKind.INCREMENT: "increment",
+    GrantKind.MESSAGE: "granted_self_contained",
+    GrantKind.FRAGMENT: "granted_self_contained",
+    GrantKind.INTRODUCTION: "granted_self_contained",
+    GrantKind.NEWEST_REPORT: "newest",
+}
 _PERIODIC_PURPOSES = {Mode.SYNDROME: "syndrome", Mode.SELF_CONTAINED: "self_contained"}
 
 
-class Arrivals:
-    """The packets that started in one second, as (microsecond, payload) in time order."""
+class Receiver:
+    """Each packet for a block leads to `BlockDecoded` or `BlockIncomplete`, at once or later.
 
-    def __init__(self, packets: Sequence[tuple[int, bytes]]) -> None:
-        self.unmatched = sorted(packets, key=itemgetter(0))
+    It only reads `rates`, the rate controller's table.
+    """
 
-    def take_packet(self, start_us: int) -> bytes | None:
-        """Remove and return the packet that started within half a guard time of `start_us`."""
-        index = bisect_left(self.unmatched, (start_us - GUARD_US // 2, b""))
-        if index < len(self.unmatched) and self.unmatched[index][0] <= start_us + GUARD_US // 2:
-            return self.unmatched.pop(index)[1]
-        return None
+    def __init__(
+        self,
+        config: LinkConfig,
+        rates: Sequence[RateEntry],
+        side_information: SideInformation,
+        decoder: Decoder,
+        statistics: LinkStatistics,
+    ) -> None:
+        self._keys = [config.derive_sensor_key(address) for address in range(len(rates))]
+        self._intervals = [sensor.interval_seconds for sensor in config.sensors]
+        self._rates, self._side_information = rates, side_information
+        self._decoder, self._statistics = decoder, statistics
+        self._receptions: dict[BlockId, Reception] = {}
+        self._transfers: dict[BlockId, events.Transfer] = {}
+        # The failed syndromes that wait for neighbours, and until when.
+        self._search_seconds: dict[BlockId, int] = {}
+        # The models that have learned a delayed block since the waiting ones were searched.
+        self._updated_groups: set[Group] = set()
+        # By address: the periodic packets that wait until the sensor has stated its rate.
+        self._held_packets: dict[int, list[tuple[Slot, bytes]]] = {}
 
+    def receive_slot(
+        self, slot: Slot, payloads: Sequence[bytes], session: Session
+    ) -> Iterator[ReceiverEvent]:
+        """Process the distinct `payloads` that arrived in `slot`."""
+        if len(payloads) > 1:
+            yield events.PacketRefused(slot.address, Refusal.SHARED_SLOT)
+        elif not payloads and slot.beacon_second is None:
+            yield events.PeriodicSlotEnded(slot.address, None)
+        # Only a report can be verified by itself, so any other slot yields its first packet.
+        for payload in (
+            payloads
+            if slot.grant and not slot.block
+            else sorted(payloads, key=lambda each: len(each) == 1)[:1]
+        ):
+            try:
+                yield from self._receive_packet(slot, payload, session)
+            except MalformedPacketError:
+                self._statistics.record_packet("malformed", payload)
+                yield from self._report_progress(slot.block)
 
-def receive_second(state: LinkState, second: int, arrivals: Arrivals) -> None:
-    """Process the slots of `second`. Older blocks go first, since they predict the newer ones."""
-    slots = state.scheduler.granted.pop(second, ())
-    for slot in sorted(slots, key=lambda slot: slot.request.end):
-        if _receive_grant(state, slot, second, arrivals):
-            attempts.decode_or_retry(state, slot.request)
-            if not slot.grant.span:
-                _resolve_unconfirmed_packets(state, slot.request.address)
-    if slots:
-        attempts.repeat_searches(state)
-    for address in state.grid.get_addresses(second + 1):
-        if request := _receive_periodic(state, address, second, arrivals):
-            has_packet = request.reception is not None
-            attempts.decode_or_retry(state, request)
-            if has_packet:
-                state.congestion.record_periodic_packet(has_failed=request.is_retry)
-    attempts.finish_second(state)
-    if arrivals.unmatched:
-        _refuse_unmatched(state, second, arrivals)
-
-
-def _refuse_unmatched(state: LinkState, second: int, arrivals: Arrivals) -> None:
-    """Count the packets in a sensor's former slot as stale, and the rest as unscheduled."""
-    phase = second % state.grid.block_length
-    starts = {round(start_us / GUARD_US) for start_us, _ in arrivals.unmatched}
-    # A packet that recurs at the same time is from a slot that the table lacks.
-    is_recurring = not starts.isdisjoint(state.unmatched_starts.get(phase, ()))
-    state.unmatched_starts[phase] = starts
-    for address in state.grid.get_addresses(second + 1):
-        entry = state.table.entries[address]
-        if is_recurring and entry.active.coding is None:
-            state.queue.request_status(address, state.second)
-        offsets = [
-            rate.slot_offset for rate in (entry.active, entry.pending) if rate and rate.coding
-        ]
-        if entry.former.coding is None or entry.former.slot_offset in offsets:
-            continue
-        if payload := arrivals.take_packet(state.airtime.get_slot_start(entry.former.slot_offset)):
-            _refuse_stale_packet(state, address, payload)
-    for _, payload in arrivals.unmatched:
-        state.statistics.record_packet("unscheduled", payload)
-
-
-def _record_silence(state: LinkState, address: int) -> None:
-    empty_count = state.queue.record_silence(address, state.second)
-    if empty_count >= _SYNC_AFTER_SLOTS:
-        interval = (empty_count - _SYNC_AFTER_SLOTS) ** 2 // 2 + _MIN_SYNC_SECONDS
-        interval = min(interval, 2 * state.grid.block_length, _DEAD_SENSOR_SYNC_SECONDS)
-        state.scheduler.request_sync(state.second, interval)
-
-
-def _record_answer(state: LinkState, address: int, purpose: str, payload: bytes) -> None:
-    state.queue.record_answer(address)
-    state.statistics.record_packet(purpose, payload)
-    state.statistics.last_arrival_second = state.second
-
-
-def _receive_grant(state: LinkState, slot: GrantedSlot, second: int, arrivals: Arrivals) -> bool:
-    """Return whether the slot added to its request. Otherwise the request is queued again."""
-    request, grant = slot.request, slot.grant
-    state.counters["retries"] += request.is_retry
-    payload = arrivals.take_packet(slot.start_us)
-    if not request.is_open or request.packet_count != slot.packet_count:
-        if payload is not None:
-            _record_answer(state, request.address, _get_purpose(slot), payload)
-            # The answer may have cancelled the probe that was to renew a withdrawn request.
-            state.queue.refill_requests(request.address, state.second)
-        return False
-    if payload == uplink.NOT_SAMPLED and grant.span and grant.kind.has_tag:
-        _record_answer(state, request.address, "status", payload)
-        state.queue.record_series_end(request.address, request.start, state.second)
-        state.queue.close_request(request, state.second)
-        return False
-    if payload is not None:
+    def receive_alert(self, second: int, payload: bytes) -> events.ReportVerified | None:
+        """Return the reading of a packet that started in `second`, if it is an authentic alert."""
+        address, tag_bits = reports.read_alert_address(payload), reports.ALERT_TAG_BITS
         try:
-            if grant.kind.has_tag:
-                state.decoder.start_reception(
-                    request, payload, *uplink.get_grant_rate(grant), second
-                )
-            elif request.reception:
-                state.decoder.extend_reception(request.reception, payload, grant)
+            tag, reading = reports.decode_alert(payload, second)
         except MalformedPacketError:
-            state.statistics.record_packet("malformed", payload)
+            return None
+        if address >= len(self._keys) or not self._decoder.can_test(tag_bits):
+            return None
+        expected = reports.compute_alert_tag(self._get_identity(address), reading)
+        if not self._decoder.check_tag(Mode.SYNDROME, tag_bits, expected, tag):
+            return None
+        self._statistics.record_packet("alert", payload)
+        return events.ReportVerified(address, reading)
+
+    def release_packets(self, address: int) -> Iterator[ReceiverEvent]:
+        """Decode or refuse the periodic packets that waited for the sensor to state its rate."""
+        for slot, payload in self._held_packets.pop(address, ()):
+            try:
+                yield from self._receive_periodic(slot, payload)
+            except MalformedPacketError:
+                yield from self._report_progress(slot.block)
+
+    def search_waiting(self, second: int, *, can_request: bool) -> Iterator[ReceiverEvent]:
+        """Search failed syndromes again, oldest first, so that one retry can resolve a whole run.
+
+        If the scheduler `can_request` more bits now, those that have waited enough are reported.
+        """
+        failure_counts: Counter[Group] = Counter()
+        for block in sorted(self._receptions):
+            if not self._receptions[block].lanes:
+                continue
+            if can_request and self._search_seconds.get(block, second + 1) <= second:
+                del self._search_seconds[block]
+                event = self._search_block(block, is_thorough=True)
+                yield from (event,) if event else self._report_progress(block)
+            elif self._updated_groups:
+                group, _ = self._side_information.find_group(block)
+                if group in self._updated_groups and failure_counts[group] < _MAX_FAILED_SEARCHES:
+                    event = self._search_block(block, is_thorough=False)
+                    failure_counts[group] += not event
+                    yield from (event,) if event else ()
+        self._updated_groups.clear()
+
+    def _get_identity(self, address: int) -> uplink.Identity:
+        return uplink.Identity(self._keys[address], self._rates[address].series_id)
+
+    def _receive_packet(
+        self, slot: Slot, payload: bytes, session: Session
+    ) -> Iterator[ReceiverEvent]:
+        grant, block = slot.grant, slot.block
+        if len(payload) > slot.size:
+            raise MalformedPacketError(f"expected at most {slot.size} bytes, got {len(payload)}")
+        if grant and block and grant.terms.kind not in FIRST_PACKET_MODES:
+            if reception := self._receptions.get(block):
+                reception.add_packet(payload, grant)
+            self._record_granted_packet(block, grant, payload)
+            yield from (
+                self._decode_block(block, slot) if reception else self._report_progress(block)
+            )
+        elif slot.beacon_second is not None and len(payload) == 1:
+            yield self._receive_presence(slot, slot.beacon_second, payload)
+        elif len(payload) == 1:
+            self._statistics.record_packet("status", payload)
+            yield events.PacketRefused(slot.address, Refusal.NOT_ADMITTED)
+            yield events.PeriodicSlotEnded(slot.address, None)
+            yield from self._report_progress(block)
+        elif grant and slot.beacon_second is not None and not block:
+            yield self._receive_report(grant, slot.beacon_second, payload, session)
+        elif (
+            len(payload) <= ALERT_BYTES
+            and reports.read_alert_address(payload) == slot.address
+            and (alert := self.receive_alert(slot.start_us // MICROSECONDS, payload))
+        ):
+            yield alert
+            yield from self._report_progress(block)
+        elif grant and block:
+            self._start_granted_reception(block, grant, payload)
+            yield from self._decode_block(block, slot)
+        elif self._rates[slot.address].state is RateState.UNKNOWN:
+            self._held_packets.setdefault(slot.address, []).append((slot, payload))
+            yield events.PeriodicSlotEnded(slot.address, None)
         else:
-            _record_answer(state, request.address, _get_purpose(slot), payload)
-            request.packet_count += 1
-            if grant.kind == GrantKind.INCREMENT or request.needs_fallback:
-                request.retry_count += 1
-                request.retry_bits += 8 * len(payload)
-            return True
-    if slot.is_repetition:
-        return False
-    _record_silence(state, request.address)
-    if request.is_open:
-        request.is_retry = True
-        state.queue.queue_request(request, state.second)
-    return False
+            yield from self._receive_periodic(slot, payload)
 
+    def _receive_presence(self, slot: Slot, second: int, payload: bytes) -> ReceiverEvent:
+        self._statistics.record_packet("status", payload)
+        if slot.block:
+            self._discard_block(slot.block)
+        is_admitted, key = bool(payload[0] & 1), self._keys[slot.address]
+        has_new_samples = slot.sampled_until is not None and payload != reports.encode_presence(
+            key, second, slot.sampled_until, is_admitted=is_admitted
+        )
+        return events.PresenceReceived(slot, is_admitted, has_new_samples)
 
-def _get_purpose(slot: GrantedSlot) -> str:
-    if not slot.grant.span:
-        return "status"
-    if slot.request.needs_fallback:
-        return "fallback"
-    if slot.grant.kind == GrantKind.INCREMENT:
-        return "increment"
-    return "granted_self_contained" if slot.grant.kind == GrantKind.MESSAGE else "granted_syndrome"
+    def _receive_report(
+        self, grant: Grant, second: int, payload: bytes, session: Session
+    ) -> ReceiverEvent:
+        terms, identity = grant.terms, self._get_identity(grant.address)
+        tag, report = reports.decode_report(payload, second, terms)
+        self._statistics.record_packet(_PURPOSES.get(terms.kind, "status"), payload)
+        if isinstance(report, reports.SeriesReport):
+            identity = identity._replace(series_id=report.series_id)
+        expected = reports.compute_report_tag(identity, second, session, terms, report)
+        if self._decoder.can_test(terms.tag_bits) and self._decoder.check_tag(
+            Mode.SELF_CONTAINED, terms.tag_bits, expected, tag
+        ):
+            return events.ReportVerified(grant.address, report)
+        return events.PacketRefused(grant.address, Refusal.WRONG_TAG)
 
-
-def _receive_periodic(
-    state: LinkState, address: int, second: int, arrivals: Arrivals
-) -> Request | None:
-    """Return the request for the block that the sensor has just completed, with any reception."""
-    entry = state.table.entries[address]
-    is_unknown = entry.state is RateState.UNKNOWN
-    if is_unknown and state.series[address].is_installed(second):
-        state.queue.request_status(address, state.second)
-    if state.scheduler.is_paused(second):
-        is_polled = state.queue.has_request(address, second + 1)
-        return None if is_polled else state.create_live_request(address, second + 1)
-    rate, payload = _match_rate(state, address, arrivals)
-    request = state.create_live_request(address, second + 1)
-    if request is None:
+    def _match_rate(self, address: int, payload: bytes) -> Rate | None:
+        """Return the current rate whose version bit `payload` has."""
+        for rate in self._rates[address].list_accepted_rates():
+            if uplink.get_version_bit(rate.version) == uplink.read_version_bit(payload):
+                return rate
         return None
-    if entry.active.coding or entry.pending:
-        state.statistics.record_slot(is_empty=rate is None)
-        state.congestion.record_slot(is_unused=rate is None and not state.queue.is_link_silent)
-        if not state.congestion.is_behind:
-            state.unverified_counts[address] += state.queue.is_answering(address)
-    _resolve_rate(state, address, rate)
-    if state.queue.has_request(address, second + 1):
-        return None
-    if rate is None:
-        if entry.active.coding and not state.queue.is_idle(address):
-            _record_silence(state, address)
-    elif is_unknown:
-        request.unconfirmed_packet = rate, payload
-    else:
-        _accept_periodic_packet(state, request, rate, payload)
-    return request
 
+    def _receive_periodic(self, slot: Slot, payload: bytes) -> Iterator[ReceiverEvent]:
+        rate, block = self._match_rate(slot.address, payload), slot.block
+        if rate is None or rate.coding is None:
+            self._statistics.record_packet("stale_version", payload)
+            yield events.PacketRefused(slot.address, Refusal.STALE_VERSION)
+            yield from self._report_progress(block)
+            return
+        yield events.PeriodicSlotEnded(slot.address, rate)
+        if block:
+            identity = self._get_identity(slot.address)
+            reception = Reception(block, identity, rate.version, rate.coding, payload, slot.size)
+            self._start_reception(block, reception, rate, len(payload), slot.size)
+            yield from self._decode_block(block, slot)
+        self._statistics.record_packet(_PERIODIC_PURPOSES[rate.coding.mode], payload)
 
-def _accept_periodic_packet(state: LinkState, request: Request, rate: Rate, payload: bytes) -> None:
-    assert rate.coding is not None
-    try:
-        state.decoder.start_reception(request, payload, rate.version, rate.coding, request.end - 1)
-    except MalformedPacketError:
-        state.statistics.record_packet("malformed", payload)
-    else:
-        _record_answer(state, request.address, _PERIODIC_PURPOSES[rate.coding.mode], payload)
+    def _start_granted_reception(self, block: BlockId, grant: Grant, payload: bytes) -> None:
+        identity, coding = self._get_identity(block.address), uplink.get_grant_coding(grant)
+        series_id, packet = payload[: grant.size - coding.size], payload[grant.size - coding.size :]
+        if not identity.series_id:
+            identity = identity._replace(series_id=int.from_bytes(series_id))
+        reception = Reception(block, identity, uplink.GRANTED_VERSION, coding, packet, coding.size)
+        self._start_reception(block, reception, None, len(packet), coding.size)
+        self._record_granted_packet(block, grant, payload)
 
+    def _start_reception(
+        self, block: BlockId, reception: Reception, rate: Rate | None, size: int, max_size: int
+    ) -> None:
+        previous, self._receptions[block] = self._receptions.get(block), reception
+        if previous and previous.lanes:
+            self._transfers[block].abandoned_bits = previous.lanes.layout.bit_count
+            self._statistics.counters["fallbacks"] += not reception.lanes
+        elif block not in self._transfers:
+            is_truncated = reception.coding.activity_weight > 0 and size == max_size
+            self._transfers[block] = events.Transfer(
+                rate, size, bool(reception.lanes), is_truncated
+            )
 
-def _resolve_unconfirmed_packets(state: LinkState, address: int) -> None:
-    """Decode or refuse the packets that waited for the sensor to state its rate."""
-    entry = state.table.entries[address]
-    if entry.state is RateState.UNKNOWN:
-        return
-    for request in state.queue.list_requests(address):
-        if request.unconfirmed_packet and request.is_open and not request.reception:
-            (rate, payload), request.unconfirmed_packet = request.unconfirmed_packet, None
-            if rate == entry.active:
-                _accept_periodic_packet(state, request, rate, payload)
-                attempts.decode_request(state, request, is_thorough=True)
+    def _record_granted_packet(self, block: BlockId, grant: Grant, payload: bytes) -> None:
+        purpose, transfer = _PURPOSES[grant.terms.kind], self._transfers.get(block)
+        if transfer and (transfer.abandoned_bits or grant.terms.kind == GrantKind.INCREMENT):
+            transfer.retry_count += 1
+            transfer.retry_bits += 8 * len(payload)
+            purpose = "fallback" if purpose == "granted_self_contained" else purpose
+        self._statistics.record_packet(purpose, payload)
+
+    def _decode_block(self, block: BlockId, slot: Slot) -> Iterator[ReceiverEvent]:
+        reception = self._receptions[block]
+        if reception.lanes:
+            if event := self._search_block(block, is_thorough=False):
+                yield event
             else:
-                state.statistics.record_packet("stale_version", payload)
+                self._search_seconds[block] = slot.search_second
+            return
+        if not reception.missing and self._can_verify(block, reception):
+            symbols = self._decoder.decode_message(block, reception, self._intervals[block.address])
+            if symbols is not None:
+                yield self._finish_block(block, symbols, *self._side_information.find_group(block))
+                return
+            yield events.PacketRefused(block.address, Refusal.WRONG_TAG)
+        yield from self._report_progress(block)
 
+    def _can_verify(self, block: BlockId, reception: Reception) -> bool:
+        """Return whether the tag is affordable, and the sender is still the sensor's device."""
+        is_bound = self._rates[block.address].series_id in (0, reception.identity.series_id)
+        return is_bound and self._decoder.can_test(reception.coding.tag_bits)
 
-def _match_rate(state: LinkState, address: int, arrivals: Arrivals) -> tuple[Rate | None, bytes]:
-    """Return the sensor's periodic packet and the rate whose version it bears, or refuse it."""
-    entry = state.table.entries[address]
-    accepted = [entry.active]
-    if entry.pending and entry.state is not RateState.REPLICATING:
-        accepted.append(entry.pending)
-    for slot_rate in accepted:
-        if slot_rate.coding is None:
-            continue
-        payload = arrivals.take_packet(state.airtime.get_slot_start(slot_rate.slot_offset))
-        if payload is None:
-            continue
-        for rate in accepted:
-            if (
-                rate.coding
-                and rate.slot_offset == slot_rate.slot_offset
-                and uplink.get_version_bit(rate.version) == uplink.read_version_bit(payload)
-            ):
-                return rate, payload
-        _refuse_stale_packet(state, address, payload)
-    return None, b""
+    def _search_block(self, block: BlockId, *, is_thorough: bool) -> events.BlockDecoded | None:
+        reception = self._receptions[block]
+        group, index = self._side_information.find_group(block)
+        if not (group and reception.lanes and self._can_verify(block, reception)):
+            return None
+        if (estimate := group.predict_block(index, block.start, block.end)) is None:
+            return None
+        is_delayed = reception.is_searched
+        symbols = self._decoder.search_block(
+            block, reception, reception.lanes, group, estimate, is_thorough=is_thorough
+        )
+        if symbols is None:
+            return None
+        if is_delayed:
+            self._updated_groups.add(group)
+        return self._finish_block(block, symbols, group, index, estimate)
 
+    def _finish_block(
+        self, block: BlockId, symbols: IntArray, group: Group | None, index: int,
+        estimate: Estimate | None = None,
+    ) -> events.BlockDecoded:  # fmt: skip
+        """Let the model learn verified `symbols`, and return their event."""
+        reception, transfer, fit = self._receptions[block], self._transfers[block], None
+        self._discard_block(block)
+        is_granted = reception.version == uplink.GRANTED_VERSION
+        if (
+            group
+            and (cost := group.observe_block(index, block.start, symbols, estimate)) is not None
+        ):
+            jump_probability = group.estimate_jump_probability(index, 1)
+            fit = events.ModelFit(cost, group.is_settled, jump_probability)
+            if is_granted:
+                self._updated_groups.add(group)
+        return events.BlockDecoded(
+            block, symbols, reception.identity.series_id, None if is_granted else transfer.rate,
+            None if reception.lanes else len(reception.body), transfer, fit,
+        )  # fmt: skip
 
-def _refuse_stale_packet(state: LinkState, address: int, payload: bytes) -> None:
-    state.statistics.record_packet("stale_version", payload)
-    state.queue.request_status(address, state.second)
+    def _discard_block(self, block: BlockId) -> None:
+        for table in (self._receptions, self._transfers, self._search_seconds):
+            table.pop(block, None)
 
-
-def _resolve_rate(state: LinkState, address: int, used_rate: Rate | None) -> None:
-    """Repeat a command that the sensor missed, or ask for its rate when that is in doubt."""
-    entry = state.table.entries[address]
-    is_unconfirmed = entry.pending is not None and used_rate is not entry.pending
-    # A sensor that gave up its slot sends no packet that could confirm the change.
-    is_released = entry.pending is not None and entry.pending.coding is None and used_rate is None
-    if (
-        (entry.state is RateState.INHERITED and is_unconfirmed)
-        or (entry.state is RateState.COMMANDED and is_released)
-        or state.unverified_counts[address] > _MAX_UNVERIFIED_SLOTS
-    ):
-        state.queue.request_status(address, state.second)
-    elif entry.state is RateState.COMMANDED and is_unconfirmed and not state.queue.is_idle(address):
-        state.scheduler.queue_command(address, state.second)
-    if state.queue.is_idle(address):
-        state.unverified_counts[address] = 0
+    def _report_progress(self, block: BlockId | None) -> Iterator[ReceiverEvent]:
+        """Say what an undecoded block has. A reception that can never verify is dropped."""
+        if block is None:
+            return
+        progress: events.Progress = None
+        reception = self._receptions.get(block)
+        if reception and reception.missing:
+            progress = events.MessageProgress(reception.missing)
+        elif reception and (lanes := reception.lanes) and self._can_verify(block, reception):
+            transfer = self._transfers[block]
+            progress = events.SyndromeProgress(
+                lanes.estimate_symbol_bits(), len(lanes.increments), transfer.is_truncated,
+                transfer.abandoned_bits > 0,
+            )  # fmt: skip
+        elif reception:
+            del self._receptions[block]
+        yield events.BlockIncomplete(block, progress)

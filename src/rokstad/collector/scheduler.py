@@ -1,252 +1,592 @@
-"""When to send a beacon, and what to put in it.
+"""The scheduler: it decides who transmits when. `docs/scheduler.md` says why it is stable."""
 
-Every beacon pays for a MAC, so retries wait a few seconds to share one while the link's readings
-are comfortably on time. A beacon has a maximum size, which bounds control traffic whatever
-happens: there is no state in which commands can flood the link.
-"""
+import enum
+import heapq
+import math
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 
-from msgspec.structs import replace
+import numpy as np
 
-from rokstad.collector.acknowledgements import Acknowledger
-from rokstad.collector.grant_layout import GrantedSlot, GrantLayout
-from rokstad.collector.grants import GrantPlanner
-from rokstad.collector.rate_table import RateState, RateTable
-from rokstad.collector.request_queue import RequestQueue
-from rokstad.collector.requests import Priority, Request
-from rokstad.protocol.beacon import (
-    Beacon,
-    RateCommand,
-    get_beacon_size,
+from rokstad.arrays import BoolArray
+from rokstad.codec.quantizer import ABSENT
+from rokstad.collector import events, tuning
+from rokstad.collector.control import ControlTraffic
+from rokstad.collector.coverage import UNBOUNDED, Series
+from rokstad.collector.demand import BlockDemand
+from rokstad.collector.events import BlockId, Slot
+from rokstad.collector.frames import FrameBuilder, PlannedFrame, get_max_beacon_size
+from rokstad.collector.grants import FrameContext
+from rokstad.collector.pacing import Pacer
+from rokstad.collector.placement import MODEL_KINDS, BlockPlacer, GrantSizer
+from rokstad.collector.roster import Roster
+from rokstad.collector.slot_levels import LoadEstimator
+from rokstad.protocol import reports
+from rokstad.protocol.beacon import Beacon
+from rokstad.protocol.grants import (
+    MAX_SPAN,
+    NO_LIMITS,
+    GrantKind,
+    Limits,
 )
-from rokstad.protocol.grants import GrantKind
-from rokstad.protocol.link import MICROSECONDS
-from rokstad.protocol.rates import Epoch
-from rokstad.protocol.schedule import GUARD_US, RETRY_SECONDS, SYNC_BEACON_BYTES, Airtime, BlockGrid
+from rokstad.protocol.link import MICROSECONDS, LinkConfig
+from rokstad.protocol.rates import Rate, Session
+from rokstad.protocol.schedule import (
+    ALERT_BYTES,
+    BEACON_PERIOD_SECONDS,
+    Airtime,
+    BlockGrid,
+    SlotPlan,
+)
+from rokstad.protocol.uplink import SERIES_ID_BYTES
 
-_MIN_HEARTBEAT_SECONDS, _MAX_HEARTBEAT_SECONDS = 8, 30
-_FINAL_ACKNOWLEDGEMENTS, _FINAL_HEARTBEAT_SECONDS = 6, 3
-_INITIAL_SYNC_COUNT = 5
-_MAX_SKIPPED_REQUESTS = 6
-# From this long after its end, a block is granted in every second, so a loss costs 1 s, not 2.
-_OVERDUE_SECONDS = 9
+# A session starts with this many sync beacons. A sensor without the time needs two.
+_INITIAL_SYNC_BEACONS = 3
+# Some beacon is a sync beacon every this many block lengths, for devices that nobody misses.
+_SYNC_PERIOD_BLOCKS = 5
+# A change of the slots is repeated until this share of the sensors may have missed it.
+_MAX_STALE_SHARE = 0.02
+# The assumed probability that a burst hides all copies of a beacon.
+_BURST_PROBABILITY = 0.2
+# Blocks are considered this many seconds before they end.
+_LOOKAHEAD_SECONDS = 5
+# The share of a frame that calls may take while other sensors are present.
+_CALL_SHARE = 0.25
+# The longest time between the beacons of a silent link, in seconds.
+_MAX_SILENT_INTERVAL = 10
+# The seconds between two choices of the slot level.
+_LEVEL_REVIEW_SECONDS = 16
+# A retired sensor is called for as long as its flash may hold unacknowledged readings.
+_RETIREMENT_SECONDS = 72 * 3600
+# A sensor is granted nothing for a doubling time, after this many packets with a wrong tag.
+_MAX_WRONG_TAGS = 3
+_REPORT_KINDS = {
+    reports.SeriesReport: GrantKind.SERIES_REPORT,
+    Rate: GrantKind.RATE_REPORT,
+    reports.Reading: GrantKind.NEWEST_REPORT,
+}
+
+
+class State(enum.Enum):
+    """How the airtime is assigned."""
+
+    # Live blocks use periodic slots, and beacons grant the rest.
+    SLOTTED = enum.auto()
+    # Beacons grant all the airtime.
+    POLLED = enum.auto()
+    # No sensor answers. Beacons only call them.
+    SILENT = enum.auto()
+    # The radio works again. Every sensor is called once, so that all resume together.
+    ROLL_CALL = enum.auto()
+
+
+class Condition(enum.Enum):
+    """What the scheduler observes before it plans a frame."""
+
+    NOBODY_PRESENT = enum.auto()
+    SOMEBODY_PRESENT = enum.auto()
+    EVERYBODY_CALLED = enum.auto()
+    # Frames keep overflowing, or no slot level leaves room for the retries.
+    SLOTS_UNAFFORDABLE = enum.auto()
+    # No frame has overflowed for a while, and some slot level leaves room for the retries.
+    SLOTS_AFFORDABLE = enum.auto()
+
+
+# In each state, the first condition that holds decides.
+TRANSITIONS = {
+    State.SLOTTED: {
+        Condition.NOBODY_PRESENT: State.SILENT,
+        Condition.SLOTS_UNAFFORDABLE: State.POLLED,
+    },
+    State.POLLED: {
+        Condition.NOBODY_PRESENT: State.SILENT,
+        Condition.SLOTS_AFFORDABLE: State.SLOTTED,
+    },
+    State.SILENT: {Condition.SOMEBODY_PRESENT: State.ROLL_CALL},
+    State.ROLL_CALL: {
+        Condition.NOBODY_PRESENT: State.SILENT,
+        Condition.EVERYBODY_CALLED: State.POLLED,
+    },
+}
 
 
 class Scheduler:
-    """Builds the beacons of one link."""
+    """Plans the airtime of one link from `second` on. It only reads `series`.
+
+    `slots` is the (level, has_alerts) that the sensors were last told.
+    """
 
     def __init__(
         self,
-        grid: BlockGrid,
-        airtime: Airtime,
-        epoch: Epoch,
-        table: RateTable,
-        queue: RequestQueue,
-        planner: GrantPlanner,
-        acknowledger: Acknowledger,
+        config: LinkConfig,
+        session: Session,
+        series: Sequence[Series],
+        sizer: GrantSizer,
+        compute_token: Callable[[int, Session], int],
+        *,
+        slots: tuple[int, bool],
+        window_seconds: int,
         second: int,
     ) -> None:
-        self._grid, self._airtime, self._epoch, self._table = grid, airtime, epoch, table
-        self._queue, self._planner, self._acknowledger = queue, planner, acknowledger
-        self.granted: dict[int, list[GrantedSlot]] = {}
-        self.unsent_commands: dict[int, int] = {}
-        self._beacon_second = self._acknowledgement_second = self._sync_second = second
-        self._heartbeat_seconds = min(
-            max(grid.block_length // 2, _MIN_HEARTBEAT_SECONDS), _MAX_HEARTBEAT_SECONDS
+        self.session, self._series, self._sizer = session, series, sizer
+        self._compute_token, self._max_age, self._second = compute_token, config.max_age, second
+        self._grid, self._airtime = BlockGrid.from_config(config), Airtime(config.budget)
+        self.rotation = self._grid.rotation
+        self.state = State.SLOTTED if slots[0] else State.POLLED
+        self.are_slots_useful = self.state is State.SLOTTED
+        self.plan = self._previous_plan = self._create_plan(*slots)
+        self._level, self._has_alerts = slots
+        # The expected share of the sensors that still follow `_previous_plan`.
+        self._stale_share = 0.0
+        # The probability that no grant of the last beacon is answered so far, had it been heard.
+        self._unanswered_probability = 1.0
+        self._plan_second = self._level_second = self._state_second = self._frame_end = second
+        self.roster = Roster([bool(each.known) for each in series], self._grid.block_length, second)
+        origin = None if any(each.known for each in series) else second
+        # A call is much shorter than a block, so sensors that may be off are called first.
+        recent = max(each.known_end for each in series) - 2 * MAX_SPAN * self._grid.block_length
+        stale = (address for address, each in enumerate(series) if each.known_end < recent)
+        self.roster.mark_absent(stale, second)
+        self._demand = BlockDemand(
+            self._grid, series, sizer.allows_long_blocks, window_seconds, origin, second
         )
-        self.congestion, self._reserve = planner.congestion, 0
-        self._lag_seconds = self._final_count = 0
-        self._sync_count = _INITIAL_SYNC_COUNT
-        # The seconds from which the periodic slots were last paused and last resumed.
-        self._paused_from = self._resumed_from = second
+        self._control = ControlTraffic(self._grid, self._airtime, series, second)
+        self._load = LoadEstimator(self._grid, self._airtime)
+        self._pacer = Pacer(self._airtime, config.max_age, len(series), second)
+        self._has_coding = [False] * len(series)
+        # By second: the granted slots, and how many copies their beacon had.
+        self._granted: dict[int, list[tuple[Slot, int]]] = defaultdict(list)
+        self._sync_second = second
+        self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
+        # By address: consecutive packets with a wrong tag, and when grants resume.
+        self._wrong_tags: dict[int, tuple[int, int]] = {}
+        # By address: when the sensor last stated its newest reading.
+        self._newest_seconds = [second - config.max_age * (origin is None)] * len(series)
 
-    def is_paused(self, second: int) -> bool:
-        """Return whether the sensors were told to leave their periodic slots of `second` empty."""
-        if self._paused_from > self._resumed_from:
-            return second >= self._paused_from
-        return self._paused_from <= second < self._resumed_from
+    def set_limits(self, limits: Sequence[Limits]) -> None:
+        """Give the sensors their critical limits, and a slot for alerts if any has one."""
+        has_limits = any(each != NO_LIMITS for each in limits)
+        self._has_alerts = has_limits and self._airtime.max_size >= ALERT_BYTES
+        self._control.set_limits(limits, self._second)
 
-    def queue_command(self, address: int, second: int) -> None:
-        """Send the sensor's pending rate, if possible before its next block."""
-        next_end = self._grid.get_boundary(address, second + 1) + self._grid.block_length
-        self.unsent_commands[address] = next_end
+    def replace_device(self, address: int) -> None:
+        """Start a new session, in which the former device at `address` is not admitted."""
+        self.session = self.session._replace(generation=self.session.generation + 1)
+        self._sync_count = _INITIAL_SYNC_BEACONS
+        self._cancel_slots(-UNBOUNDED)
+        self._control.mark_unbound(address)
+        self._control.repeat_admissions(range(len(self._series)), self._second)
+        self._resume_sensor(address)
 
-    def request_sync(self, second: int, min_interval: int) -> None:
-        """Put the full time and epoch in a beacon, for sensors that may have lost them."""
-        if second - self._sync_second >= min_interval:
-            self._sync_count = max(self._sync_count, 2)
+    def get_series_end(self, address: int) -> int:
+        """Return where the series of a sensor that has stopped sampling ends, or UNBOUNDED."""
+        return self._demand.sampled_until.get(address, UNBOUNDED)
 
-    def create_beacon(self, second: int, *, is_link_silent: bool) -> Beacon | None:
-        """Return the beacon that is to end at `second + 1`, if one is worth its bits."""
-        request = self._queue.peek_request()
-        if request is None or request.priority >= Priority.LIVE:
-            is_live = request and (request.is_live or request.is_recent_gap)
-            self._lag_seconds = second - request.end if request and is_live else 0
-        self.congestion.advance_second(self._lag_seconds, self._get_slot_share)
-        max_size = self._get_max_size(second)
-        if not max_size or not self._is_due(second, is_link_silent):
-            return None
-        is_sync = self._sync_count > 0 and max_size >= SYNC_BEACON_BYTES
-        if self._sync_count and not is_sync:
-            return None  # Skipping a second of grants makes room for the sync beacon.
-        beacon = Beacon(second + 1, self._epoch, is_sync, is_paused=self.congestion.should_pause)
-        if beacon.is_paused and not self.is_paused(second):
-            self._paused_from = beacon.second
-        elif self.is_paused(second) and not beacon.is_paused:
-            self._resumed_from = beacon.second
-        if is_sync:
-            self._sync_count, self._sync_second = self._sync_count - 1, second
-        if second - self._acknowledgement_second >= self._get_heartbeat_seconds() - 2:
-            beacon = self._add_acknowledgement(beacon, max_size)
-        # A few commands go first, so that grants cannot starve the commands that replace them.
-        if not beacon.is_paused:
-            is_busy = self._lag_seconds > 0 or self.congestion.has_backlog
-            beacon = self._add_commands(beacon, max_size, 1 if is_busy else 2)
-        beacon = self._add_grants(beacon, max_size)
-        beacon = self._add_commands(beacon, max_size, len(self.unsent_commands))
-        self._beacon_second, self._reserve = second, beacon.reserve
-        self.congestion.record_beacon(get_beacon_size(beacon))
-        return beacon
+    def get_alert_start(self, second: int) -> int | None:
+        """Return the link time of the alert slot in `second`, if it has one."""
+        return self._get_plan(second).get_alert_start(second)
 
-    def _get_heartbeat_seconds(self) -> int:
-        """Return the interval of acknowledgements. Those of a link's last readings come quickly."""
-        if not all(map(self._queue.has_stopped, range(len(self._table.entries)))):
-            self._final_count = _FINAL_ACKNOWLEDGEMENTS
-        elif self._final_count > 0:
-            return _FINAL_HEARTBEAT_SECONDS
-        return self._heartbeat_seconds
+    def list_slots(self, second: int) -> list[tuple[Slot, int]]:
+        """Return the slots of the finished `second`, and the copies of each one's beacon."""
+        self._second, plan = second + 1, self._get_plan(second)
+        slots = self._granted.pop(second, [])
+        addresses = self._grid.get_addresses(second + 1)
+        search_second = second + 1 + self._pacer.get_search_delay()
+        for rank, address in enumerate(addresses if plan.level else ()):
+            start_us = plan.get_slot_start(second, rank)
+            block = self._demand.get_live_block(address, second + 1)
+            slots.append((Slot(address, start_us, plan.width, block, search_second), 0))
+        self._demand.addresses.update(self._grid.get_addresses(second + 1 + _LOOKAHEAD_SECONDS))
+        return slots
 
-    def _get_slot_share(self) -> float:
-        """Return the share of the airtime that periodic slots take once every sensor has one."""
-        codings = [entry.active.coding for entry in self._table.entries]
-        widths = [self._airtime.get_slot_width(coding.size) for coding in codings if coding]
-        block_rate = len(codings) / self._grid.block_length
-        return (
-            block_rate * sum(widths) / max(len(widths), 1) / self._airtime.budget.bytes_per_second
-        )
+    def skip_to(self, second: int) -> None:
+        """Pass over the seconds before `second`, in which nothing was received."""
+        self._cancel_slots(-UNBOUNDED)
+        self._demand.addresses.update(range(len(self._series)))
+        self._second = second
 
-    def _get_max_size(self, second: int) -> int:
-        if second in self.granted:
-            return self._reserve
-        idle_bytes = self._airtime.get_capacity(
-            MICROSECONDS - self._table.get_slots_end(second + 1)
-        )
-        return max(min(self.congestion.max_reserve, idle_bytes), SYNC_BEACON_BYTES)
-
-    def _is_due(self, second: int, is_link_silent: bool) -> bool:
-        if self._sync_count or second - self._beacon_second >= self._get_heartbeat_seconds():
-            return True
-        request = self._queue.peek_request()
-        if is_link_silent:  # The sensors may have stopped sampling, and still hold a backlog.
-            # A sync beacon may have had no room for a probe, so a plain beacon follows it.
-            needs_probe = second == self._sync_second + 1 and second not in self.granted
-            # A sensor without a periodic slot can be found only by a probe.
-            return request is not None and (
-                needs_probe
-                or not self._queue.is_silent(request.address)
-                or self._table.entries[request.address].active.coding is None
+    def record_slot(self, slot: Slot, copy_count: int, *, is_answered: bool) -> Slot | None:
+        """Note whether `slot` had a packet. Return it, unless the receiver can ignore it."""
+        address, is_granted = slot.address, slot.beacon_second is not None
+        is_due = is_granted or (self._is_active(address) and self._has_rate(address))
+        if slot.beacon_second == self._pacer.beacon_second and (slot.grant or is_answered):
+            miss_probability = self.roster.get_miss_probability(copy_count)
+            self._unanswered_probability *= (
+                math.inf if is_answered else max(miss_probability, _BURST_PROBABILITY)
             )
-        if self.unsent_commands and min(self.unsent_commands.values()) <= second + 2:
-            return True
-        if self._find_overdue_slots(second):
-            return True
-        if request is None:
-            return False
-        congestion = self.congestion
-        # A retry that waits would also hold up the backlog behind it.
-        if congestion.has_backlog or congestion.is_congested or not congestion.is_calm:
-            return True
-        return any(
-            second - other.end >= self._get_max_wait(other) for other in self._queue.list_waiting()
+        # A sensor that is still acquiring the session says nothing about the radio.
+        if is_answered or (is_due and not self._sync_count):
+            frame_second = self._second if slot.beacon_second is None else slot.beacon_second
+            # Two devices with one address collide, which looks like the absence of both.
+            if is_answered and self.roster.is_absent_alone(address):
+                self._control.repeat_admissions([address], self._second)
+            if self.roster.record_slot(
+                address, self._second, frame_second, copy_count, is_answered=is_answered
+            ):
+                self._demand.demote_sensor(address)
+        if slot.block and not self._demand.record_slot(
+            slot.block, self._second, is_granted=is_granted, is_answered=is_answered
+        ):
+            return None if is_granted or not is_due else slot
+        return slot if is_answered or is_due else None
+
+    def handle_event(self, event: events.ReceiverEvent | events.RateEvent) -> None:
+        """Take an event of the receiver or the rate controller."""
+        match event:
+            case events.BlockDecoded():
+                self._close_block(event)
+            case events.SizeEstimated():
+                self._record_size(event)
+            case events.BlockIncomplete():
+                self._demand.record_progress(event.block, event.progress)
+            case events.PresenceReceived():
+                self._record_presence(event)
+            case events.ReportVerified(address=address):
+                self._control.close_report(address, _REPORT_KINDS[type(event.report)])
+                if isinstance(event.report, reports.Reading):
+                    self._newest_seconds[address] = self._second - BEACON_PERIOD_SECONDS
+                self._demand.addresses.add(address)
+            case events.PacketRefused():
+                self._record_refusal(event)
+            case events.RateUpdated(address=address):
+                self._has_coding[address] = event.has_coding
+                self._control.set_command(address, event.command)
+            case events.ReportNeeded():
+                self._control.request_report(event.address, event.kind, self._second)
+            case events.SeriesBound():
+                self._control.mark_bound(event.address, self._second)
+
+    def can_plan(self, second: int) -> bool:
+        """Return whether a frame can start in the second after `second`."""
+        # If nobody answers, a burst has hidden the beacon, and the rest of its frame is free.
+        is_unheard = self._unanswered_probability < tuning.ABSENCE_PROBABILITY
+        is_free = second + 1 >= self._frame_end or (is_unheard and self.state is State.POLLED)
+        return is_free and (second + 1) % BEACON_PERIOD_SECONDS == 0
+
+    def plan_frame(self) -> Beacon | None:
+        """Return the beacon that starts the next second, if one is due."""
+        second = self._second + 1
+        if not (self.can_plan(self._second) and self._pacer.is_within_duty_cycle(second)):
+            return None
+        self._cancel_slots(second)
+        self._update_state()
+        level = self._level if self.state is State.SLOTTED else 0
+        if (level, self._has_alerts) != (self.plan.level, self.plan.has_alerts):
+            self._previous_plan, self._plan_second, self._stale_share = self.plan, second, 1.0
+            self.plan = self._create_plan(level, self._has_alerts)
+        is_due = self._sync_count > 0 or self._stale_share > _MAX_STALE_SHARE
+        if self.state in (State.SILENT, State.ROLL_CALL):
+            frame = self._plan_roll_call(second, is_due)
+        else:
+            frame = self._plan_collection(second, is_due)
+        if frame is None:
+            return None
+        self._commit_frame(frame)
+        return frame.beacon
+
+    # The state machine
+
+    def _update_state(self) -> None:
+        if self._second - self._level_second >= _LEVEL_REVIEW_SECONDS:
+            self._review_level()
+        for _ in State:
+            transitions = TRANSITIONS[self.state]
+            if (condition := next(filter(self._is_met, transitions), None)) is None:
+                return
+            self.state, self._state_second = transitions[condition], self._second
+            self._pacer.restart_counts(self._second)
+
+    def _is_met(self, condition: Condition) -> bool:
+        match condition:
+            case Condition.NOBODY_PRESENT:
+                return self.roster.is_empty
+            case Condition.SOMEBODY_PRESENT:
+                return not self.roster.is_empty
+            case Condition.EVERYBODY_CALLED:
+                return not self._filter_callable(self.roster.list_uncalled())
+            case Condition.SLOTS_UNAFFORDABLE:
+                return self._pacer.is_overflowing or not self._level
+            case Condition.SLOTS_AFFORDABLE:
+                return self._pacer.is_calm(self._second) and self._level > 0
+
+    def _review_level(self) -> None:
+        self._level_second, addresses = self._second, range(len(self._series))
+        self.roster.mark_absent(
+            set(addresses).difference(self._filter_callable(addresses)), self._second
+        )
+        is_active: BoolArray = np.array([self._is_active(address) for address in addresses])
+        # A new owner keeps the level until it knows what the blocks take.
+        is_inherited = self.state is State.SLOTTED and not self._load.has_estimate
+        if is_inherited or not is_active.any():
+            return
+        has_rate = np.array([self._has_rate(address) for address in addresses])
+        self._level = self._load.choose_level(self.plan, is_active, has_rate, self.roster.loss)
+        self.are_slots_useful = not self._pacer.is_overflowing and bool(
+            self._level
+            or self._load.choose_level(self.plan, is_active, is_active, self.roster.loss)
         )
 
-    def _get_max_wait(self, request: Request) -> int:
-        if request.priority != Priority.LIVE or request.retry_count or not request.is_retry:
-            return -RETRY_SECONDS
-        wait_seconds = self.congestion.wait_seconds
-        # A failed syndrome may be the onset of a drift, which takes several more retries.
-        return wait_seconds // 2 if request.reception else wait_seconds
+    # Events
 
-    def _add_acknowledgement(self, beacon: Beacon, max_size: int) -> Beacon:
-        max_ranges = max(1, (max_size - get_beacon_size(beacon) - 4) // 2)
-        acknowledgement = self._acknowledger.create_acknowledgement(beacon.second, max_ranges)
-        self._acknowledgement_second, self._final_count = beacon.second, self._final_count - 1
-        while acknowledgement and acknowledgement.ranges:
-            extended = replace(beacon, acknowledgement=acknowledgement)
-            if get_beacon_size(extended) <= max_size:
-                return extended
-            acknowledgement = replace(acknowledgement, ranges=acknowledgement.ranges[:-1])
-        return beacon
+    def _close_block(self, event: events.BlockDecoded) -> None:
+        block, address = event.block, event.block.address
+        self._demand.close_request(block)
+        self._wrong_tags.pop(address, None)
+        if self._demand.is_on_frontier(address):
+            self._pacer.record_block(block, self._second)
+        if event.symbols.item(-1) == ABSENT:
+            sample_indices = np.flatnonzero(event.symbols != ABSENT)
+            if len(sample_indices):
+                self._demand.sampled_until[address] = block.start + int(sample_indices[-1]) + 1
+            else:
+                self._demand.origin = None
+        elif block.end > self._demand.sampled_until.get(address, UNBOUNDED):
+            self._resume_sensor(address)
 
-    def _add_commands(self, beacon: Beacon, max_size: int, max_count: int) -> Beacon:
-        for address in list(self.unsent_commands)[:max_count]:
-            entry = self._table.entries[address]
-            if entry.state is RateState.COMMANDED and entry.pending:
-                end = self._grid.get_boundary(address, beacon.second) + self._grid.block_length
-                command = RateCommand(end, self._grid.positions[address].rank, entry.pending)
-                commands = sorted(
-                    (*beacon.commands, command), key=lambda command: (command.end, command.rank)
-                )
-                extended = replace(beacon, commands=tuple(commands))
-                if get_beacon_size(extended) > max_size:
-                    break
-                beacon = extended
-            del self.unsent_commands[address]
-        return beacon
+    def _record_size(self, event: events.SizeEstimated) -> None:
+        self._load.record_size(event.address, event.get_packet_size(1))
+        span = MAX_SPAN
+        max_size = self._airtime.get_capacity(int(MICROSECONDS / tuning.MIN_PACKETS_PER_SECOND))
+        while span > 1 and event.get_packet_size(span) > max_size:
+            span //= 2
+        self._demand.set_max_span(event.address, span)
 
-    def _add_grants(self, beacon: Beacon, max_size: int) -> Beacon:
-        addresses, second = self._grid.get_addresses(beacon.second + 1), beacon.second - 1
-        is_free = beacon.is_paused or all(map(self._queue.has_stopped, addresses))
-        layout = GrantLayout(
-            beacon,
-            self._airtime,
-            max_size=max_size,
-            start_us=GUARD_US if is_free else self._table.get_slots_end(beacon.second + 1),
-            reserve=self.congestion.get_reserve(needs_sync=self._sync_count > 0),
-        )
-        if self._grant_requests(layout, second):
-            for slot in self._find_overdue_slots(second):
-                if layout.fit_grant(slot.grant) is slot.grant:
-                    layout.add_slot(slot._replace(is_repetition=True))
-        if slots := layout.list_slots():
-            self.granted[beacon.second] = slots
-        return layout.beacon
+    def _record_presence(self, event: events.PresenceReceived) -> None:
+        slot, address = event.slot, event.slot.address
+        kind = slot.grant.terms.kind if slot.grant else None
+        self._control.record_presence(event, self._second)
+        if slot.block:
+            self._demand.close_request(slot.block)
+            previous = self._demand.sampled_until.get(address, UNBOUNDED)
+            self._demand.sampled_until[address] = min(slot.block.start, previous)
+        elif kind == GrantKind.SERIES_REPORT:
+            self._control.close_report(address, kind)
+            self._demand.sampled_until[address] = reports.NEVER_SAMPLED
+        elif kind == GrantKind.NEWEST_REPORT and not self._control.enlarge_newest_report(address):
+            self._control.close_report(address, kind)
+            self._newest_seconds[address] = self._second
+        elif event.has_new_samples:
+            self._resume_sensor(address)
 
-    def _grant_requests(self, layout: GrantLayout, second: int) -> bool:
-        """Grant the waiting requests in their order, and return whether all of them fitted."""
-        skipped: list[Request] = []
-        lacks_room, in_flight = False, self.granted.get(second, ())
-        earlier = [slot.request for slot in in_flight if not slot.request.is_truncated]
-        while len(skipped) <= _MAX_SKIPPED_REQUESTS and (request := self._queue.pop_request()):
-            preferred = self._planner.plan_grant(request, second, earlier, layout.beacon.grants)
-            if (grant := layout.fit_grant(preferred)) is None:
-                skipped.append(request)
-                continue
-            if lacks_room := not layout.add_slot(GrantedSlot(request, grant, request.packet_count)):
-                self._queue.queue_request(request, second)
-                break
-            if grant.kind == GrantKind.SYNDROME:
-                request.is_truncated = grant is not preferred
-            if grant is preferred:
-                earlier.append(request)
-        for request in skipped:
-            self._queue.queue_request(request, second)
-        is_backfilling = any(item.span > 1 for item in layout.beacon.grants)
-        self.congestion.record_grants(
-            layout.live_us / layout.end_us,
-            has_backlog=bool(skipped) or (lacks_room and is_backfilling),
-            lacks_airtime=any(request.is_live for request in skipped),
-            lacks_room=lacks_room,
-        )
-        return not (skipped or lacks_room)
+    def _resume_sensor(self, address: int) -> None:
+        self._demand.sampled_until.pop(address, None)
+        self._demand.addresses.add(address)
+        self._wrong_tags.pop(address, None)
+        self._demand.demote_sensor(address)
 
-    def _find_overdue_slots(self, second: int) -> list[GrantedSlot]:
-        """Return the slots of `second` that are repeated before their outcome is known."""
-        return [
-            slot
-            for slot in self.granted.get(second, ())
-            if second - slot.request.end >= _OVERDUE_SECONDS
-            and slot.request.is_live
-            and slot.request.is_open
-            and slot.request.packet_count == slot.packet_count
-            and not slot.is_repetition
+    def _record_refusal(self, event: events.PacketRefused) -> None:
+        address = event.address
+        if event.reason is events.Refusal.WRONG_TAG:
+            count = self._wrong_tags.get(address, (0, 0))[0] + 1
+            delay = min(2 ** min(count - _MAX_WRONG_TAGS, 10), self._grid.block_length)
+            self._wrong_tags[address] = count, self._second + int(delay)
+            if count > 1:
+                self._control.request_report(address, GrantKind.SERIES_REPORT, self._second)
+        elif event.reason is not events.Refusal.STALE_VERSION:
+            self._control.repeat_admissions([address], self._second)
+
+    # Frames
+
+    def _plan_roll_call(self, second: int, is_due: bool) -> PlannedFrame | None:
+        interval = min(tuning.CALL_BACKOFF * (second - self._state_second), _MAX_SILENT_INTERVAL)
+        is_silent = self.state is State.SILENT
+        if is_silent and not is_due and second - self._pacer.beacon_second < interval:
+            return None
+        calls = self.roster.list_absent() if is_silent else self.roster.list_uncalled()
+        builder = self._start_frame(second, self._pacer.max_frame_seconds, is_sync=True)
+        builder.add_roll_call(self._filter_callable(calls), 0.9)
+        return builder.finish_frame()[0]
+
+    def _plan_collection(self, second: int, is_due: bool) -> PlannedFrame | None:
+        roster, control, pacer = self.roster, self._control, self._pacer
+        held = (address for address, (_, until) in self._wrong_tags.items() if until > second)
+        excluded = {*roster.absences, *held}
+        horizon = self._second + _LOOKAHEAD_SECONDS
+        candidates = [
+            each
+            for each in self._demand.list_candidates(
+                self._second, horizon, excluded, roster.present_count, pacer.lag_seconds
+            )
+            if self._needs_grant(each.block)
         ]
+        self._request_reports(excluded)
+        calls, is_call_due = self._list_calls(second)
+        if not (
+            is_due
+            or is_call_due
+            or pacer.needs_keepalive(self.plan, second)
+            or any(self._get_deadline(each.block) <= self._second + 1 for each in candidates)
+            or control.needs_beacon(second, excluded, has_slots=self.plan.level > 0)
+        ):
+            pacer.record_frame(self._second, 0, 0)
+            return None
+
+        # A frame can also leave a backlog behind because the models' windows limit it.
+        quorum = max(roster.present_count // 2, 1)
+        behind = heapq.nsmallest(quorum, (each.block for each in candidates))[quorum - 1 :]
+        behind = [each for each in behind if each.end < second - self._grid.block_length]
+        addressed = [*calls, *control.list_addressed(second, excluded)]
+        addressed += [each.block.address for each in candidates]
+        second_count = pacer.choose_frame_seconds(has_slots=self.plan.level > 0)
+        builder = self._start_frame(
+            second, second_count, is_sync=any(map(roster.needs_sync, addressed))
+        )
+        is_waiting = bool(self._demand.sampled_until)
+        control.add_announcements(builder, excluded, pacer.get_acknowledgement_period(is_waiting))
+        builder.add_roll_call(calls, _CALL_SHARE)
+        control.add_reports(builder, excluded, self._sizer.get_report_tag_bits())
+        if are_setups_starved := control.are_setups_starved(second):
+            control.add_setups(builder, excluded, self._compute_session_token)
+        miss_probability = roster.get_miss_probability(builder.beacon.copy_count)
+        context = FrameContext(
+            second, self.plan.level > 0, pacer.airtime_price, miss_probability, builder.known_terms
+        )
+        unplaced = BlockPlacer(
+            builder, self.plan, self._demand, self._sizer, context, self._needs_grant,
+            self._grid.block_length,
+        ).add_blocks(candidates)  # fmt: skip
+        if not (are_setups_starved or any(each.end < second for each in unplaced)):
+            control.add_setups(builder, excluded, self._compute_session_token)
+        frame, dropped = builder.finish_frame()
+        unplaced += [BlockId(each.end, each.address, 0) for each in dropped if each.terms.span]
+        lags = [
+            (self._second - each.end, self._demand.is_on_frontier(each.address))
+            for each in unplaced + behind
+        ]
+        frontier_lag = max((lag for lag, is_on_frontier in lags if is_on_frontier), default=0)
+        pacer.record_frame(self._second, max(lags, default=(0,))[0], frontier_lag)
+        return frame
+
+    def _start_frame(self, second: int, second_count: int, *, is_sync: bool) -> FrameBuilder:
+        # Where a sync beacon has room for nothing else, it alternates with an ordinary one.
+        is_sync |= second - self._sync_second >= _SYNC_PERIOD_BLOCKS * self._grid.block_length
+        is_sync = (is_sync and not self._was_sync_full) or self._sync_count > 0
+        # A beacon must end before the slots of the sensors that have missed a change.
+        plan = widest = self.plan
+        if self._stale_share > _MAX_STALE_SHARE or self._sync_count > 1:
+            widest = min(plan, self._previous_plan, key=lambda each: each.get_grants_end(second))
+            second_count = BEACON_PERIOD_SECONDS
+        copy_count = self._pacer.choose_copy_count(
+            widest, second, self.roster.loss, is_sync=is_sync
+        )
+        beacon = Beacon(second, self.session, is_sync, plan.level, plan.has_alerts, copy_count)
+        max_size = get_max_beacon_size(widest, second, copy_count)
+        builder = FrameBuilder(beacon, self._grid.rotation, plan, second_count, max_size)
+        self._was_sync_full = is_sync and builder.spare_bytes < 2 * SERIES_ID_BYTES
+        return builder
+
+    def _cancel_slots(self, first_second: int) -> None:
+        """Stop waiting for the granted slots from `first_second` on."""
+        for second in [each for each in self._granted if each >= first_second]:
+            for slot, _ in self._granted.pop(second):
+                if slot.block:
+                    self._demand.record_slot(slot.block, second, is_granted=True, is_answered=False)
+        self._frame_end = min(self._frame_end, first_second)
+
+    def _commit_frame(self, frame: PlannedFrame) -> None:
+        beacon, length = frame.beacon, self._grid.block_length
+        self._frame_end, granted_us = beacon.second + 1, 0
+        self._unanswered_probability = 1.0
+        attempt_count = 1 / (1 - self.roster.get_miss_probability(beacon.copy_count))
+        for address, grant, start_us in frame.answers:
+            second, block, size = start_us // MICROSECONDS, None, grant.size if grant else 1
+            cell_us, search_second = self._airtime.get_cell(size), second + 1
+            if grant is None:
+                self.roster.record_call(address, beacon.second)
+            elif grant.terms.span:
+                block = BlockId(grant.end, address, grant.end - grant.terms.span * length)
+                needs_model = grant.terms.kind in MODEL_KINDS
+                self._demand.record_grant(block, cell_us, self._second, needs_model=needs_model)
+                if min(second - grant.end, self._pacer.lag_seconds) > length // 2:
+                    search_second += round(tuning.BACKLOG_SEARCH_SECONDS * attempt_count**2)
+                else:
+                    search_second = max(search_second, grant.end + self._pacer.get_search_delay())
+            sampled_until = self._demand.sampled_until.get(address)
+            slot = Slot(
+                address, start_us, size, block, search_second, beacon.second, grant, sampled_until
+            )
+            self._granted[second].append((slot, beacon.copy_count))
+            self._frame_end, granted_us = max(self._frame_end, second + 1), granted_us + cell_us
+        self._control.record_beacon(beacon, self._frame_end)
+        self._pacer.record_beacon(beacon, frame.size, granted_us)
+        self._sync_second = beacon.second if beacon.is_sync else self._sync_second
+        self._sync_count = max(self._sync_count - 1, 0)
+        self._stale_share *= max(self.roster.loss**beacon.copy_count, _BURST_PROBABILITY)
+
+    def _request_reports(self, excluded: set[int]) -> None:
+        """Ask for the start of unknown series, and for the newest reading of lagging ones."""
+        interval = 2 * self._max_age - min(tuning.NEWEST_LEAD_SECONDS, self._max_age // 2)
+        addresses, stale = self._demand.addresses - excluded, []
+        for address in addresses:
+            series, sampled_until = self._series[address], self._demand.sampled_until.get(address)
+            if series.start is None:
+                is_unguessable = self._demand.origin is None or series.known or sampled_until
+                if is_unguessable and sampled_until != reports.NEVER_SAMPLED:
+                    self._control.request_report(address, GrantKind.SERIES_REPORT, self._second)
+            elif self._second - max(series.known_end, self._newest_seconds[address]) < interval:
+                self._control.close_report(address, GrantKind.NEWEST_REPORT)
+            elif self._is_active(address) and self._control.is_bound(address):
+                stale.append(address)
+        if stale and self._load.has_room_for_newest(
+            self.roster.present_count, len(addresses) / interval, self.roster.loss
+        ):
+            for address in sorted(stale, key=lambda each: self._grid.positions[each]):
+                self._control.request_report(address, GrantKind.NEWEST_REPORT, self._second)
+
+    def _list_calls(self, second: int) -> tuple[list[int], bool]:
+        """Return the absent and the stopped sensors to call, and whether one is overdue."""
+        roster = self.roster
+        urgencies = {
+            address: roster.get_call_urgency(address, second)
+            for address in self._filter_callable(roster.list_absent())
+        }
+        # Stopped sensors are called together, so that their addresses form few ranges.
+        length = self._grid.block_length
+        for address, sampled_until in self._demand.sampled_until.items():
+            last_second = max(roster.get_called_second(address), sampled_until + length // 2)
+            urgencies.setdefault(address, second / length - last_second // length)
+        calls = [address for address, urgency in urgencies.items() if urgency >= 1]
+        return calls, max(urgencies.values(), default=0.0) >= 1.5
+
+    def _compute_session_token(self, address: int) -> int:
+        return self._compute_token(address, self.session)
+
+    def _filter_callable(self, addresses: Sequence[int]) -> list[int]:
+        """Omit the sensors that were retired long ago, and of which nothing is outstanding."""
+        return [
+            address
+            for address in addresses
+            if self._second < (series := self._series[address]).valid_until + _RETIREMENT_SECONDS
+            or series.find_next_unknown(series.start or -UNBOUNDED) < UNBOUNDED
+        ]
+
+    def _get_deadline(self, block: BlockId) -> int:
+        """Return the last tick at which to grant `block`, if no beacon is needed before."""
+        is_lost = self._has_slot(block) and self._demand.get_progress(block) is None
+        wait_seconds = self._pacer.wait_seconds
+        return block.end + (
+            wait_seconds if is_lost else wait_seconds // 2 - 2 * (not self._has_slot(block))
+        )
+
+    def _needs_grant(self, block: BlockId) -> bool:
+        return block.end <= self._second or not self._has_slot(block)
+
+    def _has_slot(self, block: BlockId) -> bool:
+        return self._get_plan(block.end - 1).level > 0 and self._has_rate(block.address)
+
+    def _has_rate(self, address: int) -> bool:
+        return self._has_coding[address] or address in self._control.commanded
+
+    def _is_active(self, address: int) -> bool:
+        """Return whether the sensor is installed, answers and samples."""
+        return (
+            address not in self.roster.absences
+            and address not in self._demand.sampled_until
+            and self._second < self._series[address].valid_until
+        )
+
+    def _get_plan(self, second: int) -> SlotPlan:
+        return self.plan if second >= self._plan_second else self._previous_plan
+
+    def _create_plan(self, level: int, has_alerts: bool) -> SlotPlan:
+        return SlotPlan(self._grid.rotation, self._airtime, len(self._series), level, has_alerts)

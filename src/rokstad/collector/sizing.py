@@ -8,14 +8,13 @@ import numpy as np
 
 from rokstad.arrays import FloatArray, kernel
 from rokstad.codec.hash_tree import PROFILE_COUNT, TERMINAL_BITS, get_cumulative_weights
+from rokstad.collector import tuning
 from rokstad.protocol.fields import get_min_packet_size
 
-# The search's effort stays bounded only with this margin per symbol, however long the block is.
-SEARCH_BITS_PER_SYMBOL = 0.16
 # Up to this length, the margin for a block's fluctuations also serves the search.
 _SHORT_BLOCK_SYMBOLS = 60
-# The demand's spread has a part per mean absolute deviation, and one for the luck of the search.
-_SPREAD, _SEARCH_SPREAD_BITS = 0.65, 2.8
+# The part of the demand's spread that is the randomness of the search.
+_SEARCH_SPREAD_BITS = 2.8
 # The median is below the code length, since a failed search is repeated with more neighbours.
 _DISCOUNT_BITS = 2.0
 # A deviation from the ideal allocation costs little up to about this many bits.
@@ -47,8 +46,8 @@ def create_demand(cost_bits: float, deviation: float, length: int, caution: floa
 
     `caution` moves the median by that many spreads.
     """
-    spread = math.hypot(_SPREAD * deviation, _SEARCH_SPREAD_BITS)
-    search_bits = SEARCH_BITS_PER_SYMBOL * max(0, length - _SHORT_BLOCK_SYMBOLS)
+    spread = math.hypot(tuning.DEMAND_SPREAD * deviation, _SEARCH_SPREAD_BITS)
+    search_bits = tuning.SEARCH_BITS_PER_SYMBOL * max(0, length - _SHORT_BLOCK_SYMBOLS)
     return Demand(cost_bits + search_bits - _DISCOUNT_BITS + caution * spread, spread)
 
 

@@ -5,9 +5,16 @@ from functools import cache
 
 from rokstad.collector.status import LinkStatus
 from rokstad.protocol.link import LinkConfig
+from rokstad.protocol.records import Block
 
+# The time constant of the running sums.
 _AVERAGE_SECONDS = 300
+# The time constant of the throughput from which the time to catch up is estimated.
+_THROUGHPUT_SECONDS = 60
+# A link that is not catching up is overloaded if more than this share of its readings is late.
 _LATE_LIMIT = 0.01
+# A link is overloaded only if it uses more than this share of its budget.
+_BUSY_SHARE = 0.6
 
 
 @cache
@@ -16,14 +23,16 @@ def _get_counter_keys(purpose: str) -> tuple[str, str]:
 
 
 class LinkStatistics:
-    """The running sums decay with a time constant of _AVERAGE_SECONDS."""
+    """`intervals` has each sensor's seconds per reading."""
 
     def __init__(self, config: LinkConfig) -> None:
         self.counters: Counter[str] = Counter()
-        self.last_arrival_second: int | None = None
-        self._budget, self._sensor_count = config.budget, len(config.sensors)
+        self.intervals = [sensor.interval_seconds for sensor in config.sensors]
+        self._last_arrival_second: int | None = None
+        self._budget, self._max_age = config.budget, config.max_age
         self._seconds = self._uplink_bytes = self._downlink_bytes = 0.0
         self._readings = self._late_readings = self._slots = self._empty_slots = 0.0
+        self._recent_seconds = self._recent_readings = 0.0
 
     def advance_time(self, seconds: int) -> None:
         """Age the running sums."""
@@ -35,6 +44,15 @@ class LinkStatistics:
         self._late_readings *= decay
         self._slots *= decay
         self._empty_slots *= decay
+        decay = (1 - 1 / _THROUGHPUT_SECONDS) ** seconds
+        self._recent_seconds = self._recent_seconds * decay + _THROUGHPUT_SECONDS * (1 - decay)
+        self._recent_readings *= decay
+
+    def record_arrival(self, second: int) -> None:
+        """Note a second with a packet. The silence of an outage says nothing about throughput."""
+        if self._last_arrival_second is None or second - self._last_arrival_second > self._max_age:
+            self._recent_seconds = self._recent_readings = 0.0
+        self._last_arrival_second = second
 
     def record_packet(self, purpose: str, payload: bytes) -> None:
         """Count a packet that arrived, or a beacon that was sent."""
@@ -46,41 +64,52 @@ class LinkStatistics:
             self._downlink_bytes += size
         else:
             self._uplink_bytes += size
+            self.counters["retries"] += purpose in ("increment", "fallback")
 
-    def record_slot(self, *, is_empty: bool) -> None:
-        """Count a periodic slot in which a packet was due."""
-        self._slots += 1
-        self._empty_slots += is_empty
+    def record_slot(self, copy_count: int, *, is_empty: bool) -> None:
+        """Count a slot for a block. A granted one is also empty if all `copy_count` are lost."""
+        unheard = self.get_loss() ** copy_count if copy_count else 0.0
+        self._slots += 1 - unheard
+        self._empty_slots = max(self._empty_slots + is_empty - unheard, 0.0)
+        self.counters["retries"] += is_empty
 
-    def record_readings(self, count: int, late_count: int) -> None:
+    def record_block(self, block: Block, second: int) -> None:
         """Count verified readings, and those among them that are older than `max_age`."""
+        length, interval = block.end - block.start, self.intervals[block.address]
         self.counters["blocks"] += 1
-        self.counters["readings"] += count
-        self._readings += count
-        self._late_readings += late_count
+        self.counters["readings"] += length
+        self._readings += length / interval
+        self._recent_readings += length / interval
+        self._late_readings += min(max(second - self._max_age - block.start, 0), length) / interval
 
     def get_loss(self) -> float:
-        """Return the share of periodic slots that were empty."""
-        return self._empty_slots / max(self._slots, 1.0)
+        """Return the share of the uplink packets that were lost."""
+        return min(self._empty_slots / (self._slots + 1), 1.0)
 
-    def get_status(self, second: int, backlog_readings: int, silent_count: int) -> LinkStatus:
-        """Return the link's health. Lost packets are estimated from the loss."""
+    def get_status(
+        self, second: int, backlog: int, available_backlog: float, sample_rate: float
+    ) -> LinkStatus:
+        """Return the link's health. Lost packets are estimated from the loss.
+
+        The sensors that answer hold `available_backlog` readings, and add `sample_rate` a second.
+        """
         seconds, loss = max(self._seconds, 1.0), self.get_loss()
         byte_count = self._downlink_bytes + self._uplink_bytes / max(1 - loss, 0.5)
         budget_used = min(1.0, byte_count / seconds / self._budget.bytes_per_second)
-        surplus = self._readings / seconds - (self._sensor_count - silent_count)
+        surplus = self._recent_readings / max(self._recent_seconds, 1.0) - sample_rate
         late_fraction = self._late_readings / max(self._readings, 1.0)
-        is_catching_up = surplus > 0.02 * self._sensor_count
-        catch_up_seconds = backlog_readings / surplus if is_catching_up else None
+        is_catching_up = surplus > 0.02 * sample_rate and available_backlog > 0
+        catch_up_seconds = available_backlog / surplus if is_catching_up else None
+        is_busy = budget_used > _BUSY_SHARE
         return LinkStatus(
             second=second,
-            last_arrival_second=self.last_arrival_second,
+            last_arrival_second=self._last_arrival_second,
             budget_used=budget_used,
             bits_per_reading=8 * byte_count / self._readings if self._readings >= 1 else None,
             loss=loss,
             late_fraction=late_fraction,
-            backlog_readings=backlog_readings,
-            catch_up_seconds=catch_up_seconds if backlog_readings else 0.0,
-            is_overloaded=budget_used > 0.6 and late_fraction > _LATE_LIMIT and not is_catching_up,
+            backlog_readings=backlog,
+            catch_up_seconds=catch_up_seconds if backlog else 0.0,
+            is_overloaded=is_busy and late_fraction > _LATE_LIMIT and not is_catching_up,
             counters=dict(self.counters),
         )

@@ -6,22 +6,13 @@ from typing import Literal
 import msgspec
 
 
-class DriftReport(msgspec.Struct, frozen=True):
-    """A sensor began or ceased to disagree with its prediction, in the block ending at `second`."""
-
-    address: int
-    second: int
-    is_drifting: bool
-
-
 class SensorStatus(msgspec.Struct, frozen=True, gc=False):
-    """One sensor's state. `drift_score` is in prediction standard deviations."""
+    """One sensor's state. A duplicate device has its key, but is not stored."""
 
     mode: Literal["syndrome", "self_contained", "polled", "unknown"]
     rate_version: str | None
     newest_second: int | None
-    is_drifting: bool
-    drift_score: float
+    has_duplicate_device: bool
 
 
 @dataclass(frozen=True)

@@ -174,9 +174,11 @@ def _classify_link(view: views.LinkView, max_age: int) -> views.LinkState:
         return "radio_silent"
     if health.is_overloaded:
         return "overloaded"
-    if (health.catch_up_seconds or 0) > max_age:
+    # A few retries always leave some readings outstanding.
+    has_backlog = health.backlog_readings > view.sensor_count + max_age
+    if has_backlog and health.catch_up_seconds:
         return "catching_up"
-    return "late_sensors" if _is_late(view.age or 0, max_age) else "normal"
+    return "late_sensors" if has_backlog or _is_late(view.age or 0, max_age) else "normal"
 
 
 def _is_late(delay: int, max_age: int) -> bool:

@@ -42,8 +42,8 @@ class SensorFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         _validate_budget(own.budget)
         if {len(own.sensor_key), len(own.beacon_key)} != {_KEY_BYTES}:
             raise ValueError(f"sensor_key and beacon_key must have {_KEY_BYTES} bytes")
-        if not 0 <= own.phase < own.block_length <= MAX_MAX_AGE:
-            raise ValueError(f"invalid phase {own.phase} or block_length {own.block_length}")
+        if not 0 <= own.rotation.offset < own.rotation.block_length <= MAX_MAX_AGE:
+            raise ValueError(f"invalid {own.rotation}")
 
 
 _File = TypeVar("_File", GatewayFile, SensorFile)

@@ -58,7 +58,6 @@ class SensorHost:
         self._key = derive_datagram_key(provisioning.beacon_key)
         self._airtime = Airtime(provisioning.budget)
         self._clock, self._clock_id = RadioClock(rng, now_us=now_us), clock_id
-        # Each `time_us` is the end of the beacon on air.
         self._beacons: deque[Packet] = deque(maxlen=_MAX_PENDING_BEACONS)
         # Whether link time is known. Otherwise samples are stored under `clock_id`.
         self.is_synchronized = False
@@ -85,13 +84,12 @@ class SensorHost:
         return [encode_datagram(subscription, self._key)] if subscription else []
 
     def receive_datagram(self, data: bytes, *, now_us: int) -> None:
-        """Apply a time reply, or queue a downlink packet until its time on air has passed."""
+        """Apply a time reply, or queue a downlink packet until its second on air."""
         match decode_datagram(data, self._key):
             case TimeReply() as reply:
                 self._clock.receive_reply(reply, now_us)
             case Downlink(time_us, payload):
-                end_us = time_us + self._airtime.get_duration(len(payload))
-                self._beacons.append(Packet(end_us, payload))
+                self._beacons.append(Packet(time_us, payload))
 
     def advance_time(self, now_us: int) -> list[bytes]:
         """Take the samples and beacons that are due. Return the datagrams for the gateway."""
@@ -104,8 +102,9 @@ class SensorHost:
             if self.is_synchronized and delay_us < MICROSECONDS:
                 packets += self._run_second(self._local_second + self._shift_seconds)
             self._local_second += 1
-        if (offset_us := self._clock.read_offset(now_us)) is not None:
-            packets += self._receive_beacons(now_us + offset_us)
+        second = self._local_second + self._shift_seconds - 1
+        if self.is_synchronized and self._receive_beacons(second):
+            packets += self._sensor.get_granted_packets(second)
         return [encode_datagram(Uplink(each.time_us, each.payload), self._key) for each in packets]
 
     def _get_sample_time(self) -> int:
@@ -145,17 +144,16 @@ class SensorHost:
             second, clock_id = second + self._shift_seconds, LINK_CLOCK_ID
         self._sensor.record_samples(second, np.array([value]), clock_id)
 
-    def _receive_beacons(self, link_us: int) -> list[Packet]:
-        packets: list[Packet] = []
-        for beacon in [beacon for beacon in self._beacons if beacon.time_us <= link_us]:
+    def _receive_beacons(self, second: int) -> bool:
+        """Pass on the beacons up to those of `second`. Return whether one was accepted."""
+        is_accepted = False
+        for beacon in [each for each in self._beacons if each.time_us // MICROSECONDS <= second]:
             self._beacons.remove(beacon)
-            reception = self._sensor.receive_beacon(beacon.payload, local_us=beacon.time_us)
-            if reception is not None and reception.granting_beacon is not None:
-                packets += self._sensor.answer_grants(reception.granting_beacon)
-        return packets
+            end_us = beacon.time_us + self._airtime.get_duration(len(beacon.payload))
+            is_accepted |= self._sensor.receive_beacon(beacon.payload, local_us=end_us) is not None
+        return is_accepted
 
     def _run_second(self, second: int) -> list[Packet]:
-        packets = self._receive_beacons(second * MICROSECONDS)
-        if (packet := self._sensor.get_slot_packet(second)) is not None:
-            packets.append(packet)
-        return packets
+        self._receive_beacons(second)
+        ungranted = self._sensor.get_slot_packet(second), self._sensor.get_alert_packet(second)
+        return [*self._sensor.get_granted_packets(second), *filter(None, ungranted)]

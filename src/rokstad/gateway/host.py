@@ -59,9 +59,9 @@ class GatewayHost:
             self.malformed_frame_count += 1
         beacons = []
         for link, _, reply in entries or ():
-            gateway = self.gateways.get(link)
-            if gateway and (beacon := gateway.receive_reply(node, reply)):
-                beacons.append((link, beacon, gateway.epoch))
+            if gateway := self.gateways.get(link):
+                packets = gateway.receive_reply(node, reply)
+                beacons += [(link, beacon, gateway.epoch) for beacon in packets]
         # A later entry of the frame can reveal a higher epoch.
         return [(link, each) for link, each, epoch in beacons if epoch == self.gateways[link].epoch]
 

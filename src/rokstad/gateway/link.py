@@ -91,16 +91,16 @@ class Gateway:
         self._unanswered.append(messages.Tick(second, list(arrivals)))
         self._send_ticks()
 
-    def receive_reply(self, node: str, reply: messages.GatewayReply) -> Packet | None:
-        """Return the beacon to transmit, if there is one."""
+    def receive_reply(self, node: str, reply: messages.GatewayReply) -> list[Packet]:
+        """Return the beacons to transmit."""
         if reply.session != self._session:
-            return None
+            return []
         if isinstance(reply, messages.OwnerReport):
             self._receive_report(node, reply)
-            return None
+            return []
         if reply.epoch != self.epoch or node != self._discovery.owner:
             self.refused_reply_count += 1
-            return None
+            return []
         while self._unanswered and self._unanswered[0].second <= reply.answered_second:
             self._answered.append(self._unanswered.popleft())
             self._sent_count = max(self._sent_count - 1, 0)
@@ -108,7 +108,7 @@ class Gateway:
         while self._answered and self._answered[0].second <= reply.committed_second:
             self._answered.popleft()
         self._send_ticks()
-        return reply.beacon
+        return reply.beacons
 
     def advance_time(self, nodes: Sequence[str]) -> None:
         """Retry what is overdue. `nodes` are all the nodes of the cluster."""

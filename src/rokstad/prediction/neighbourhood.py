@@ -11,7 +11,7 @@ import numpy as np
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.prediction.group import Group
-from rokstad.prediction.readings import Readings, get_recent_seconds
+from rokstad.prediction.readings import Readings, get_open_seconds, get_recent_seconds
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid, get_block_length
@@ -94,7 +94,7 @@ class _Tracks:
 
     def __init__(self, phases: IntArray, group_sizes: Sequence[int], block_length: int) -> None:
         self._phases, self._group_sizes, self._block_length = phases, group_sizes, block_length
-        self._open_seconds = get_recent_seconds(block_length)
+        self._open_seconds = get_open_seconds(block_length)
         self._last_uses: dict[_Track, int] = {}
         self._lookup_count = 0
         self._newest_first: list[_Track] = []
@@ -142,7 +142,7 @@ class Neighbourhood:
 
     def __init__(self, links: Mapping[str, Sequence[SensorInfo]], max_age: int) -> None:
         self._block_length = length = get_block_length(max_age)
-        self.open_seconds = get_recent_seconds(length)
+        self.open_seconds = get_open_seconds(length)
         self.history_seconds = _STORED_FIT_SECONDS + get_recent_seconds(length)
         # By link and address: the number of the sensor's group, and its index there.
         self._members: dict[str, dict[int, tuple[int, int]]] = {link: {} for link in links}

@@ -1,173 +1,173 @@
-"""The downlink packet: time, acknowledgement, grants and rate commands for a whole link."""
+"""The downlink packet: time, acknowledgement, rate commands and grants for a whole link."""
 
 import hmac
 import struct
-from functools import lru_cache
+from collections.abc import Iterator
 
 import msgspec
 
 from rokstad.codec.tags import compute_tag
+from rokstad.protocol import fields
 from rokstad.protocol.bits import BitReader, BitWriter, MalformedPacketError
-from rokstad.protocol.fields import (
-    Positions,
-    read_epoch,
-    read_second,
-    read_slot,
-    write_epoch,
-    write_second,
-    write_slot,
-)
-from rokstad.protocol.grants import Grant, read_grants, write_grants
-from rokstad.protocol.rates import Epoch, Rate, RateVersion
-from rokstad.protocol.schedule import RESERVE_UNIT_BYTES, SYNC_BEACON_BYTES
+from rokstad.protocol.grants import Grant, GrantCoder
+from rokstad.protocol.ranges import Range
+from rokstad.protocol.rates import Rate, Session
+from rokstad.protocol.schedule import Frame, Rotation
 
+# The length of a beacon's MAC.
 MAC_BYTES = 4
-_MAX_FLAGS = 3
-_PURPOSE = b"beacon/1"
-_CONTEXT = struct.Struct(">qII")
+# The most times that one beacon is transmitted.
+MAX_COPY_COUNT = 6
+# A sync beacon of this size has room for its header.
+SYNC_BEACON_BYTES = 20
+# The width of a slot level.
+_LEVEL_BITS = 3
+_CONTEXT = struct.Struct(">qIIQQ")
 
 
 class RateCommand(msgspec.Struct, frozen=True, gc=False):
-    """The absolute rate of the sensor of `rank` that has a block boundary at `end`."""
+    """The absolute rate of the sensor at `address`."""
 
-    end: int
-    rank: int
+    address: int
     rate: Rate
 
 
 class Acknowledgement(msgspec.Struct, frozen=True):
-    """Every reading before `until` is saved, for the sensors in the address `ranges`."""
+    """Every reading before `until` is saved, for the admitted sensors in the address `ranges`."""
 
     until: int
-    ranges: tuple[tuple[int, int], ...]
+    ranges: tuple[Range, ...]
 
 
 class Beacon(msgspec.Struct, frozen=True):
-    """A beacon that ends at `second`.
+    """One of `copy_count` consecutive copies of the beacon that starts `second`.
 
-    Grants are sorted by descending `end`, from at most `second + 1`. Commands are sorted by
-    ascending `end`, from at least `second + 1`. Only a sync beacon carries `second` and `epoch`
-    on air; the MAC always covers them.
-
-    Periodic slots stay empty while the newest beacon `is_paused`.
+    Only a sync beacon carries `second` and `session` on air; the MAC always covers them. The
+    sensors in the address ranges of `roll_call` answer with one byte each.
     """
 
     second: int
-    epoch: Epoch
+    session: Session
     is_sync: bool = False
+    slot_level: int = 0
+    has_alerts: bool = False
+    copy_count: int = 1
+    copy_index: int = 0
     acknowledgement: Acknowledgement | None = None
-    grants: tuple[Grant, ...] = ()
     commands: tuple[RateCommand, ...] = ()
-    is_paused: bool = False
-    # The bytes that the grants leave for the next beacon: a multiple of RESERVE_UNIT_BYTES.
-    reserve: int = SYNC_BEACON_BYTES
+    roll_call: tuple[Range, ...] = ()
+    grants: tuple[Grant, ...] = ()
+
+    def create_grant_coder(self, rotation: Rotation) -> GrantCoder:
+        """Return the coder for this beacon's first grant."""
+        sensor_count = self.session.sensor_count
+        return GrantCoder(rotation, self.second, sensor_count, has_rounds=not self.slot_level)
+
+    def allocate_answers(self, frame: Frame) -> Iterator[tuple[int, Grant | None, int | None]]:
+        """Yield each answer's address, grant and start. A roll call has no grant."""
+        for first, end in self.roll_call:
+            for address in range(first, end):
+                yield address, None, frame.allocate_packet(1, self.second)
+        for grant in self.grants:
+            yield grant.address, grant, frame.allocate_packet(grant.size, grant.end)
 
 
-def _compute_mac(key: bytes, second: int, epoch: Epoch, body: bytes) -> bytes:
-    message = _CONTEXT.pack(second, epoch.number, epoch.nonce) + body
-    return compute_tag(key, _PURPOSE, message, 8 * MAC_BYTES).to_bytes(MAC_BYTES)
+def pack_context(second: int, session: Session) -> bytes:
+    """Return the bytes that bind a MAC to one beacon."""
+    epoch = session.epoch
+    return _CONTEXT.pack(
+        second, epoch.number, epoch.nonce, session.generation, session.sensor_count
+    )
 
 
-def _write_acknowledgement(writer: BitWriter, second: int, value: Acknowledgement | None) -> None:
-    writer.write_number(len(value.ranges) if value else 0)
-    if value and value.ranges:
-        writer.write_number(second - value.until, 7)
-        previous_end = 0
-        for start, end in value.ranges:
-            writer.write_number(start - previous_end)
-            writer.write_number(end - start - 1, 5)
-            previous_end = end
+def _compute_mac(key: bytes, second: int, session: Session, body: bytes) -> bytes:
+    message = pack_context(second, session) + body
+    return compute_tag(key, b"beacon/2", message, 8 * MAC_BYTES).to_bytes(MAC_BYTES)
 
 
-def _read_acknowledgement(reader: BitReader, second: int) -> Acknowledgement | None:
-    range_count = reader.read_number()
-    if not range_count:
-        return None
-    until, ranges, end = second - reader.read_number(7), [], 0
-    for _ in range(range_count):
-        start = end + reader.read_number()
-        end = start + reader.read_number(5) + 1
-        ranges.append((start, end))
-    return Acknowledgement(until, tuple(ranges))
+def _get_address_bits(session: Session) -> int:
+    return (session.sensor_count - 1).bit_length()
 
 
-def _write_commands(writer: BitWriter, second: int, commands: tuple[RateCommand, ...]) -> None:
-    writer.write_number(len(commands))
-    positions = Positions(second, 1)
-    for command in commands:
-        positions.write_position(writer, command.end, command.rank)
-        writer.write_number(command.rate.version.counter, 2)
-        write_slot(writer, command.rate)
-
-
-def _read_commands(reader: BitReader, second: int, epoch: Epoch) -> tuple[RateCommand, ...]:
-    commands, positions = [], Positions(second, 1)
-    for _ in range(reader.read_number()):
-        positions.read_position(reader)
-        version = RateVersion(epoch, reader.read_number(2))
-        commands.append(RateCommand(positions.end, positions.rank, read_slot(reader, version)))
-    return tuple(commands)
-
-
-def _read_reserve(reader: BitReader) -> int:
-    if reader.is_padding:
-        return SYNC_BEACON_BYTES
-    reserve = SYNC_BEACON_BYTES + RESERVE_UNIT_BYTES * reader.read_signed()
-    if reserve < 0:
-        raise MalformedPacketError(f"reserve must not be negative, got {reserve}")
-    return reserve
-
-
-def encode_beacon_body(beacon: Beacon) -> bytes:
-    """Return the packet without its MAC."""
-    writer = BitWriter()
-    writer.write_unary(beacon.is_paused + 2 * beacon.is_sync, _MAX_FLAGS)
+def write_beacon(beacon: Beacon, rotation: Rotation) -> BitWriter:
+    """Return the fields of the packet, without its padding and MAC."""
+    writer, session = BitWriter(), beacon.session
+    writer.write_bits(beacon.is_sync, 1)
     if beacon.is_sync:
-        write_second(writer, beacon.second)
-        write_epoch(writer, beacon.epoch)
-    _write_acknowledgement(writer, beacon.second, beacon.acknowledgement)
-    write_grants(writer, beacon.second, beacon.grants)
-    _write_commands(writer, beacon.second, beacon.commands)
-    if beacon.reserve != SYNC_BEACON_BYTES:
-        writer.write_signed((beacon.reserve - SYNC_BEACON_BYTES) // RESERVE_UNIT_BYTES)
-    return writer.to_bytes()
+        fields.write_second(writer, beacon.second)
+        fields.write_epoch(writer, session.epoch)
+        writer.write_number(session.generation)
+        writer.write_number(session.sensor_count - 1, 5)
+    writer.write_bits(beacon.slot_level, _LEVEL_BITS)
+    writer.write_bits(beacon.has_alerts, 1)
+    writer.write_unary(beacon.copy_count - 1, MAX_COPY_COUNT - 1)
+    writer.write_bits(beacon.copy_index, (beacon.copy_count - 1).bit_length())
+    writer.write_bits(beacon.acknowledgement is not None, 1)
+    if acknowledgement := beacon.acknowledgement:
+        writer.write_number(beacon.second - acknowledgement.until, 7)
+        is_for_all = acknowledgement.ranges == ((0, session.sensor_count),)
+        fields.write_ranges(writer, () if is_for_all else acknowledgement.ranges)
+    writer.write_number(len(beacon.commands))
+    for command in beacon.commands:
+        writer.write_bits(command.address, _get_address_bits(session))
+        fields.write_rate(writer, command.rate)
+    fields.write_ranges(writer, beacon.roll_call)
+    writer.write_number(len(beacon.grants), 1)
+    coder = beacon.create_grant_coder(rotation)
+    for grant in beacon.grants:
+        coder.write_grant(writer, grant)
+    return writer
 
 
-def get_beacon_size(beacon: Beacon) -> int:
-    """Return the size of the packet in bytes."""
-    return len(encode_beacon_body(beacon)) + MAC_BYTES
+def get_beacon_size(beacon: Beacon, rotation: Rotation) -> int:
+    """Return the size of the packet in bytes, which is the same for each copy."""
+    return (write_beacon(beacon, rotation).bit_count + 7) // 8 + MAC_BYTES
 
 
-def encode_beacon(beacon: Beacon, key: bytes) -> bytes:
+def encode_beacon(beacon: Beacon, key: bytes, rotation: Rotation) -> bytes:
     """Return the packet, authenticated with the link's beacon key."""
-    body = encode_beacon_body(beacon)
-    return body + _compute_mac(key, beacon.second, beacon.epoch, body)
+    body = write_beacon(beacon, rotation).to_bytes()
+    return body + _compute_mac(key, beacon.second, beacon.session, body)
 
 
-# The sensors that one process hosts decode each beacon with equal arguments.
-@lru_cache(maxsize=8)
-def decode_beacon(payload: bytes, key: bytes, second: int, epoch: Epoch) -> Beacon | None:
+def decode_beacon(
+    payload: bytes, key: bytes, rotation: Rotation, second: int, session: Session
+) -> Beacon | None:
     """Return the beacon, or None unless it is authentic and well formed.
 
-    `second` and `epoch` are the receiver's own. A sync beacon replaces them.
+    `second` and `session` are the receiver's own. A sync beacon replaces them.
     """
     body, mac = payload[:-MAC_BYTES], payload[-MAC_BYTES:]
     reader = BitReader(body)
     try:
-        is_sync, is_paused = map(bool, divmod(reader.read_unary(_MAX_FLAGS), 2))
-        if is_sync:
-            second, epoch = read_second(reader), read_epoch(reader)
-        if not hmac.compare_digest(mac, _compute_mac(key, second, epoch, body)):
+        if is_sync := bool(reader.read_bits(1)):
+            second, epoch = fields.read_second(reader), fields.read_epoch(reader)
+            session = Session(epoch, reader.read_number(), reader.read_number(5) + 1)
+        if not hmac.compare_digest(mac, _compute_mac(key, second, session, body)):
             return None
-        return Beacon(
-            second,
-            epoch,
-            is_sync,
-            _read_acknowledgement(reader, second),
-            read_grants(reader, second),
-            _read_commands(reader, second, epoch),
-            is_paused,
-            _read_reserve(reader),
-        )
+        return _read_contents(reader, rotation, second, session, is_sync)
     except MalformedPacketError:
         return None
+
+
+def _read_contents(
+    reader: BitReader, rotation: Rotation, second: int, session: Session, is_sync: bool
+) -> Beacon:
+    slot_level, has_alerts = reader.read_bits(_LEVEL_BITS), bool(reader.read_bits(1))
+    copy_count = reader.read_unary(MAX_COPY_COUNT - 1) + 1
+    copy_index, acknowledgement = reader.read_bits((copy_count - 1).bit_length()), None
+    if reader.read_bits(1):
+        until, ranges = second - reader.read_number(7), fields.read_ranges(reader)
+        acknowledgement = Acknowledgement(until, ranges or ((0, session.sensor_count),))
+    address_bits = _get_address_bits(session)
+    commands = tuple(
+        RateCommand(reader.read_bits(address_bits), fields.read_rate(reader, session.epoch))
+        for _ in range(reader.read_number())
+    )
+    beacon = Beacon(
+        second, session, is_sync, slot_level, has_alerts, copy_count, copy_index,
+        acknowledgement, commands, fields.read_ranges(reader),
+    )  # fmt: skip
+    coder = beacon.create_grant_coder(rotation)
+    grants = tuple(coder.read_grant(reader) for _ in range(reader.read_number(1)))
+    return msgspec.structs.replace(beacon, grants=grants)

@@ -1,15 +1,28 @@
-"""Fields that grants, rate commands and status messages share."""
+"""Fields that several kinds of packet share."""
+
+from collections.abc import Sequence
 
 from rokstad.codec.tags import MAX_TAG_BITS, MIN_TAG_BITS
 from rokstad.protocol.bits import BitReader, BitWriter, MalformedPacketError
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.link import MAX_BYTES_PER_SECOND
+from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
 
-MIN_FIRST_PACKET_BYTES = 7
-DEFAULT_TAG_BITS = 40
+# By mode: the tag length that takes the fewest bits to state.
+DEFAULT_TAG_BITS = (32, 40)
+# The width of a fragmented message's byte count.
 BODY_SIZE_BITS = 15
+# The width of a profile.
+PROFILE_BITS = 5
+# The width of an activity weight.
+_WEIGHT_BITS = 3
+# The width of a Unix second.
 _SECOND_BITS = 36
-PROFILE_BITS, _WEIGHT_BITS = 5, 3
+# The width of a symbol's bit length.
+_SYMBOL_LENGTH_BITS = 5
+# The bit length that announces a symbol of 64 bits.
+_RAW_SYMBOL_LENGTH = 31
 
 
 def get_min_packet_size(tag_bits: int) -> int:
@@ -17,38 +30,11 @@ def get_min_packet_size(tag_bits: int) -> int:
     return (2 + tag_bits + BODY_SIZE_BITS + 7) // 8
 
 
-def validate_field(name: str, value: int, minimum: int) -> None:
-    """Raise MalformedPacketError for a size or offset that fits on no link."""
-    if not minimum <= value <= MAX_BYTES_PER_SECOND:
-        raise MalformedPacketError(
-            f"{name} must be in [{minimum}, {MAX_BYTES_PER_SECOND}], got {value}"
-        )
-
-
-class Positions:
-    """Codes (end, rank) pairs that move away from the beacon's second in one `direction`."""
-
-    def __init__(self, second: int, direction: int) -> None:
-        self.end, self.rank, self._direction = second + 1, -1, direction
-
-    def write_position(self, writer: BitWriter, end: int, rank: int) -> bool:
-        """Append a position, and return whether it is the next rank."""
-        is_next = end == self.end and rank == self.rank + 1
-        writer.write_bits(is_next, 1)
-        if not is_next:
-            writer.write_number((end - self.end) * self._direction, 2)
-            writer.write_number(rank, 1)
-        self.end, self.rank = end, rank
-        return is_next
-
-    def read_position(self, reader: BitReader) -> bool:
-        """Move to the next position, and return whether it is the next rank."""
-        if reader.read_bits(1):
-            self.rank += 1
-            return True
-        self.end += reader.read_number(2) * self._direction
-        self.rank = reader.read_number(1)
-        return False
+def validate_field(name: str, value: int, minimum: int, maximum: int = MAX_BYTES_PER_SECOND) -> int:
+    """Return `value`, or raise MalformedPacketError if it is out of range."""
+    if not minimum <= value <= maximum:
+        raise MalformedPacketError(f"{name} must be in [{minimum}, {maximum}], got {value}")
+    return value
 
 
 def write_second(writer: BitWriter, second: int) -> None:
@@ -74,50 +60,80 @@ def read_epoch(reader: BitReader) -> Epoch:
     return Epoch(reader.read_bits(reader.read_bits(5) + 1), reader.read_bits(32))
 
 
-def write_tag_bits(writer: BitWriter, tag_bits: int) -> None:
+def write_symbol(writer: BitWriter, symbol: int) -> None:
+    """Append any signed 64-bit integer."""
+    code = 2 * symbol + 1 if symbol >= 0 else -2 * symbol
+    length = min(code.bit_length() - 1, _RAW_SYMBOL_LENGTH)
+    writer.write_bits(length, _SYMBOL_LENGTH_BITS)
+    if length == _RAW_SYMBOL_LENGTH:
+        writer.write_bits(symbol + 2**63, 64)
+    else:
+        writer.write_bits(code - (1 << length), length)
+
+
+def read_symbol(reader: BitReader) -> int:
+    """Return a signed 64-bit integer."""
+    length = reader.read_bits(_SYMBOL_LENGTH_BITS)
+    if length == _RAW_SYMBOL_LENGTH:
+        return reader.read_bits(64) - 2**63
+    code = reader.read_bits(length) + (1 << length)
+    return code // 2 if code % 2 else -code // 2
+
+
+def write_ranges(writer: BitWriter, ranges: Sequence[Range]) -> None:
+    """Append sorted, disjoint ranges of addresses."""
+    writer.write_number(len(ranges))
+    previous_end = 0
+    for start, end in ranges:
+        writer.write_number(start - previous_end, 2)
+        writer.write_number(end - start - 1, 2)
+        previous_end = end
+
+
+def read_ranges(reader: BitReader) -> tuple[Range, ...]:
+    """Return ranges of addresses."""
+    ranges, end = [], 0
+    for _ in range(reader.read_number()):
+        start = end + reader.read_number(2)
+        end = validate_field("end", start + reader.read_number(2) + 1, 1, MAX_LINK_ADDRESSES)
+        ranges.append((start, end))
+    return tuple(ranges)
+
+
+def write_tag_bits(writer: BitWriter, mode: Mode, tag_bits: int) -> None:
     """Append a tag length."""
-    writer.write_signed(tag_bits - DEFAULT_TAG_BITS)
+    writer.write_signed(tag_bits - DEFAULT_TAG_BITS[mode])
 
 
-def read_tag_bits(reader: BitReader) -> int:
+def read_tag_bits(reader: BitReader, mode: Mode) -> int:
     """Return a tag length."""
-    tag_bits = DEFAULT_TAG_BITS + reader.read_signed()
-    if not MIN_TAG_BITS <= tag_bits <= MAX_TAG_BITS:
-        raise MalformedPacketError(
-            f"tag_bits must be in [{MIN_TAG_BITS}, {MAX_TAG_BITS}], got {tag_bits}"
-        )
-    return tag_bits
+    tag_bits = DEFAULT_TAG_BITS[mode] + reader.read_signed()
+    return validate_field("tag_bits", tag_bits, MIN_TAG_BITS, MAX_TAG_BITS)
 
 
-def write_slot(writer: BitWriter, rate: Rate) -> None:
-    """Append the parameters of a rate, without its version."""
+def write_rate(writer: BitWriter, rate: Rate) -> None:
+    """Append a rate, without the epoch of its version."""
+    writer.write_number(rate.version.counter, 2)
     coding = rate.coding
-    writer.write_number(coding.size - MIN_FIRST_PACKET_BYTES + 1 if coding else 0, 4)
+    writer.write_unary(1 - coding.mode if coding else 2, 2)
     if coding:
-        writer.write_number(rate.slot_offset, 6)
-        write_tag_bits(writer, coding.tag_bits)
-        writer.write_bits(coding.mode, 1)
+        write_tag_bits(writer, coding.mode, coding.tag_bits)
         if coding.mode == Mode.SYNDROME:
             writer.write_bits(coding.profile, PROFILE_BITS)
             writer.write_bits(coding.activity_weight, _WEIGHT_BITS)
-            if coding.activity_weight:
-                writer.write_signed(coding.activity_offset, 5)
+            writer.write_signed(coding.activity_offset, 6)
 
 
-def read_slot(reader: BitReader, version: RateVersion) -> Rate:
-    """Return the rate of `version`."""
-    size_code = reader.read_number(4)
-    if not size_code:
+def read_rate(reader: BitReader, epoch: Epoch) -> Rate:
+    """Return a rate that the owner of `epoch` has issued."""
+    version, code = RateVersion(epoch, reader.read_number(2)), reader.read_unary(2)
+    if code == 2:
         return Rate(version)
-    slot_offset, tag_bits = reader.read_number(6), read_tag_bits(reader)
-    mode = Mode(reader.read_bits(1))
-    profile = reader.read_bits(PROFILE_BITS) if mode == Mode.SYNDROME else 0
-    weight = reader.read_bits(_WEIGHT_BITS) if mode == Mode.SYNDROME else 0
-    activity_offset = reader.read_signed(5) if weight else 0
-    size = size_code + MIN_FIRST_PACKET_BYTES - 1
-    validate_field("size", size, get_min_packet_size(tag_bits))
-    validate_field("slot_offset", slot_offset, 0)
-    validate_field("activity_offset", activity_offset, -MAX_BYTES_PER_SECOND)
-    return Rate(
-        version, Coding(mode, size, tag_bits, profile, weight, activity_offset), slot_offset
-    )
+    mode = Mode(1 - code)
+    tag_bits = read_tag_bits(reader, mode)
+    if mode == Mode.SELF_CONTAINED:
+        return Rate(version, Coding(mode, 0, tag_bits))
+    profile = reader.read_bits(PROFILE_BITS)
+    weight = validate_field("activity_weight", reader.read_bits(_WEIGHT_BITS), 1)
+    offset = validate_field("activity_offset", reader.read_signed(6), -MAX_BYTES_PER_SECOND)
+    return Rate(version, Coding(mode, 0, tag_bits, profile, weight, offset))

@@ -52,9 +52,11 @@ class LinkConfig(msgspec.Struct, frozen=True):
         return self._derive_key(b"beacon", self.link)
 
     def derive_sensor_key(self, address: int) -> bytes:
-        """Return a sensor's own key, which binds its tags to its id and installation."""
-        return self._derive_key(b"sensor", self.sensors[address].sensor_id, self.link, address)
+        """Return a sensor's own key, which binds its tags to its id, address and error bound."""
+        sensor = self.sensors[address]
+        bound = float(sensor.error_bound)
+        return self._derive_key(b"sensor", sensor.sensor_id, self.link, address, bound)
 
-    def _derive_key(self, purpose: bytes, *context: str | int) -> bytes:
+    def _derive_key(self, purpose: bytes, *context: str | float) -> bytes:
         message = msgspec.msgpack.encode(context)
         return hashlib.blake2s(message, key=self.master_key, person=purpose).digest()

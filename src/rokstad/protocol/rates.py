@@ -1,6 +1,7 @@
 """Owner epochs, rate parameters and their versions."""
 
 import enum
+from typing import NamedTuple
 
 import msgspec
 
@@ -10,6 +11,17 @@ class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 
     number: int
     nonce: int
+
+
+class Session(NamedTuple):
+    """What the beacons of one collector share. A sensor's admission lasts for one session.
+
+    `generation` counts the devices that have taken over an address within `epoch`.
+    """
+
+    epoch: Epoch
+    generation: int
+    sensor_count: int
 
 
 class RateVersion(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -29,9 +41,9 @@ class Mode(enum.IntEnum):
 class Coding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The parameters of a block's first packet.
 
-    `size` is the packet size in bytes. It is only a maximum in self-contained mode, and for a
-    syndrome with an `activity_weight`, which has `activity_offset` bits more than that many
-    sevenths of the block's activity. `profile` selects how they are distributed over the block.
+    `size` is that of the grant, and 0 in a rate. A syndrome with an `activity_weight` has
+    `activity_offset` bits more than that many sevenths of the block's activity, and any other
+    fills its grant. `profile` selects how the bits are distributed over the block.
     """
 
     mode: Mode
@@ -43,12 +55,12 @@ class Coding(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Rate(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A sensor's periodic slot. If `coding` is None, the sensor transmits only when polled."""
+    """How a sensor uses its periodic slot. Without a `coding`, it transmits only when polled."""
 
     version: RateVersion
     coding: Coding | None = None
-    slot_offset: int = 0
 
 
 NO_EPOCH = Epoch(0, 0)
+NO_SESSION = Session(NO_EPOCH, 0, 1)
 INITIAL_RATE = Rate(RateVersion(NO_EPOCH, 0))

@@ -46,6 +46,8 @@ class RateRecord(_Record, frozen=True, tag=3):
     revision: Revision
     active: Rate
     pending: Rate | None
+    # The device whose readings are stored. Records of radio format 1 have 0.
+    series_id: int = 0
 
 
 class StateRecord(_Record, frozen=True, tag=4):

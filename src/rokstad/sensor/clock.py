@@ -2,16 +2,17 @@
 
 from rokstad.protocol.link import MICROSECONDS
 
-_MAX_DRIFT_PPB = 200_000
 BILLION = 1_000_000_000
-_JITTER_US = 1000
+# The largest rate error of an oscillator.
+_MAX_DRIFT_PPB = 200_000
+# Two clocks that differ by no more than this, the jitter and the drift, agree.
+_MIN_TOLERANCE_US = 1000
+# Two clocks that differ by more than this never agree.
 _MAX_TOLERANCE_US = 100_000
+# The drift is measured over between half of this time and all of it.
 _DRIFT_BASELINE_US = 600 * MICROSECONDS
-
-
-def _is_within_tolerance(error_us: int, elapsed_us: int) -> bool:
-    tolerance_us = _JITTER_US + elapsed_us * _MAX_DRIFT_PPB // BILLION
-    return abs(error_us) <= min(tolerance_us, _MAX_TOLERANCE_US)
+# The rate error that is expected before any is measured.
+_USUAL_DRIFT_PPM = 25
 
 
 class LinkClock:
@@ -21,10 +22,8 @@ class LinkClock:
     only when two consecutive sync beacons agree with each other.
     """
 
-    __slots__ = ("_anchor", "_drift_ppb", "_link_us", "_local_us", "_proposal", "is_set")
-
-    def __init__(self) -> None:
-        self.is_set = False
+    def __init__(self, jitter_us: int) -> None:
+        self.is_set, self._jitter_us = False, jitter_us
         self._local_us = self._link_us = self._drift_ppb = 0
         self._anchor = (0, 0)
         self._proposal: tuple[int, int] | None = None
@@ -43,13 +42,13 @@ class LinkClock:
         """Take the time of an authentic beacon, and return whether the clock now agrees with it."""
         error_us = self.to_link_time(local_us) - link_us
         if not self.is_set or (
-            error_us and not _is_within_tolerance(error_us, link_us - self._link_us)
+            error_us and not self._is_within_tolerance(error_us, link_us - self._link_us)
         ):
             proposal, self._proposal = self._proposal, (local_us, link_us)
             if proposal is None or link_us <= proposal[1]:
                 return False
             elapsed_us = link_us - proposal[1]
-            if not _is_within_tolerance(local_us - proposal[0] - elapsed_us, elapsed_us):
+            if not self._is_within_tolerance(local_us - proposal[0] - elapsed_us, elapsed_us):
                 return False
             self.is_set, self._anchor = True, proposal
         self._local_us, self._link_us, self._proposal = local_us, link_us, None
@@ -57,10 +56,17 @@ class LinkClock:
             self._estimate_drift()
         return True
 
+    def _is_within_tolerance(self, error_us: int, elapsed_us: int) -> bool:
+        tolerance_us = _MIN_TOLERANCE_US + elapsed_us * _MAX_DRIFT_PPB // BILLION
+        return abs(error_us) <= min(tolerance_us, _MAX_TOLERANCE_US) + 2 * self._jitter_us
+
     def _estimate_drift(self) -> None:
         local_us, link_us = self._anchor
         elapsed_us = max(1, self._link_us - link_us)
         drift_ppb = (self._local_us - local_us - elapsed_us) * BILLION // elapsed_us
+        # Over a short baseline, jitter would pass for drift.
+        baseline = (elapsed_us // MICROSECONDS + 1) ** 2
+        drift_ppb = drift_ppb * baseline // (baseline + (self._jitter_us // _USUAL_DRIFT_PPM) ** 2)
         self._drift_ppb = max(-_MAX_DRIFT_PPB, min(drift_ppb, _MAX_DRIFT_PPB))
         if elapsed_us > _DRIFT_BASELINE_US:
             self._anchor = ((local_us + self._local_us) // 2, (link_us + self._link_us) // 2)

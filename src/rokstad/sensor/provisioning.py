@@ -3,16 +3,16 @@
 import msgspec
 
 from rokstad.protocol.link import LinkConfig, RadioBudget
-from rokstad.protocol.schedule import BlockGrid
+from rokstad.protocol.schedule import BlockGrid, Rotation
 
 
 class Provisioning(msgspec.Struct, frozen=True, gc=False):
     """A sensor's keys and its position in the link's schedule."""
 
     address: int
-    phase: int
-    rank: int
-    block_length: int
+    rotation: Rotation
+    error_bound: float
+    interval_seconds: int
     budget: RadioBudget
     sensor_key: bytes
     beacon_key: bytes
@@ -28,12 +28,12 @@ def provision_sensors(config: LinkConfig) -> list[Provisioning]:
     return [
         Provisioning(
             address,
-            position.phase,
-            position.rank,
-            grid.block_length,
+            grid.rotation,
+            sensor.error_bound,
+            sensor.interval_seconds,
             config.budget,
             config.derive_sensor_key(address),
             beacon_key,
         )
-        for address, position in enumerate(grid.positions)
+        for address, sensor in enumerate(config.sensors)
     ]

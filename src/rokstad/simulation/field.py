@@ -2,31 +2,46 @@
 
 import heapq
 import itertools
+import math
 import random
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
 
 from rokstad.arrays import FloatArray
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
-from rokstad.protocol.schedule import BlockGrid
+from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 from rokstad.sensor.flash import DEFAULT_CAPACITY, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
-from rokstad.simulation.hardware import Device, Probes
-from rokstad.simulation.radio import Radio
-from rokstad.simulation.scenario import RadioOutage, RadioSettings, Scenario, SensorReboot
+from rokstad.simulation.hardware import Device, LimitWatch, Probes
+from rokstad.simulation.radio import Radio, Transmission
+from rokstad.simulation.scenario import (
+    RadioOutage,
+    RadioSettings,
+    Scenario,
+    ScenarioEvent,
+    SensorReboot,
+    WeakPath,
+)
 
 Direction = Literal["up", "down"]
-_GATEWAY = -1
 
 
 @dataclass
 class FieldLog:
-    """Transmissions, uplink arrivals, and (address, start, end, time_us) of acknowledgements."""
+    """Transmissions, uplink arrivals, and (address, start, end, time_us) of acknowledgements.
+
+    `contention_indices` are those of the `packets` in an alert slot. `listening_us` is the time
+    for which the sensors' receivers were on, summed over the sensors.
+    """
 
     packets: list[tuple[int, Direction, bytes]] = field(default_factory=list)
     arrivals: list[Packet] = field(default_factory=list)
     acknowledgements: list[tuple[int, int, int, int]] = field(default_factory=list)
+    contention_indices: set[int] = field(default_factory=set)
+    listening_us: int = 0
+    second_count: int = 0
 
 
 class LinkField:
@@ -41,7 +56,7 @@ class LinkField:
         config: LinkConfig,
         *,
         radio: RadioSettings,
-        events: Sequence[RadioOutage | SensorReboot],
+        events: Sequence[ScenarioEvent],
         seed: int,
         start: int,
         chunks: Iterator[FloatArray],
@@ -61,12 +76,21 @@ class LinkField:
         self._probes = Probes(chunks, start, len(config.sensors))
         flash_rng = random.Random(f"{seed}/{config.link}/flash")
         self.devices = [
-            Device(item, create_memory_flash(flash_rng, flash_capacity), start)
-            for item in provision_sensors(config)
+            Device(item, create_memory_flash(flash_rng, flash_capacity), start, sensor.valid_from)
+            for item, sensor in zip(provision_sensors(config), config.sensors, strict=True)
         ]
-        self._scheduled: list[tuple[Packet, Direction]] = []
-        self._on_air: list[tuple[Packet, Direction]] = []
-        self._in_flight: list[tuple[int, int, int, bytes]] = []
+        self._airtime, self._watch = Airtime(config.budget), LimitWatch(config.sensors)
+        self._weak_paths = [event for event in events if isinstance(event, WeakPath)]
+        self._path_changes = {
+            path.start + end for path in self._weak_paths for end in (0, path.duration)
+        }
+        self._path_losses: dict[int | None, float] = {}
+        # By second: the sensors that have been granted airtime.
+        self._granted: dict[int, set[int]] = defaultdict(set)
+        # In the current second: the sensors that may still use a slot, and that await a beacon.
+        self._undecided: set[int] = set()
+        self._listeners: list[Device] = []
+        self._actions: list[tuple[int, int, Callable[..., object], tuple[Any, ...]]] = []
         self._sequence = itertools.count()
         self._log = FieldLog()
 
@@ -85,33 +109,37 @@ class LinkField:
         """Schedule a transmission. Return False if its time has passed."""
         if packet.time_us < self.second * MICROSECONDS:
             return False
-        self._scheduled.append((packet, direction))
+        self._schedule_action(packet.time_us, self._start_transmission, packet, direction, None)
         return True
 
     def run_second(self) -> list[Packet]:
         """Simulate `[second, second + 1)`, advance `second`, and return the uplink arrivals."""
         second = self.second
         self._probes.load_until(second + 2, second - self._grid.block_length)
-        while self._reboots and self._start + self._reboots[-1].start <= second:
-            event = self._reboots.pop()
-            for device in self._rng.sample(self.devices, round(event.fraction * len(self.devices))):
-                device.reboot(second + event.duration)
-        for address in self._grid.get_addresses(second + 1):
-            device = self.devices[address]
-            device.take_samples(self._probes, second + 1)
-            if packet := device.sensor.get_slot_packet(second):
-                self._transmit_uplink(device, packet)
-        self._propagate_packets((second + 1) * MICROSECONDS)
-        arrivals = []
-        while self._in_flight and self._in_flight[0][0] <= (second + 1) * MICROSECONDS:
-            time_us, _, receiver, payload = heapq.heappop(self._in_flight)
-            if receiver == _GATEWAY:
-                arrivals.append(Packet(time_us, payload))
-            else:
-                self._deliver_beacon(self.devices[receiver], time_us, payload)
-        self._log.arrivals += arrivals
+        self._apply_events(second)
+        # Beacons start a second, and decide how the rest of it is used.
+        self._undecided = {*self._grid.get_addresses(second + 1), *self._find_alerting(second)}
+        for address in sorted(self._granted.pop(second, ())):
+            self._send_granted_packets(self.devices[address])
+        self._listeners = self.devices if second % BEACON_PERIOD_SECONDS == 0 else []
+        self._log.listening_us += len(self._listeners) * self._airtime.get_cell(1)
+        beacon_ends = [
+            self.radio.get_end(arguments[0])
+            for time_us, _, _, arguments in self._actions
+            if time_us // MICROSECONDS == second and "down" in arguments
+        ]
+        decision_us = min(
+            max(beacon_ends, default=second * MICROSECONDS), (second + 1) * MICROSECONDS - 2
+        )
+        self._send_ungranted_packets(before_us=decision_us + self._airtime.delay_us)
+        self._schedule_action(decision_us + 1, self._send_ungranted_packets)
+        arrival_count = len(self._log.arrivals)
+        while self._actions and self._actions[0][0] < (second + 1) * MICROSECONDS:
+            _, _, action, arguments = heapq.heappop(self._actions)
+            action(*arguments)
         self.second += 1
-        return arrivals
+        self._log.second_count += 1
+        return self._log.arrivals[arrival_count:]
 
     def drain_log(self) -> FieldLog:
         """Return what happened since the previous call."""
@@ -126,47 +154,129 @@ class LinkField:
         acknowledged_until = self.devices[address].sensor.settings.acknowledged_until
         return acknowledged_until is not None and acknowledged_until >= end
 
-    def _transmit_uplink(self, device: Device, packet: Packet) -> None:
-        self.transmit_packet(Packet(device.to_true_time(packet.time_us), packet.payload), "up")
+    def _schedule_action(
+        self, time_us: int, action: Callable[..., object], *arguments: Any
+    ) -> None:
+        heapq.heappush(self._actions, (time_us, next(self._sequence), action, arguments))
 
-    def _propagate_packets(self, end_us: int) -> None:
-        """Start the transmissions that are due before `end_us`, and finish those that end by it."""
-        self._scheduled.sort(key=lambda item: item[0].time_us)
-        due = [item for item in self._scheduled if item[0].time_us < end_us]
-        del self._scheduled[: len(due)]
-        del due[self.radio.count_affordable([packet for packet, _ in due]) :]
-        self._log.packets += [
-            (packet.time_us, direction, packet.payload) for packet, direction in due
-        ]
-        active, self._on_air = self._on_air + due, []
-        collisions = self.radio.find_collisions([packet for packet, _ in active])
-        for index, (packet, direction) in enumerate(active):
-            arrival = Packet(self.radio.get_end(packet), packet.payload)
-            if index in collisions or self.radio.is_blocked(packet):
-                continue
-            if arrival.time_us > end_us:
-                self._on_air.append((packet, direction))
-                continue
-            for receiver in range(len(self.devices)) if direction == "down" else (_GATEWAY,):
-                for copy in self.radio.draw_arrivals(arrival):
-                    if receiver != _GATEWAY and copy.time_us == arrival.time_us:
-                        self._deliver_beacon(self.devices[receiver], copy.time_us, copy.payload)
-                    else:
-                        entry = (copy.time_us, next(self._sequence), receiver, copy.payload)
-                        heapq.heappush(self._in_flight, entry)
+    def _apply_events(self, second: int) -> None:
+        while self._reboots and self._start + self._reboots[-1].start <= second:
+            event = self._reboots.pop()
+            for device in self._rng.sample(self.devices, round(event.fraction * len(self.devices))):
+                device.reboot(second + event.duration)
+        if second - self._start in self._path_changes:
+            self._path_losses = {
+                address: path.loss
+                for path in self._weak_paths
+                if path.start <= second - self._start < path.start + path.duration
+                for address, sensor in enumerate(self.config.sensors)
+                if sensor.sensor_id in path.sensors
+            }
 
-    def _deliver_beacon(self, device: Device, time_us: int, payload: bytes) -> None:
-        if self.second < device.on_air_from:
-            return
-        reception = device.sensor.receive_beacon(payload, local_us=device.to_local_time(time_us))
-        if reception is None:
-            return
-        if reception.acknowledged:
-            self._log.acknowledgements.append((device.address, *reception.acknowledged, time_us))
-        if reception.granting_beacon:
-            device.take_samples(self._probes, time_us // MICROSECONDS + 1)
-            for packet in device.sensor.answer_grants(reception.granting_beacon):
+    def _find_alerting(self, second: int) -> list[int]:
+        """Return the sensors that may send an alert. The others can sample in batches."""
+        if self._watch.has_limits and second < self._probes.end:
+            self._watch.observe_values(second, self._probes.read_row(second))
+        return self._watch.list_recent(second)
+
+    def _send_ungranted_packets(self, before_us: float = math.inf) -> None:
+        """Send the packets of the periodic slots that start before `before_us`, and the alerts."""
+        second = self.second
+        for address in sorted(self._undecided):
+            device = self.devices[address]
+            slot_us = device.sensor.get_slot_time(second)
+            if (math.inf if slot_us is None else slot_us) > before_us:
+                continue
+            self._undecided.remove(address)
+            device.take_samples(self._probes, second + 1)
+            if packet := device.sensor.get_slot_packet(second):
                 self._transmit_uplink(device, packet)
+            if packet := device.sensor.get_alert_packet(second):
+                self._transmit_uplink(device, packet, is_contention=True)
+
+    def _send_granted_packets(self, device: Device) -> None:
+        device.take_samples(self._probes, self.second + 1)
+        for packet in device.sensor.get_granted_packets(self.second):
+            self._transmit_uplink(device, packet)
+
+    def _transmit_uplink(self, device: Device, packet: Packet, is_contention: bool = False) -> None:
+        packet = Packet(device.to_true_time(packet.time_us), packet.payload)
+        # A sensor whose clock has jumped finds that the time has passed.
+        if packet.time_us >= self.second * MICROSECONDS:
+            arguments = packet, "up", device.address, is_contention
+            self._schedule_action(packet.time_us, self._start_transmission, *arguments)
+
+    def _start_transmission(
+        self, packet: Packet, direction: Direction, sender: int | None, is_contention: bool = False
+    ) -> None:
+        if transmission := self.radio.start_transmission(packet, is_contention=is_contention):
+            if is_contention:
+                self._log.contention_indices.add(len(self._log.packets))
+            self._log.packets.append((packet.time_us, direction, packet.payload))
+            if direction == "up":
+                self._schedule_action(
+                    transmission.end_us, self._finish_uplink, transmission, sender
+                )
+            else:
+                self._schedule_action(transmission.end_us, self._finish_downlink, transmission)
+
+    def _finish_uplink(self, transmission: Transmission, sender: int | None) -> None:
+        if transmission.is_lost:
+            return
+        offset_us = round(1000 * self.radio.settings.timestamp_offset_ms)
+        arrival = Packet(transmission.end_us, transmission.packet.payload)
+        for copy in self.radio.draw_arrivals(arrival, self._path_losses.get(sender)):
+            stamped = Packet(copy.time_us + offset_us, copy.payload)
+            self._schedule_action(copy.time_us, self._record_arrival, stamped)
+
+    def _record_arrival(self, packet: Packet) -> None:
+        self._log.arrivals.append(packet)
+
+    def _finish_downlink(self, transmission: Transmission) -> None:
+        """Deliver a beacon. A sensor stops listening once it has accepted a copy."""
+        if transmission.is_lost:
+            return
+        arrival = Packet(transmission.end_us, transmission.packet.payload)
+        extra_us = self._airtime.get_cell(len(arrival.payload))
+        extra_us -= self._airtime.get_cell(1) * (self._listeners is self.devices)
+        self._log.listening_us += len(self._listeners) * extra_us
+        latest_us, listeners = arrival.time_us + self._airtime.jitter_us, []
+        draw_arrivals, path_losses = self.radio.draw_arrivals, self._path_losses
+        for device in self._listeners or self.devices * (
+            transmission.packet.time_us < self.second * MICROSECONDS
+        ):
+            is_accepted = False
+            for copy in draw_arrivals(arrival, path_losses.get(device.address)):
+                if copy.time_us <= latest_us:
+                    is_accepted |= self._deliver_beacon(device, copy)
+                else:
+                    self._schedule_action(copy.time_us, self._deliver_beacon, device, copy)
+            if not is_accepted:
+                listeners.append(device)
+        self._listeners = listeners
+
+    def _deliver_beacon(self, device: Device, packet: Packet) -> bool:
+        if self.second < device.on_air_from:
+            return False
+        sensor, limits = device.sensor, device.sensor.settings.limits
+        reception = sensor.receive_beacon(
+            packet.payload, local_us=device.to_local_time(packet.time_us)
+        )
+        if reception is None:
+            return False
+        if reception.acknowledged:
+            self._log.acknowledgements.append(
+                (device.address, *reception.acknowledged, packet.time_us)
+            )
+        if reception.granted_seconds:
+            if sensor.settings.limits != limits:
+                self._watch.set_limits(device.address, sensor.settings.limits)
+            for second in set(reception.granted_seconds):
+                if second == self.second:
+                    self._send_granted_packets(device)
+                elif second > self.second:
+                    self._granted[second].add(device.address)
+        return True
 
 
 def create_field(scenario: Scenario, config: LinkConfig, *, time_shift: int = 0) -> LinkField:

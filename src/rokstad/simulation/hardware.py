@@ -1,10 +1,14 @@
 """The hardware around a simulated sensor: its probe, oscillator, flash and power supply."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from rokstad.arrays import FloatArray
+from rokstad.codec.quantizer import compute_step
+from rokstad.protocol.grants import Limits
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.reports import MAX_ALERT_AGE_SECONDS
 from rokstad.sensor.clock import BILLION
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import Flash
@@ -35,15 +39,49 @@ class Probes:
         """Return one sensor's values in `[start, end)`, as far as the input reaches."""
         return np.ascontiguousarray(self._rows[start - self._start : end - self._start, address])
 
+    def read_row(self, second: int) -> FloatArray:
+        """Return every sensor's value in `second`."""
+        row: FloatArray = self._rows[second - self._start]
+        return row
+
+
+class LimitWatch:
+    """Finds the sensors that are near a limit, which must be simulated every second."""
+
+    def __init__(self, sensors: Sequence[SensorInfo]) -> None:
+        self.has_limits = False
+        self._steps = [compute_step(sensor.error_bound) for sensor in sensors]
+        self._lows, self._highs = np.full(len(sensors), -np.inf), np.full(len(sensors), np.inf)
+        self._near_seconds = np.full(len(sensors), -np.inf)
+
+    def set_limits(self, address: int, limits: Limits) -> None:
+        """Watch the sensor's values from one step inside its `limits`."""
+        (low, high), step, self.has_limits = limits, self._steps[address], True
+        self._lows[address] = -np.inf if low is None else max(low + 1, -(2**29)) * step
+        self._highs[address] = np.inf if high is None else min(high - 1, 2**29) * step
+
+    def observe_values(self, second: int, values: FloatArray) -> None:
+        """Take every sensor's value in `second`."""
+        self._near_seconds[(values <= self._lows) | (values >= self._highs)] = second
+
+    def list_recent(self, second: int) -> list[int]:
+        """Return the sensors whose alert could still be sent in `second`."""
+        if not self.has_limits:
+            return []
+        return np.flatnonzero(self._near_seconds >= second - MAX_ALERT_AGE_SECONDS).tolist()
+
 
 class Device:
     """One sensor with its own flash and clock. Local time is true time, drifted and offset."""
 
-    def __init__(self, provisioning: Provisioning, flash: Flash, start: int) -> None:
+    def __init__(
+        self, provisioning: Provisioning, flash: Flash, start: int, valid_from: int | None
+    ) -> None:
         self._provisioning, self.address = provisioning, provisioning.address
         self.flash = flash
         self.sensor = Sensor(provisioning, self.flash)
-        self.on_air_from = self._sampled_until = start
+        self.on_air_from = start if valid_from is None else max(start, valid_from)
+        self._sampled_until = self.on_air_from
         self.drift_ppb = self.offset_us = 0
 
     def reboot(self, on_air_from: int) -> None:

@@ -13,13 +13,20 @@ import pyarrow.parquet as pq
 from rokstad.delivery.schemas import TIMESTAMP_TYPE
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.simulation.field import FieldLog
+from rokstad.simulation.verification_times import VerificationTimes
 
 TableName = Literal["packets", "arrivals", "acks", "delivered"]
 
 _TEXT, _TIME = pa.string(), TIMESTAMP_TYPE
 SCHEMAS: dict[TableName, pa.Schema] = {
     "packets": pa.schema(
-        {"timestamp": _TIME, "link": _TEXT, "direction": _TEXT, "payload": pa.binary()}
+        {
+            "timestamp": _TIME,
+            "link": _TEXT,
+            "direction": _TEXT,
+            "payload": pa.binary(),
+            "is_contention": pa.bool_(),
+        }
     ),
     "arrivals": pa.schema({"timestamp": _TIME, "link": _TEXT, "payload": pa.binary()}),
     "acks": pa.schema({"sensor_id": _TEXT, "start": _TIME, "end": _TIME, "acknowledged_at": _TIME}),
@@ -37,14 +44,25 @@ _BUFFERED_ROWS, _BUFFERED_READINGS = 1 << 16, 1 << 19
 
 
 class RunWriter:
-    """Streams `tables` to Parquet files in `output_directory`. They are complete once closed."""
+    """Streams `tables` to Parquet files in `output_directory`. They are complete once closed.
 
-    def __init__(self, output_directory: Path, tables: Sequence[TableName]) -> None:
+    With `verification_times`, the delivered readings have a column `verified_at`.
+    """
+
+    def __init__(
+        self,
+        output_directory: Path,
+        tables: Sequence[TableName],
+        verification_times: VerificationTimes | None = None,
+    ) -> None:
+        self._verification_times, schemas = verification_times, SCHEMAS.copy()
+        if verification_times:
+            schemas["delivered"] = schemas["delivered"].append(pa.field("verified_at", _TIME))
         output_directory.mkdir(parents=True, exist_ok=True)
         self._directory = output_directory
         self._writers = {
             name: pq.ParquetWriter(
-                output_directory / f"{name}.parquet", SCHEMAS[name], compression="zstd"
+                output_directory / f"{name}.parquet", schemas[name], compression="zstd"
             )
             for name in tables
         }
@@ -63,7 +81,8 @@ class RunWriter:
         """Append what happened on one link."""
         link, rows = config.link, self._rows
         rows["packets"] += [
-            (time_us, link, direction, data) for time_us, direction, data in log.packets
+            (time_us, link, direction, data, index in log.contention_indices)
+            for index, (time_us, direction, data) in enumerate(log.packets)
         ]
         if "arrivals" in self._writers:
             rows["arrivals"] += [(packet.time_us, link, packet.payload) for packet in log.arrivals]
@@ -106,5 +125,9 @@ class RunWriter:
             times = np.repeat(self._delivery_times_us, [table.num_rows for table in self._readings])
             table = pa.concat_tables(self._readings).combine_chunks()
             table = table.append_column("delivered_at", pa.array(times, _TIME))
-            self._writers["delivered"].write_table(table.cast(SCHEMAS["delivered"]))
+            table = table.cast(SCHEMAS["delivered"])
+            if self._verification_times:
+                times = self._verification_times.look_up_times(table, times)
+                table = table.append_column("verified_at", pa.array(times, _TIME))
+            self._writers["delivered"].write_table(table)
         self._readings, self._delivery_times_us, self._buffered_reading_count = [], [], 0

@@ -1,7 +1,10 @@
 """A lossy half-duplex radio link with a byte budget."""
 
+import math
 import random
+from collections import Counter
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.ranges import Range
@@ -10,6 +13,15 @@ from rokstad.simulation.scenario import RadioSettings
 
 _MAX_DELAY_US = 3 * MICROSECONDS
 _MAX_FLIPPED_BITS = 8
+
+
+@dataclass(slots=True)
+class Transmission:
+    """A packet on air. A later one can make it lost until `end_us`."""
+
+    packet: Packet
+    end_us: int
+    is_lost: bool = False
 
 
 class Radio:
@@ -24,6 +36,14 @@ class Radio:
     ) -> None:
         self.settings = settings
         self._airtime, self._outages, self._rng = Airtime(settings.budget), outages, rng
+        self.counters: Counter[str] = Counter()
+        self._independent_loss = 0.0 if settings.burst_seconds else settings.loss
+        self._is_distorting = bool(
+            settings.duplicate or settings.corrupt or settings.reorder or self._airtime.jitter_us
+        )
+        self._last: Transmission | None = None
+        self._charged_second, self._charged_bytes = 0, 0.0
+        self._contention_end_us = -math.inf
         self._is_in_burst = True
         self._state_end_us: float | None = None
 
@@ -31,26 +51,30 @@ class Radio:
         """Return when a transmission ends."""
         return packet.time_us + self._airtime.get_duration(len(packet.payload))
 
-    def count_affordable(self, packets: Sequence[Packet]) -> int:
-        """Return how many of one second's `packets` the budget allows."""
-        remaining = self.settings.bytes_per_second
-        for count, packet in enumerate(packets):
-            remaining -= len(packet.payload) + self.settings.packet_overhead_bytes
-            if remaining < 0:
-                return count
-        return len(packets)
-
-    def find_collisions(self, packets: Sequence[Packet]) -> set[int]:
-        """Return the indices of the `packets`, in start order, that overlap another."""
-        collisions: set[int] = set()
-        last_index, last_end = 0, None
-        for index, packet in enumerate(packets):
-            if last_end is not None and packet.time_us < last_end:
-                collisions |= {last_index, index}
-            end = self.get_end(packet)
-            if last_end is None or end > last_end:
-                last_index, last_end = index, end
-        return collisions
+    def start_transmission(self, packet: Packet, *, is_contention: bool) -> Transmission | None:
+        """Put `packet` on air, unless its second's budget is spent. Call in time order."""
+        settings, second = self.settings, packet.time_us // MICROSECONDS
+        transmission, previous = Transmission(packet, self.get_end(packet)), self._last
+        charge = float(len(packet.payload) + settings.packet_overhead_bytes)
+        if is_contention and packet.time_us < self._contention_end_us:
+            extension_us = max(transmission.end_us - self._contention_end_us, 0)
+            charge = extension_us * settings.bytes_per_second / MICROSECONDS
+        charge += self._charged_bytes * (second == self._charged_second)
+        if charge > settings.bytes_per_second:
+            self.counters["over_budget_packets"] += 1
+            return None
+        self._charged_second, self._charged_bytes = second, charge
+        if is_contention:
+            self._contention_end_us = max(self._contention_end_us, transmission.end_us)
+        if previous and packet.time_us < previous.end_us + 1000 * settings.guard_ms:
+            previous.is_lost |= packet.time_us < previous.end_us
+            transmission.is_lost = True
+            self.counters["collisions"] += not is_contention
+        if self.is_blocked(packet) or len(packet.payload) > settings.max_packet_bytes:
+            transmission.is_lost = True
+        if previous is None or transmission.end_us > previous.end_us:
+            self._last = transmission
+        return transmission
 
     def is_blocked(self, packet: Packet) -> bool:
         """Return whether an outage or a burst hides `packet` from everyone. Call in time order."""
@@ -68,12 +92,15 @@ class Radio:
             self._state_end_us += self._rng.expovariate(1 / mean_us)
         return self._is_in_burst
 
-    def draw_arrivals(self, arrival: Packet) -> Sequence[Packet]:
-        """Return what one receiver gets in place of an intact `arrival`."""
+    def draw_arrivals(self, arrival: Packet, path_loss: float | None = None) -> Sequence[Packet]:
+        """Return what one receiver gets in place of an intact `arrival`.
+
+        `path_loss` replaces the link's independent loss.
+        """
         settings, rng = self.settings, self._rng
-        if not settings.burst_seconds and rng.random() < settings.loss:
+        if rng.random() < (self._independent_loss if path_loss is None else path_loss):
             return ()
-        if not (settings.duplicate or settings.corrupt or settings.reorder):
+        if not self._is_distorting:
             return (arrival,)
         return [self._distort(arrival) for _ in range(1 + (rng.random() < settings.duplicate))]
 
@@ -86,4 +113,6 @@ class Radio:
             )
         if rng.random() < self.settings.reorder:
             time_us += rng.randint(1, _MAX_DELAY_US)
+        if jitter_us := self._airtime.jitter_us:
+            time_us += round(jitter_us * (2 * rng.random() - 1))
         return Packet(time_us, payload)

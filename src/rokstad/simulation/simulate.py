@@ -16,6 +16,7 @@ from rokstad.simulation.outputs import SCHEMAS, RunWriter
 from rokstad.simulation.runner import create_local_links
 from rokstad.simulation.scenario import Scenario
 from rokstad.simulation.summary import RunSummary
+from rokstad.simulation.verification_times import VerificationTimes
 
 # A run fails if a link delivers nothing for this long after the scenario's last event.
 _STALL_SECONDS = 24 * 3600
@@ -51,13 +52,17 @@ def simulate_scenario(
     quiet_from = scenario.start + max(
         (event.start + event.duration for event in scenario.events), default=0
     )
-    with RunWriter(output_directory, list(SCHEMAS)) as writer:
+    verification_times = VerificationTimes()
+    with RunWriter(output_directory, list(SCHEMAS), verification_times) as writer:
         while fields:
             for link, field in list(fields.items()):
                 arrivals = field.run_second()
                 step = links[link].advance(field.second, arrivals)
-                if step.beacon:
-                    field.transmit_beacon(step.beacon)
+                verification_times.add_records(
+                    field.config.sensors, step.records, field.second * MICROSECONDS
+                )
+                for beacon in step.beacons:
+                    field.transmit_beacon(beacon)
                 for readings in links[link].poll_readings() if step.records else ():
                     writer.write_readings(readings, field.second * MICROSECONDS)
                     summary.add_readings(link, readings, field.second * MICROSECONDS)

@@ -41,11 +41,14 @@ class RunSummary:
     def __init__(self, max_age: int) -> None:
         self._max_age = max_age
         self._byte_counts: dict[str, Counter[str]] = defaultdict(Counter)
+        self._listening_us = self._sensor_seconds = 0
         self._ages: dict[str, AgeHistogram] = defaultdict(AgeHistogram)
 
     def add_log(self, config: LinkConfig, log: FieldLog) -> None:
         """Count the transmissions on one link."""
         byte_counts = self._byte_counts[config.link]
+        self._listening_us += log.listening_us
+        self._sensor_seconds += log.second_count * len(config.sensors)
         for _, direction, payload in log.packets:
             byte_counts[direction] += len(payload) + config.budget.packet_overhead_bytes
 
@@ -73,6 +76,9 @@ class RunSummary:
             "version": 1,
             "max_age": self._max_age,
             **_build_figures(total_bytes, total_ages, total_counters),
+            "sensor_receive_share": round(
+                self._listening_us / MICROSECONDS / max(self._sensor_seconds, 1), 4
+            ),
             "late_links": late_links,
             "links": links,
         }

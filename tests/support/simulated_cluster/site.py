@@ -7,7 +7,7 @@ from rokstad.cluster.configuration import Configuration
 from rokstad.gateway.host import GatewayHost
 from rokstad.protocol.beacon import Beacon, decode_beacon
 from rokstad.protocol.link import MICROSECONDS, Packet
-from rokstad.protocol.rates import Epoch
+from rokstad.protocol.rates import Epoch, Session
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid
 from rokstad.simulation.field import LinkField
@@ -90,18 +90,18 @@ class Site(Process):
     def _decode_beacon(self, sender: str, link: str, packet: Packet) -> Beacon:
         """It has the gateway's epoch, or continues the beacons of the same sender."""
         key, epoch = self._configs[link].derive_beacon_key(), self.host.gateways[link].epoch
-        second = packet.time_us // MICROSECONDS + 1
-        beacon = decode_beacon(packet.payload, key, second, epoch)
+        second = packet.time_us // MICROSECONDS
+        grid = BlockGrid.from_config(self._configs[link])
+        decode_packet = partial(decode_beacon, packet.payload, key, grid.rotation, second)
+        beacon = decode_packet(Session(epoch, 0, len(grid.positions)))
         previous_sender, previous_epoch = self._beacon_sources.get(link, (None, epoch))
         if beacon is None and sender == previous_sender:
-            beacon = decode_beacon(packet.payload, key, second, previous_epoch)
+            beacon = decode_packet(Session(previous_epoch, 0, len(grid.positions)))
         assert beacon is not None, f"the beacon of second {second} is not of the gateway's {epoch}"
-        self._beacon_sources[link] = sender, beacon.epoch
+        self._beacon_sources[link] = sender, beacon.session.epoch
         return beacon
 
     def _record_commands(self, link: str, beacon: Beacon) -> None:
-        config = self._configs[link]
         self.command_count += len(beacon.commands)
         for command in beacon.commands:
-            address = BlockGrid.from_config(config).get_addresses(command.end)[command.rank]
-            self._history.events.append(RateCommand(link, address, command.rate))
+            self._history.events.append(RateCommand(link, command.address, command.rate))

@@ -98,8 +98,8 @@ def _simulate_link() -> None:
     for _ in range(_SECONDS):
         arrivals = field.run_second()
         step = link.advance(field.second, arrivals)
-        if step.beacon:
-            field.transmit_beacon(step.beacon)
+        for beacon in step.beacons:
+            field.transmit_beacon(beacon)
     list(link.poll_readings())
     Lanes(0, Layout(8, 0), 1).add_increment(0, 8, 0)
     # Only fields with delays or resonances reach the smoother.

@@ -1,0 +1,129 @@
+"""How often beacons are sent, in how many copies, and for how long a frame."""
+
+from rokstad.collector import tuning
+from rokstad.collector.events import BlockId
+from rokstad.collector.frames import get_max_beacon_size
+from rokstad.protocol.beacon import MAX_COPY_COUNT, SYNC_BEACON_BYTES, Beacon
+from rokstad.protocol.link import MICROSECONDS
+from rokstad.protocol.schedule import (
+    BEACON_PERIOD_SECONDS,
+    MAX_FRAME_SECONDS,
+    MAX_LEASE_SECONDS,
+    Airtime,
+    SlotPlan,
+    get_block_length,
+)
+
+# The late share is averaged over about this many blocks per sensor.
+_LATENESS_BLOCKS = 3
+# The period over which a duty cycle is measured.
+_DUTY_CYCLE_SECONDS = 3600
+# The share of the duty cycle that can be saved up for a burst of beacons.
+_DUTY_BURST_SHARE = 0.1
+# The running averages over frames have this gain.
+_FRAME_GAIN = 0.25
+# The price of reserved airtime while no frame overflows.
+_MIN_AIRTIME_PRICE = 0.1
+# Each copy of a beacon has room for at least this many bytes after the time and the session.
+_MIN_BEACON_BYTES = 12
+
+
+class Pacer:
+    """Trades beacon bytes for age: retries wait for a shared beacon only while few are late."""
+
+    def __init__(self, airtime: Airtime, max_age: int, sensor_count: int, second: int) -> None:
+        self.beacon_second, self.airtime_price = second, _MIN_AIRTIME_PRICE
+        frame_seconds = tuning.BACKLOG_FRAME_BYTES / airtime.budget.bytes_per_second
+        self.max_frame_seconds = min(_round_to_period(frame_seconds), MAX_FRAME_SECONDS)
+        self._airtime, self._max_age = airtime, max_age
+        self._block_length = get_block_length(max_age)
+        self._late_share = tuning.LATE_SHARE / 2
+        self._late_gain = 1 / max(_LATENESS_BLOCKS * sensor_count, 100)
+        self._overflow_count, self._overflow_second, self.lag_seconds = 0, second, 0
+        # The airtime of a recent beacon's copy, and of the packets that it granted.
+        self._beacon_us, self._granted_us = 1.0, 1.0
+        self._duty_us = airtime.budget.downlink_duty_cycle * MICROSECONDS
+        self._duty_credit_us = _DUTY_BURST_SHARE * _DUTY_CYCLE_SECONDS * self._duty_us / 2
+
+    @property
+    def wait_seconds(self) -> int:
+        """How long after its end a lost block may wait for a beacon."""
+        max_seconds = min(tuning.MAX_WAIT_SECONDS, self._block_length / 8)
+        return round(max_seconds * max(1 - (self._late_share / tuning.LATE_SHARE) ** 2, 0.0))
+
+    @property
+    def is_overflowing(self) -> bool:
+        """Whether several consecutive frames could not hold the overdue blocks."""
+        return self._overflow_count >= tuning.OVERFLOW_FRAMES
+
+    def is_calm(self, second: int) -> bool:
+        """Return whether no frame has overflowed for a while."""
+        return not self._overflow_count and second - self._overflow_second >= tuning.CALM_SECONDS
+
+    def restart_counts(self, second: int) -> None:
+        """Judge only the frames from `second` on."""
+        self._overflow_count, self._overflow_second = 0, second
+
+    def get_search_delay(self) -> int:
+        """Return how long a live block's failed syndrome waits for neighbours."""
+        return self.wait_seconds // 3
+
+    def get_acknowledgement_period(self, is_awaited: bool) -> int:
+        """Return the seconds between acknowledgements. Sensors that have stopped await one."""
+        return min(self._block_length, MAX_LEASE_SECONDS // 2) // (1 + 3 * is_awaited)
+
+    def needs_keepalive(self, plan: SlotPlan, second: int) -> bool:
+        """Return whether the sensors' leases and acknowledgements need a beacon."""
+        return second - self.beacon_second >= min(self._block_length, plan.lease_seconds // 3 - 2)
+
+    def is_within_duty_cycle(self, second: int) -> bool:
+        """Return whether the gateway may transmit in `second`."""
+        return self._get_duty_credit(second) > 0
+
+    def choose_frame_seconds(self, *, has_slots: bool) -> int:
+        """Return a frame's length. A longer one saves beacons, but delays its retries."""
+        is_unhurried = self._overflow_count if has_slots else self.wait_seconds > 2
+        min_seconds = BEACON_PERIOD_SECONDS * (2 if is_unhurried else 1)
+        return max(min(_round_to_period(self.lag_seconds / 2), self.max_frame_seconds), min_seconds)
+
+    def choose_copy_count(self, plan: SlotPlan, second: int, loss: float, *, is_sync: bool) -> int:
+        """Return the number of copies that minimizes the airtime per answered grant."""
+        min_size = _MIN_BEACON_BYTES + is_sync * (SYNC_BEACON_BYTES - _MIN_BEACON_BYTES // 2)
+        share = tuning.COPY_PRICE * self._beacon_us / self._granted_us
+        counts = range(1, MAX_COPY_COUNT + 1)
+        return min(
+            (n for n in counts if n == 1 or get_max_beacon_size(plan, second, n) >= min_size),
+            key=lambda count: (1 + count * share) / (1 - loss**count),
+        )
+
+    def record_block(self, block: BlockId, second: int) -> None:
+        """Note a decoded block. A reading of exactly `max_age` is late once it is replicated."""
+        late_share = (second + 1 - self._max_age - block.start) / (block.end - block.start)
+        self._late_share += self._late_gain * (min(max(late_share, 0.0), 1.0) - self._late_share)
+        self._late_share = min(self._late_share, 2 * tuning.LATE_SHARE)
+
+    def record_frame(self, second: int, lag_seconds: int, frontier_lag_seconds: int) -> None:
+        """Note the age of the oldest block that got no airtime: of all, and on the frontier."""
+        has_overflowed, self.lag_seconds = lag_seconds > BEACON_PERIOD_SECONDS, frontier_lag_seconds
+        self._overflow_count = (self._overflow_count + 1) * has_overflowed
+        self._overflow_second = second if has_overflowed else self._overflow_second
+        price = 1.0 if has_overflowed else _MIN_AIRTIME_PRICE
+        self.airtime_price += (price - self.airtime_price) * (0.5 if has_overflowed else 0.05)
+
+    def record_beacon(self, beacon: Beacon, size: int, granted_us: int) -> None:
+        """Note a beacon of `size` bytes that grants `granted_us` of airtime."""
+        duration_us = beacon.copy_count * self._airtime.get_duration(size)
+        self._duty_credit_us = self._get_duty_credit(beacon.second) - duration_us
+        self.beacon_second = beacon.second
+        self._beacon_us += _FRAME_GAIN * (self._airtime.get_cell(size) - self._beacon_us)
+        self._granted_us += _FRAME_GAIN * (granted_us + 1 - self._granted_us)
+
+    def _get_duty_credit(self, second: int) -> float:
+        """A token bucket. Its depth and its rate together stay within any hour's allowance."""
+        earned_us = (second - self.beacon_second) * (1 - _DUTY_BURST_SHARE) * self._duty_us
+        depth_us = _DUTY_BURST_SHARE * _DUTY_CYCLE_SECONDS * self._duty_us
+        return min(self._duty_credit_us + earned_us, max(depth_us - MICROSECONDS, 1.0))
+
+
+def _round_to_period(seconds: float) -> int:
+    return BEACON_PERIOD_SECONDS * max(round(seconds / BEACON_PERIOD_SECONDS), 1)

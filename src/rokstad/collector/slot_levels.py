@@ -1,0 +1,111 @@
+"""Estimates a link's load from its block sizes, and chooses the width of its periodic slots."""
+
+import math
+
+import numpy as np
+
+from rokstad.arrays import BoolArray
+from rokstad.collector import tuning
+from rokstad.protocol.beacon import SYNC_BEACON_BYTES
+from rokstad.protocol.link import MICROSECONDS
+from rokstad.protocol.schedule import (
+    BEACON_PERIOD_SECONDS,
+    MAX_SLOT_LEVEL,
+    Airtime,
+    BlockGrid,
+    SlotPlan,
+)
+
+# The size of a block that has not been observed yet.
+_INITIAL_BLOCK_BYTES = 8.0
+# A slot of fewer bytes cannot hold every header.
+_MIN_WIDTH = 8
+# The bytes of a beacon that a retry's grant takes.
+_GRANT_BYTES = 3
+# The size of a beacon without grants.
+_EMPTY_BEACON_BYTES = 6
+# The size of a typical report of the newest reading, with its grant.
+_NEWEST_BYTES = 8
+# With more blocks than this that need a grant anyway, polling all of them is cheaper.
+_MAX_GRANTED_SHARE = 0.5
+# The level changes only for one whose cost is lower by this factor.
+_HYSTERESIS = 1.2
+# The usual load is the mean over about this many blocks per sensor.
+_USUAL_BLOCKS = 40
+# The share of the airtime that frames can fill with packets.
+_USABLE_SHARE = 0.85
+
+
+class LoadEstimator:
+    """What the sensors' blocks take on air, in bytes and in microseconds."""
+
+    def __init__(self, grid: BlockGrid, airtime: Airtime) -> None:
+        self._grid, self._airtime = grid, airtime
+        self._sizes = np.full(len(grid.positions), _INITIAL_BLOCK_BYTES)
+        self._peaks = self._sizes.copy()
+        self._usual_cell_us, self._block_count = 0.0, 0
+
+    def record_size(self, address: int, size: float) -> None:
+        """Note the bytes that one block of the sensor took."""
+        sensor_count = len(self._sizes)
+        self._sizes[address] = (self._sizes.item(address) + 2 * size) / 3
+        self._peaks[address] = max(size, (self._peaks.item(address) + 2 * size) / 3)
+        # A sensor beyond its share is served last, so it adds no more to the others' load.
+        share_us = MICROSECONDS * self._grid.block_length / sensor_count
+        cell_us = min(self._airtime.get_cell(round(size)), tuning.MAX_AIRTIME_SHARES * share_us)
+        self._block_count = min(self._block_count + 1, _USUAL_BLOCKS * sensor_count)
+        self._usual_cell_us += (cell_us - self._usual_cell_us) / self._block_count
+
+    @property
+    def has_estimate(self) -> bool:
+        """Whether about one block per sensor has been observed."""
+        return self._block_count >= len(self._sizes)
+
+    def has_room_for_newest(self, present_count: int, report_rate: float, loss: float) -> bool:
+        """Return whether `report_rate` newest readings per second fit beside the usual load."""
+        load_us = self._usual_cell_us * present_count / self._grid.block_length
+        load_us += report_rate * self._airtime.get_cell(_NEWEST_BYTES)
+        return load_us <= _USABLE_SHARE * MICROSECONDS * (1 - loss)
+
+    def choose_level(
+        self, current: SlotPlan, is_active: BoolArray, has_rate: BoolArray, loss: float
+    ) -> int:
+        """Return the level that needs the fewest grants, or 0 if none leaves room for them."""
+        best_level, best_cost = 0, math.inf
+        for level in range(MAX_SLOT_LEVEL, 0, -1):
+            plan = SlotPlan(
+                self._grid.rotation, self._airtime, len(self._sizes), level, current.has_alerts
+            )
+            tolerance = _HYSTERESIS if level == current.level else 1.0
+            cost = self._estimate_cost(plan, is_active, has_rate[is_active], loss, tolerance)
+            if cost < best_cost:
+                best_level, best_cost = level, cost
+        return best_level
+
+    def _estimate_cost(
+        self, plan: SlotPlan, is_active: BoolArray, has_rate: BoolArray, loss: float,
+        tolerance: float,
+    ) -> float:  # fmt: skip
+        """Return the granted airtime per second, raised for its queueing delay."""
+        airtime, length = self._airtime, self._grid.block_length
+        mean_free_us, min_free_us = plan.get_free_airtime()
+        beacon_us = airtime.get_cell(SYNC_BEACON_BYTES) + airtime.delay_us
+        if plan.width < _MIN_WIDTH or min_free_us < beacon_us:
+            return math.inf
+        sizes, peaks = self._sizes[is_active], self._peaks[is_active]
+        # The probability that a block exceeds the width. Its tail is heavy, for gusts.
+        ratios = peaks / (plan.width + 1)
+        overflows = np.minimum(0.4 * ratios**24 + 0.1 * ratios**6, 1.0)
+        if np.where(has_rate, overflows, 1.0).mean() > tolerance * _MAX_GRANTED_SHARE:
+            return math.inf
+        byte_us = MICROSECONDS / airtime.budget.bytes_per_second
+        grant_us = airtime.get_cell(_GRANT_BYTES)
+        whole_us = grant_us + byte_us * sizes
+        rest_us = grant_us + byte_us * (np.maximum(sizes - plan.width, 0) + _GRANT_BYTES)
+        granted_us = np.where(has_rate, loss * whole_us + overflows * rest_us, whole_us)
+        demand_us = float(granted_us.sum()) / length / (1 - loss) ** 2
+        demand_us += airtime.get_cell(_EMPTY_BEACON_BYTES) / BEACON_PERIOD_SECONDS
+        utilization = demand_us / mean_free_us
+        if utilization > tolerance * tuning.MAX_RETRY_UTILIZATION:
+            return math.inf
+        return demand_us * (1 + 2 * utilization) / tolerance

@@ -1,0 +1,68 @@
+"""The collector's tuning constants. `benchmarks/link_tuning.py` measures the effect of each."""
+
+# Scheduler
+
+# The longest that a retry waits for a beacon that it can share, in seconds.
+MAX_WAIT_SECONDS = 7
+# Retries stop waiting when this share of the readings is late.
+LATE_SHARE = 0.007
+# Periodic slots stop after this many consecutive frames that could not hold the overdue blocks.
+OVERFLOW_FRAMES = 3
+# Periodic slots resume after this many seconds without such a frame.
+CALM_SECONDS = 16
+# Periodic slots are used only if retries need at most this share of the remaining airtime.
+MAX_RETRY_UTILIZATION = 0.7
+# A backlog's frames are long enough for about this many bytes.
+BACKLOG_FRAME_BYTES = 1400
+# What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
+COPY_PRICE = 1.5
+# A sensor that takes more than this many equal shares of the airtime is served last.
+MAX_AIRTIME_SHARES = 3.0
+# A sensor is absent once its run of empty slots has less than this probability.
+ABSENCE_PROBABILITY = 0.001
+# An absent sensor is called again after this share of its absence.
+CALL_BACKOFF = 0.125
+# A link is silent after this many seconds of unanswered slots.
+SILENCE_SECONDS = 20
+# Newest readings are requested this many seconds before they are twice `max_age` old.
+NEWEST_LEAD_SECONDS = 22
+# Blocks are lengthened only while a second holds this many of their packets.
+MIN_PACKETS_PER_SECOND = 2.0
+
+# Receiver
+
+# The nodes per symbol of the search that follows a packet or a newly decoded neighbour.
+QUICK_SEARCH_NODES = 12
+# The nodes per symbol of the search that precedes a request for more bits.
+THOROUGH_SEARCH_NODES = 130
+# The candidates that a thorough search may test.
+THOROUGH_SEARCH_TESTS = 3
+# A backlog's failed syndrome waits this many seconds for its neighbours, per attempt they need.
+BACKLOG_SEARCH_SECONDS = 4
+
+# Rate controller
+
+# What a retry costs in bits, with its grant and a price for its age.
+RETRY_BITS = 80.0
+# A rate is changed once it has lost this many bits against the best one.
+COMMAND_BITS = 44.0
+# Losses below this share of the code length's deviation may be errors of the estimate.
+IGNORED_LOSS = 0.12
+# Margin is added to rates while more than this share of their syndromes fails.
+PERIODIC_FAILURE_SHARE = 0.13
+# Granted syndromes gain or lose margin so that this share of them fails.
+GRANTED_FAILURE_SHARE = 0.09
+# A rate is reviewed this many seconds before its block ends.
+REVIEW_SECONDS = 15
+# A sensor gets its first rate once its model has been fitted to this many seconds.
+MIN_RATE_ROWS = 60
+# The margin per symbol that bounds the search's effort in a long block, in bits.
+SEARCH_BITS_PER_SYMBOL = 0.16
+# The spread of the bits that decode a block, per mean absolute deviation of its code length.
+DEMAND_SPREAD = 0.65
+# Each increment adds this many mean absolute deviations of the code length.
+INCREMENT_DEVIATIONS = 1.9
+# Each further increment adds this many bits, times the square root of the block's length.
+INCREMENT_STEP_BITS = 7.0
+# With ample airtime, a syndrome of a fixed size must be this much smaller than a message.
+FIXED_SIZE_PREMIUM = 0.15

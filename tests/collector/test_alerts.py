@@ -1,0 +1,53 @@
+"""Readings beyond a critical limit overtake their blocks."""
+
+import numpy as np
+import pytest
+
+from rokstad.simulation.scenario import RadioOutage, RadioSettings
+from tests.support.link import LINK, LinkRun, create_values
+
+LIMITS = (-4000, 4000)
+
+
+def start_run(values, **options):
+    run = LinkRun(values, **options)
+    run.collector.set_limits([LIMITS] * values.shape[1])
+    return run
+
+
+@pytest.mark.parametrize("step", [900.0, -900.0, np.inf, -1e30])
+def test_single_crossings_are_verified_within_four_seconds(step):
+    values, seconds = create_values(20, 700), 150 + 25 * np.arange(20)
+    values[seconds, range(20)] += step
+    run = start_run(values).run_to_completion()
+    assert run.ages[seconds, range(20)].max() <= 4
+
+
+@pytest.mark.parametrize("crossing_count", [30, 150])
+def test_first_of_many_simultaneous_crossings_is_as_prompt(crossing_count):
+    values = create_values(150, 700)
+    values[300:, :crossing_count] += 900
+    run = start_run(values).run_to_completion()
+    assert run.ages[300, :crossing_count].min() <= 4
+    assert np.percentile(run.ages[500:640], 99) <= 62
+
+
+def test_crossing_overtakes_a_backlog():
+    values = create_values(100, 1200)
+    values[1060:, 7] += 900
+    run = start_run(values, radio=RadioSettings(100), events=[RadioOutage(LINK, 400, 600)])
+    assert 0 < run.run_until(1080).ages[1060, 7] <= 10
+    assert run.ages[900, 7] < 0
+
+
+def test_fluttering_sensor_sends_one_crossing():
+    values = create_values(20, 600)
+    values[200::2, 0] += 900
+    assert 0 < start_run(values).run_to_completion().counters["alert_packets"] <= 16
+
+
+def test_changed_limits_reach_every_sensor():
+    run = start_run(create_values(100, 400), radio=RadioSettings(loss=0.2)).run_until(250)
+    run.collector.set_limits([(None, 9000 + address) for address in range(100)])
+    limits = [device.sensor.settings.limits for device in run.run_until(350).field.devices]
+    assert limits == [(None, 9000 + address) for address in range(100)]

@@ -1,0 +1,85 @@
+"""A device is told that readings are saved only if they are its own."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from rokstad.protocol.link import Packet
+from rokstad.protocol.rates import Epoch
+from rokstad.sensor.device import Sensor
+from rokstad.sensor.flash import create_memory_flash
+from rokstad.sensor.provisioning import provision_sensors
+from tests.support.link import LinkRun, create_values
+
+
+class Rival:
+    """A second device at address 0, whose packets reach the gateway beside the first one's."""
+
+    def __init__(self, run, offset=5.0, **changes):
+        provisioning = replace(provision_sensors(run.config)[0], **changes)
+        self.sensor = Sensor(provisioning, create_memory_flash(random.Random(2)))
+        self._run, self._offset = run, offset
+        run.transform_arrivals = self._add_packets
+
+    def _add_packets(self, arrivals):
+        run, sensor, second = self._run, self.sensor, self._run.field.second - 1
+        sensor.record_samples(second, run.values[second - run.start :, 0][:1] + self._offset)
+        for time_us, direction, payload in run.field._log.packets:
+            if direction == "down":
+                end_us = time_us + run.airtime.get_duration(len(payload))
+                sensor.receive_beacon(payload, local_us=end_us)
+        packets = filter(
+            None, [*sensor.get_granted_packets(second), sensor.get_slot_packet(second)]
+        )
+        own = [
+            Packet(each.time_us + run.airtime.get_duration(len(each.payload)), each.payload)
+            for each in packets
+        ]
+        return own + arrivals
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_duplicate_is_reported_and_neither_stored_nor_acknowledged(has_failover):
+    run = LinkRun(create_values(6, 700), max_age=20).run_until(100)
+    rival = Rival(run)
+    if has_failover:
+        run.run_until(300).start_collector(Epoch(2, 1))
+    statuses = run.run_until(600).collector.get_sensor_statuses()
+    assert [status.has_duplicate_device for status in statuses] == [True] + [False] * 5
+    assert run.run_to_completion().ages[400:, 0].max() <= 40
+    assert rival.sensor.settings.acknowledged_until is None
+    run.transform_arrivals = list
+    assert not run.run_until(1100).collector.get_sensor_statuses()[0].has_duplicate_device
+
+
+def test_duplicate_does_not_take_over_seconds_that_are_stored_from_the_other_device():
+    run = LinkRun(create_values(6, 700), max_age=20).run_until(100)
+    rival = Rival(run)
+    run.run_until(300).field.devices[0].reboot(run.start + 9999)
+    assert run.run_until(700).collector.get_sensor_statuses()[0].has_duplicate_device
+    assert rival.sensor.settings.acknowledged_until is None
+
+
+def test_new_flash_takes_over_and_the_former_device_gets_no_more_acknowledgements():
+    run = LinkRun(create_values(6, 800), max_age=20).run_until(200)
+    run.field.devices[0].reboot(run.start + 500)
+    successor = Rival(run.run_until(230), offset=0.0)
+    run.run_until(800)
+    assert run.summary.lost[0][0][1] == run.start + 230 and (run.ages[230:760, 0] >= 0).all()
+    assert successor.sensor.settings.acknowledged_until > run.start + 700
+    assert run.field.devices[0].sensor.settings.acknowledged_until <= run.start + 200
+    assert run.collector.get_sensor_statuses()[0].has_duplicate_device
+
+
+@pytest.mark.parametrize(
+    "changes", [{"sensor_key": bytes(32)}, {"error_bound": 0.5}], ids=["key", "bound"]
+)
+def test_device_of_another_installation_is_neither_stored_nor_acknowledged(changes):
+    run = LinkRun(create_values(6, 400), max_age=20)
+    if "error_bound" in changes:
+        other = replace(run.config, sensors=(replace(run.config.sensors[0], **changes),))
+        changes = changes | {"sensor_key": other.derive_sensor_key(0)}
+    rival = Rival(run, **changes)
+    assert (run.run_to_completion().ages >= 0).all()
+    assert rival.sensor.settings.acknowledged_until is None

@@ -1,0 +1,90 @@
+"""A link that falls behind stays efficient and fair, and catches up."""
+
+import numpy as np
+import pytest
+
+from rokstad.collector.scheduler import State
+from rokstad.simulation.scenario import RadioOutage, RadioSettings, WeakPath
+from tests.support.link import LINK, LinkRun, create_values
+
+
+@pytest.mark.parametrize(
+    ("sensor_count", "budget", "options"),
+    [
+        (100, 60, {}),
+        (100, 100, {"loss": 0.3}),
+        (60, 160, {"loss": 0.55}),
+        (100, 80, {"loss": 0.15, "burst_seconds": 10}),
+        (80, 130, {"packet_overhead_bytes": 22}),
+    ],
+    ids=str,
+)
+def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options):
+    values, events = create_values(sensor_count, 2000), [RadioOutage(LINK, 500, 400)]
+    run, unconstrained = (
+        LinkRun(values, radio=RadioSettings(each, **options), events=events).run_to_completion()
+        for each in (budget, 4 * budget)
+    )
+    assert run.byte_counts.total() <= 1.1 * unconstrained.byte_counts.total()
+    assert np.median(run.ages[1750:1900]) <= np.median(unconstrained.ages[1750:1900]) + 10
+
+
+@pytest.mark.parametrize("loss", [0.0, 0.1, 0.3])
+def test_backlog_uses_the_airtime_and_keeps_the_newest_readings_current(loss):
+    events = [RadioOutage(LINK, 400, 700)]
+    run = LinkRun(create_values(200, 1400), radio=RadioSettings(loss=loss), events=events)
+    for second in range(1160, 1280, 10):
+        statuses = run.run_until(second).collector.get_sensor_statuses()
+        assert (
+            np.percentile([run.field.second - each.newest_second for each in statuses], 99) <= 120
+        )
+    assert sum(run.byte_counts[second] for second in range(1130, 1270)) >= 0.8 * 250 * 140
+
+
+def test_time_to_catch_up_is_estimated_soon_after_an_outage():
+    events = [RadioOutage(LINK, 400, 600)]
+    run = LinkRun(create_values(100, 2000), radio=RadioSettings(80), events=events).run_until(1090)
+    status = run.collector.get_status()
+    while run.collector.get_status().backlog_readings > 200:
+        run.run_until(run.elapsed_seconds + 10)
+    assert status.backlog_readings > 25_000
+    assert 0.5 < status.catch_up_seconds / (run.elapsed_seconds - 1090) < 2
+
+
+@pytest.mark.parametrize("fault", ["garbage", "weak_path", "long_absence"])
+def test_impaired_sensors_do_not_delay_the_others(fault):
+    values, events = create_values(100, 1500), []
+    if fault == "garbage":
+        values[400:, :8] = np.random.default_rng(1).normal(0, 1e12, (1100, 8))
+    elif fault == "weak_path":
+        events.append(WeakPath(LINK, 0, 9999, tuple(f"s{index}" for index in range(8)), 0.6))
+    run = LinkRun(values, radio=RadioSettings(100), events=events).run_until(200)
+    impaired_count = 60 if fault == "long_absence" else 8
+    for device in run.field.devices[:60] if fault == "long_absence" else ():
+        device.reboot(run.start + 1000)
+    ages = run.run_until(1500).ages[400:1400, impaired_count:]
+    assert ages.min() >= 0 and np.percentile(ages, 99) <= 62
+    statuses = run.collector.get_sensor_statuses()[:impaired_count]
+    assert np.median([run.field.second - each.newest_second for each in statuses]) <= 120
+
+
+def test_lossy_link_returns_to_periodic_slots_after_a_disturbance():
+    radio, events = RadioSettings(loss=0.2, corrupt=0.03), [RadioOutage(LINK, 400, 30)]
+    run = LinkRun(create_values(120, 900), radio=radio, max_age=20, events=events)
+    assert run.run_until(450).collector.scheduler.state is State.POLLED
+    assert run.run_until(880).collector.scheduler.state is State.SLOTTED
+    assert (run.ages[:850] < 0).sum() < 120
+
+
+def test_increments_resolve_most_blocks_after_a_change_of_regime():
+    values, other = create_values(100, 700), create_values(100, 700, seed=10)
+    values[500:] += 0.6 * (other[500:] - other.mean(axis=0))
+    run = LinkRun(values, radio=RadioSettings(loss=0.0)).run_until(500)
+    fallback_count = run.counters["fallbacks"]
+    assert run.run_until(650).counters["fallbacks"] - fallback_count < 15
+
+
+def test_backlog_of_large_blocks_drains_through_a_narrow_link_that_corrupts_packets():
+    radio = RadioSettings(64, loss=0.0, corrupt=0.15)
+    run = LinkRun(1e5 * create_values(2, 900), radio=radio, events=[RadioOutage(LINK, 200, 700)])
+    assert run.run_to_completion().elapsed_seconds < 2000
