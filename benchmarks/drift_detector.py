@@ -1,7 +1,7 @@
 """Measure the drift detector on blocks made directly from readings, without a radio.
 
 sudden    Each kind of drift on the fields of `rokstad generate`, and the delay of its report.
-slow      Ramps of 0.1 per hour on 10% of the sensors of a field with daily cycles and wander.
+slow      Ramps of 0.1 per hour on 8% of the sensors of a field with daily cycles and wander.
 healthy   False alarms on that field without ramps.
 scenario  The alarms of scenario files. With --generator, the arguments are scenario names, and it
           is called as `GENERATOR NAME DIRECTORY --seed N --seconds N`.
@@ -78,12 +78,21 @@ def measure_sudden(case: str, options: argparse.Namespace, seed: int) -> Result:
 
 def measure_daily(fraction: float, case: str, options: argparse.Namespace, seed: int) -> Result:
     """The values are the sizes of the ramps at their reports. They begin at random times."""
-    count, duration = options.sensors, options.seconds or 48 * HOUR
+    count, duration = options.sensors, options.seconds or 72 * HOUR
     motion, noise = KINDS[case]
     entropy = [seed, list(KINDS).index(case)]
-    field = DailyField(count, entropy, amplitude=options.amplitude, motion=motion, noise=noise)
+    field = DailyField(
+        count,
+        entropy,
+        amplitude=options.amplitude,
+        lag_hours=options.lag_hours,
+        motion=motion,
+        noise=noise,
+    )
     last_onset = duration - int(RAMP_LIMIT / RAMP_PER_HOUR * HOUR)
-    onsets = np.random.default_rng(entropy).integers(0, last_onset, round(fraction * count))
+    onsets = np.random.default_rng([*entropy, 1]).integers(
+        options.first_onset, last_onset, round(fraction * count)
+    )
     run = DriftRun(create_sensors(count))
     for start in range(0, duration, HOUR):
         series, seconds = field.generate_series(HOUR), start + np.arange(HOUR)
@@ -116,7 +125,7 @@ def measure_scenario(case: str, options: argparse.Namespace, seed: int) -> Resul
 
 STUDIES = {
     "sudden": (measure_sudden, ["threshold", *DriftKind], "delay in s"),
-    "slow": (partial(measure_daily, 0.1), KINDS, "size at the report"),
+    "slow": (partial(measure_daily, 0.08), KINDS, "size at the report"),
     "healthy": (partial(measure_daily, 0.0), KINDS, ""),
     "scenario": (measure_scenario, ["operating", "storm", "irregular"], "healthy sensors per run"),
 }
@@ -138,6 +147,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=int)
     parser.add_argument("--sensors", type=int, default=75, help="of slow and healthy")
     parser.add_argument("--amplitude", type=float, default=5.0, help="of the daily cycle")
+    parser.add_argument("--lag-hours", type=float, default=3.0, help="the largest thermal lag")
+    parser.add_argument("--first-onset", type=int, default=24 * HOUR, help="of slow, in seconds")
     parser.add_argument("--physics", nargs="+", type=Physics, default=[], help="of sudden")
     parser.add_argument("--storm", action="store_true", help="of sudden")
     parser.add_argument("--generator", type=Path)

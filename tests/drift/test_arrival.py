@@ -28,7 +28,9 @@ def fail_over(run, ticks):
 
 
 @pytest.mark.parametrize("order", ["newest_first", "oldest_first", "never"])
-@pytest.mark.parametrize(("duration", "amplitude", "shift"), [(120, 5, 1), (6 * 3600, 5, 50)])
+@pytest.mark.parametrize(
+    ("duration", "amplitude", "shift"), [(120, 5, 1), (1200, 0.5, 1), (4 * 3600, 20, 200)]
+)
 def test_outage_raises_no_alarm_but_a_shift_within_it_does(duration, amplitude, shift, order):
     run, start = DriftRun(SENSORS), 900
     series = create_series(start + duration + 2400, amplitude)
@@ -99,3 +101,12 @@ def test_missing_ranges_are_those_not_received():
     run.monitor.evaluate_blocks()
     missing = run.monitor.find_missing_ranges({0: [(START, blocks[-1].end)]})
     assert missing == [(0, blocks[3].start, blocks[3].end)]
+
+
+def test_slow_ramp_is_reported_although_the_owner_keeps_changing():
+    run, series = DriftRun(SENSORS), create_series(12 * 3600, amplitude=0.0)
+    series[0, 4 * 3600 :] += 0.25 / 3600 * np.arange(8 * 3600)
+    ticks = run.create_ticks(series)
+    for hours in (5, 7, 9, 12):
+        fail_over(run.feed_ticks(ticks[run.second : hours * 3600]), ticks)
+    assert run.alarms.keys() == run.get_active() == {0}

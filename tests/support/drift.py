@@ -86,12 +86,14 @@ class DailyField:
     Each sensor has its own gain and thermal lag for the daily cycle and its second harmonic.
     """
 
-    def __init__(self, count, seed, *, amplitude=5.0, motion=0.5, noise=0.03, wander=0.001):
+    def __init__(
+        self, count, seed, *, amplitude=5.0, lag_hours=3.0, motion=0.5, noise=0.03, wander=0.001
+    ):
         rng = self._rng = np.random.default_rng(seed)
         x, z = rng.uniform(-1, 1, (2, count))
         self._loadings = motion * np.c_[rng.normal(1, 0.05, count), 0.3 * x, 0.15 * z, 0.05 * x * x]
         self._amplitudes = amplitude * rng.uniform(0.3, 1.7, (count, 1))
-        self._lags = rng.uniform(0, 3 * 3600, (count, 1)) + rng.uniform(0, 86_400)
+        self._lags = rng.uniform(0, lag_hours * 3600, (count, 1)) + rng.uniform(0, 86_400)
         self._biases, self._modes = rng.normal(100, 5, (count, 1)), np.zeros((4, 1))
         self._noise, self._wander, self.second = noise, wander, 0
 

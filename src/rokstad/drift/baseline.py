@@ -66,7 +66,7 @@ def fit_baseline(
     centered = values - means
     centered[np.isnan(centered)] = 0.0
     level_rows = np.full(len(scales), float(row))
-    if (sensor_count := int(np.count_nonzero(counts))) < MIN_GROUP_SIZE:
+    if np.count_nonzero(counts) < MIN_GROUP_SIZE:
         return Baseline(np.empty((len(scales), 0)), scales, means, level_rows), values[:, :0]
 
     weights = counts / np.maximum(scales, np.median(scales)) ** 2
@@ -75,10 +75,8 @@ def fit_baseline(
     gain_penalty = len(values) * (_GAIN_PRIOR_STEPS * step) ** 2
     gains = common @ centered / (common @ common + gain_penalty)
     whitened = ((centered - np.outer(common, gains)) / scales)[:, counts > 0]
-    max_rank = min(_MAX_RANK, (sensor_count - 2) // 2, len(values) // 4)
-    components = compute_components(whitened, max_rank)
-    is_factor = np.linalg.norm(whitened.T @ components, axis=0) > compute_noise_edge(whitened)
-    factors = np.column_stack([common, components[:, is_factor] * np.sqrt(len(values))])
+    min_noise = MIN_SCALE_STEPS * step / float(np.median(scales))
+    factors = np.column_stack([common, _extract_factors(whitened, min_noise)])
 
     # Each sensor is regressed on its measured rows alone, so a new one needs no imputed past.
     design = np.column_stack([np.ones(len(values)), factors])
@@ -97,13 +95,27 @@ def fit_baseline(
     return Baseline(loadings, scales, means + coefficients[:, 0], level_rows), factors
 
 
+def _extract_factors(whitened: FloatArray, min_noise: float) -> FloatArray:
+    """Return [rows, factors] with unit variance: the components that stand out of the noise."""
+    row_count, sensor_count = whitened.shape
+    rank = min(_MAX_RANK, (sensor_count - 2) // 2, row_count // 2)
+    components = compute_components(whitened, rank)
+    strengths = np.linalg.norm(whitened.T @ components, axis=0)
+    # The whitening scales include what the last model missed, and would hide it from this one.
+    remainder = max((whitened**2).sum() - strengths @ strengths, 0.0)
+    noise = max(np.sqrt(remainder / ((row_count - rank) * (sensor_count - rank))), min_noise)
+    is_factor = strengths > noise * compute_noise_edge(whitened)
+    factors: FloatArray = components[:, is_factor] * np.sqrt(row_count)
+    return factors
+
+
 @kernel
 def _update_levels(
     rows: IntArray, offsets: FloatArray, levels: FloatArray, level_rows: FloatArray
 ) -> None:
     window = np.empty(LEVEL_ROWS)
     for sensor in range(len(levels)):
-        count, row_sum = -GUARD_ROWS, 0.0
+        count, first_row = -GUARD_ROWS, 0
         for index in range(len(rows) - 1, -1, -1):
             offset = offsets[index, sensor]
             if np.isnan(offset):
@@ -114,10 +126,11 @@ def _update_levels(
                     window[position] = window[position - 1]
                     position -= 1
                 window[position] = offset
-                row_sum += rows[index]
+                first_row = rows[index]
             count += 1
             if count == LEVEL_ROWS:
                 break
         if count >= 3 and not np.isnan(levels[sensor]):
             levels[sensor] = (window[(count - 1) // 2] + window[count // 2]) / 2
-            level_rows[sensor] = row_sum / count
+            # While the window spans an outage, the median may be from before it.
+            level_rows[sensor] = first_row + count / 2

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.linalg import eigh
 
-from rokstad.arrays import BoolArray, FloatArray, IntArray, inline_kernel, kernel
+from rokstad.arrays import BoolArray, FloatArray, inline_kernel, kernel
 
 # With fewer sensors, a disagreement cannot be attributed to one of them.
 MIN_GROUP_SIZE = 3
@@ -48,17 +48,19 @@ def estimate_factors(deviations: FloatArray, loadings: FloatArray, scales: Float
     return estimate
 
 
-def count_tolerated_outliers(sensor_counts: IntArray) -> IntArray:
+def count_tolerated_outliers(sensor_count: int) -> int:
     """Return how many sensors can depart individually: a fifth, or a minority of up to three."""
-    return np.maximum(sensor_counts // 5, np.minimum((sensor_counts - 1) // 2, 3))
+    return max(sensor_count // 5, min((sensor_count - 1) // 2, 3))
 
 
 def compute_bulk_scores(scores: FloatArray) -> FloatArray:
     """Return each row's largest score magnitude after the tolerated outliers, or 0 for too few."""
     magnitudes = np.sort(np.abs(scores), axis=1)
-    counts = np.isfinite(magnitudes).sum(axis=1)
-    bulk_scores = magnitudes[np.arange(len(scores)), counts - 1 - count_tolerated_outliers(counts)]
-    return np.where(counts >= MIN_GROUP_SIZE, bulk_scores, 0.0)
+    bulk_scores = np.zeros(len(scores))
+    for row, count in enumerate(np.isfinite(magnitudes).sum(axis=1).tolist()):
+        if count >= MIN_GROUP_SIZE:
+            bulk_scores[row] = magnitudes[row, count - 1 - count_tolerated_outliers(count)]
+    return bulk_scores
 
 
 def compute_row_medians(values: FloatArray, is_valid: BoolArray) -> FloatArray:

@@ -23,8 +23,8 @@ SHORT_ROW_SECONDS = 10
 _LONG_ROW_SECONDS = 900
 # The number of short rows kept: 43 minutes.
 _SHORT_ROW_COUNT = 256
-# The number of long rows kept: three days.
-_LONG_ROW_COUNT = 288
+# The number of long rows kept: four days.
+_LONG_ROW_COUNT = 384
 # Stored or backfilled rows are evaluated this many at a time, as if they had just arrived.
 _CATCH_UP_ROWS = 6
 # The number of short rows in which the model absorbs a link-wide change.

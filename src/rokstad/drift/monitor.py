@@ -124,7 +124,7 @@ class DriftMonitor:
         )
         added: dict[tuple[int, bool], Departure] = {}
         # A change that spreads to more sensors than this is link-wide, however slowly it spreads.
-        allowance = max(int(count_tolerated_outliers(np.array(len(group.sensors)))), MIN_GROUP_SIZE)
+        allowance = max(count_tolerated_outliers(len(group.sensors)), MIN_GROUP_SIZE)
         allowance -= sum((address, False) in self._active for address in group.columns)
         for candidate in candidates:
             is_unsettled = candidate.levels is None and candidate.start < settled_at

@@ -38,6 +38,8 @@ _MIN_RESIDUAL_COUNT = 12
 _SCALE_QUANTILE = 0.98
 # The tails of a group's scores are measured at this quantile.
 _TAIL_QUANTILE = 0.99
+# A level is from before an outage if its age has raised the noise by this ratio.
+_STALE_SCALE_RATIO = 1.6
 # A verdict considers this many of a sensor's newest rows.
 _VERDICT_ROWS = 18
 # A sensor has departed with this many outliers among those rows.
@@ -62,7 +64,7 @@ class SuddenDetector:
 
     All its state is derived from the means. `onsets` has the first outlying row of each sensor
     that has departed alone, and `shared_onsets` of each that has departed at all.
-    `disturbed_row` is the newest row in which too many sensors were outliers to blame them.
+    `disturbed_row` is the newest row at which too many sensors had outliers to blame them.
     """
 
     def __init__(self, capacity: int, steps: FloatArray) -> None:
@@ -96,10 +98,12 @@ class SuddenDetector:
             self._fit_model(window, values, newest_row)
         elif self.baseline and newest_row >= self._next_level_row:
             self._update_levels(self.baseline, window, values, newest_row)
-        _judge_sensors(
+        suspect_count = _judge_sensors(
             *window, self._row_scores, self._bulk_scores, self._own_threshold, self.is_judged,
             self.onsets, self.shared_onsets, self.scores,
         )  # fmt: skip
+        if suspect_count > max(count_tolerated_outliers(self._sensor_count), 1):
+            self.disturbed_row = newest_row
 
     def forget_cells(self, slots: BoolArray, column: int) -> None:
         """Discard the residuals of a sensor in `slots`."""
@@ -141,16 +145,15 @@ class SuddenDetector:
             min_count = max(MIN_GROUP_SIZE, sensor_count // 4, redundant_count)
         is_usable = np.isfinite(deviations).sum(axis=1) >= min_count
         slots, rows = slots[is_usable], rows[is_usable]
-        factors, scores, _ = estimate_factors(
-            deviations[is_usable], baseline.loadings, baseline.compute_scales(rows)
-        )
+        scales = baseline.compute_scales(rows)
+        factors, scores, _ = estimate_factors(deviations[is_usable], baseline.loadings, scales)
+        self._bulk_scores[slots] = compute_bulk_scores(scores)
+        if (is_stale := scales > _STALE_SCALE_RATIO * baseline.scales).any():
+            # What most sensors have moved during an outage is not a change of the link.
+            scores = np.where(is_stale, scores / self._compute_inflations(slots), scores)
+            self._bulk_scores[slots] = compute_bulk_scores(scores)
         self._factors[slots], self._row_scores[slots] = factors, scores
         self._residuals[slots] = scores * baseline.scales
-        self._bulk_scores[slots] = bulk_scores = compute_bulk_scores(scores)
-        if (is_disturbed := bulk_scores > OUTLIER_SCORE).any():
-            outlier_counts = (np.abs(scores[:, self.is_judged]) > OUTLIER_SCORE).sum(axis=1)
-            is_disturbed &= outlier_counts > count_tolerated_outliers(np.array(sensor_count))
-            self.disturbed_row = int(rows[is_disturbed].max(initial=self.disturbed_row))
 
     def _fit_model(self, window: Window, values: FloatArray, newest_row: int) -> None:
         end = max(int(window.rows.searchsorted(newest_row, "right")) - GUARD_ROWS, 0)
@@ -237,7 +240,9 @@ def _judge_sensors(
     onsets: IntArray,
     shared_onsets: IntArray,
     scores: FloatArray,
-) -> None:
+) -> int:
+    """Fill the last three arrays. Return how many sensors have an outlier in their newest rows."""
+    suspect_count = 0
     for sensor in range(len(scores)):
         onsets[sensor], shared_onsets[sensor], scores[sensor] = NO_ONSET, NO_ONSET, np.nan
         count = own_count = shared_count = 0
@@ -252,6 +257,7 @@ def _judge_sensors(
                 scores[sensor] = np.sqrt(square_sum / count)
             if score > OUTLIER_SCORE:
                 shared_count += 1
+                suspect_count += shared_count == 1 and count <= _SCORE_ROWS
                 if shared_count >= _SCORE_ROWS:
                     shared_onsets[sensor] = rows[index]
                 # A row in which many sensors are noisier than usual has a higher limit.
@@ -262,3 +268,4 @@ def _judge_sensors(
                         onsets[sensor] = rows[index]
             if count == _VERDICT_ROWS:
                 break
+    return suspect_count
