@@ -2,7 +2,8 @@
 
 Each case is one generated link of 300 sensors with 10% loss. A drift begins once its deviation
 from the clean series stays at five prediction standard deviations, and 0.2 at least. It is sudden
-if that takes a minute or less, which a stuck thermometer does not.
+if that takes a minute or less, which a stuck thermometer does not. If the whole link drifts,
+its one link alarm reports every sensor.
 Run from the repository root: python -m benchmarks.drift
 """
 
@@ -71,9 +72,17 @@ def measure_case(case: str, duration: int, seed: int) -> tuple[Counter, np.ndarr
             directory / "final", ScenarioSettings(seed, radio=RADIO), scenario.sensors,
             scenario.start, series,
         )  # fmt: skip
-        reports = simulate_scenario(load_scenario(path), directory / "run")["drift_reports"]
+        summary = simulate_scenario(load_scenario(path), directory / "run")
         delivered = pq.read_table(
             directory / "run" / "delivered.parquet", filters=[("sensor_id", "in", list(drifts))]
+        )
+    reports = summary["drift_reports"]
+    link_alarms = [change["second"] for change in summary["link_changes"] if change["is_active"]]
+    counts["link alarms"], link_report = len(link_alarms), np.inf
+    if fraction == 1:
+        link_report, counts["sensor alarms"] = (
+            min(link_alarms, default=np.inf),
+            sum(report["is_drifting"] for report in reports),
         )
     first_reports = {report["sensor_id"]: report["second"] for report in reversed(reports)}
     counts["false"] = len(first_reports.keys() - drifts.keys())
@@ -81,7 +90,9 @@ def measure_case(case: str, duration: int, seed: int) -> tuple[Counter, np.ndarr
         is_deviating = median_filter(deviations, SUSTAINED_SECONDS) >= THRESHOLDS[sensor.kind]
         if is_deviating[:-DEADLINE_SECONDS].any():
             onset, drift = is_deviating.argmax(), drifts[sensor.sensor_id]
-            is_in_time = first_reports.get(sensor.sensor_id, np.inf) <= onset + DEADLINE_SECONDS
+            is_in_time = (
+                first_reports.get(sensor.sensor_id, link_report) <= onset + DEADLINE_SECONDS
+            )
             speed = "sudden" if onset - drift["start"] <= SUSTAINED_SECONDS else "gradual"
             counts[f"{speed}, {'in time' if is_in_time else 'missed'}"] += 1
     ages = delivered["delivered_at"].to_numpy() - delivered["timestamp"].to_numpy()

@@ -10,7 +10,7 @@ from rokstad.arrays import FloatArray
 from rokstad.drift.factors import MIN_GROUP_SIZE, OUTLIER_SCORE, count_tolerated_outliers
 from rokstad.drift.group import SETTLING_ROWS, Candidate, SensorGroup
 from rokstad.drift.intake import BlockIntake
-from rokstad.drift.reference import Reference
+from rokstad.drift.reference import RETURN_ROWS, Reference
 from rokstad.drift.state import Acceptance, Departure
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Record
@@ -108,12 +108,14 @@ class DriftMonitor:
             group.set_departures([each for each in departures if each.address in group.columns])
 
     def _evaluate_group(self, group: SensorGroup, newest_row: int, first_judged_row: int) -> None:
-        is_review_due = newest_row // _REVIEW_ROWS > group.newest_row // _REVIEW_ROWS
+        previous_row = group.newest_row
         for candidates in group.advance_rows(newest_row):
             if candidates and group.newest_row >= first_judged_row:
                 self._add_departures(group, candidates)
-        if is_review_due and self.departures:
-            self._review_departures(group)
+        if self.departures and newest_row // _REVIEW_ROWS > previous_row // _REVIEW_ROWS:
+            # A link-wide change has many references, so it is reviewed and rewritten less often.
+            is_due = newest_row // RETURN_ROWS > previous_row // RETURN_ROWS
+            self._review_departures(group, includes_link_wide=is_due)
 
     def _add_departures(self, group: SensorGroup, candidates: list[Candidate]) -> None:
         row_seconds = group.short.row_seconds
@@ -168,12 +170,12 @@ class DriftMonitor:
             )
         return candidate.levels is None and any(candidate.start < end for end in ends)
 
-    def _review_departures(self, group: SensorGroup) -> None:
+    def _review_departures(self, group: SensorGroup, *, includes_link_wide: bool) -> None:
         """End the departures that have returned, and drop those that the history has left."""
         second, reviewed = group.get_end(), []
         horizon = second - group.long.capacity * group.long.row_seconds
         for each in self.departures:
-            if each.address not in group.columns:
+            if each.address not in group.columns or (each.is_link_wide and not includes_link_wide):
                 reviewed.append(each)
             elif each.reference:
                 residuals = self._measure_departure(group, each)

@@ -59,6 +59,19 @@ class Window(NamedTuple):
     rows: IntArray
 
 
+class _Outage(NamedTuple):
+    """The last row with levels from before an outage, and the ratio of its noise to the usual."""
+
+    row: int
+    ratio: float
+
+    def compute_ratios(self, rows: IntArray) -> FloatArray:
+        """Return a column of the ratio in `rows`. It decays while the levels are replaced."""
+        distances = np.abs(rows[:, None] - self.row) / _LEVEL_PERIOD_ROWS
+        ratios: FloatArray = self.ratio * 0.5 ** np.minimum(distances, 64)
+        return ratios
+
+
 class SuddenDetector:
     """Compares each row with a model of older rows, as soon as a quarter of the row is known.
 
@@ -78,6 +91,7 @@ class SuddenDetector:
         # The number of the model's sensors that have lately had values.
         self._sensor_count = 0
         self._next_fit_row = self._next_level_row = -NO_ONSET
+        self._outage = _Outage(-NO_ONSET, 0.0)
         # By slot, as of the row's last evaluation. A residual is a score times the noise.
         self._factors = np.empty((capacity, 0))
         self._row_scores = np.full((capacity, len(steps)), np.nan, np.float32)
@@ -145,13 +159,20 @@ class SuddenDetector:
             min_count = max(MIN_GROUP_SIZE, sensor_count // 4, redundant_count)
         is_usable = np.isfinite(deviations).sum(axis=1) >= min_count
         slots, rows = slots[is_usable], rows[is_usable]
-        scales = baseline.compute_scales(rows)
+        aged_scales = baseline.compute_scales(rows)
+        scales = np.maximum(aged_scales, baseline.scales * self._outage.compute_ratios(rows))
         factors, scores, _ = estimate_factors(deviations[is_usable], baseline.loadings, scales)
         self._bulk_scores[slots] = compute_bulk_scores(scores)
-        if (is_stale := scales > _STALE_SCALE_RATIO * baseline.scales).any():
+        is_present = ~np.isnan(scores)
+        is_stale = is_present & (aged_scales > _STALE_SCALE_RATIO * baseline.scales)
+        for index in np.flatnonzero(2 * is_stale.sum(axis=1) > is_present.sum(axis=1)).tolist():
             # What most sensors have moved during an outage is not a change of the link.
-            scores = np.where(is_stale, scores / self._compute_inflations(slots), scores)
-            self._bulk_scores[slots] = compute_bulk_scores(scores)
+            inflation = self._compute_inflations(slots)[index, 0]
+            scores[index] /= inflation
+            self._bulk_scores[slots[index]] /= inflation
+            if rows[index] >= self._outage.row:
+                ratio = np.median((scales[index] / baseline.scales)[is_stale[index]])
+                self._outage = _Outage(int(rows[index]), float(inflation * ratio))
         self._factors[slots], self._row_scores[slots] = factors, scores
         self._residuals[slots] = scores * baseline.scales
 

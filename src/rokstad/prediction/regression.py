@@ -147,7 +147,10 @@ class Regression:
         residuals = self._filter @ design
         weights = compute_row_weights(residuals)
         growth = self._gram[0, 0] / self.row_count * len(weights) / weights.sum()
-        has_failed = growth > _TOLERATED_GROWTH or _measure_misfit(design, residuals, weights) > _TOLERATED_MISFIT
+        has_failed = (
+            growth > _TOLERATED_GROWTH
+            or _measure_misfit(design, residuals, weights) > _TOLERATED_MISFIT
+        )
         self._failure_count = self._failure_count + 1 if has_failed else 0
         decay = math.exp(-len(weights) / _MEMORY_ROWS)
         self._gram *= decay
