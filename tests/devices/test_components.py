@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from rokstad.cli.devices import provision_link
 from rokstad.devices import datagram
 from rokstad.devices.datagram import (
     Subscription,
@@ -92,6 +93,42 @@ def test_subscribers_get_the_time_and_beacons_until_they_expire():
     assert radio.subscriber_count == 0
 
 
+def test_the_gateway_refuses_beacons_beyond_its_duty_cycle_also_across_a_clock_step():
+    radio = UdpRadio(RadioBudget(100, downlink_duty_cycle=0.01), KEY, now_us=0)
+
+    def count_beacons(seconds):
+        radio.counters.clear()
+        for second in seconds:
+            radio.drain_arrivals(second)
+            radio.address_beacon(Packet(second * 10**6, bytes(50)), now_us=second * 10**6)
+        return radio.counters["beacons"]
+
+    assert count_beacons(range(3000)) == 72
+    radio.restart_time(90_000 * 10**6)
+    assert count_beacons(range(90_000, 90_600)) == 0
+    assert count_beacons(range(90_600, 91_000)) == 72
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"radio_profile": "lora"}, "must be fsk or ideal, got 'lora'"),
+        ({"guard_ms": math.nan}, "guard_ms must be in"),
+        ({"bytes_per_second": 20}, "bytes_per_second must be at least"),
+    ],
+)
+def test_provision_refuses_an_impossible_radio(tmp_path, options, message):
+    with pytest.raises(InvalidInputError, match=message):
+        provision_link(tmp_path, "l", tmp_path, **options)
+
+
+@pytest.mark.parametrize("file_type", [GatewayFile, SensorFile])
+def test_a_version_1_file_names_the_upgrade_step(tmp_path, file_type):
+    (tmp_path / "old.toml").write_text('format_version = 1\nlink = "l"\n')
+    with pytest.raises(InvalidInputError, match="run `rokstad provision` again"):
+        read_device_file(tmp_path / "old.toml", file_type)
+
+
 def test_each_line_is_one_sample(tmp_path):
     (tmp_path / "input").write_bytes(b"\xef\xbb\xbf1.5\r\n\nERR\xff\nNAN\n-2e3")
     with (tmp_path / "input").open() as file:
@@ -116,7 +153,7 @@ def test_device_files_are_private_and_hold_one_sensor(tmp_path):
     config = LinkConfig("l", tuple(sensors), bytes(32))
     paths = write_device_files(config, tmp_path)
     for (name, path), provisioning in zip(paths.items(), provision_sensors(config), strict=True):
-        assert read_device_file(path, SensorFile) == SensorFile(1, name, "l", provisioning)
+        assert read_device_file(path, SensorFile) == SensorFile(2, name, "l", provisioning)
         assert (path.parent, path.stat().st_mode & 0o777) == (tmp_path, 0o600)
     with pytest.raises(InvalidInputError, match="not a gateway file"):
         read_device_file(paths["../a"], GatewayFile)

@@ -7,11 +7,16 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from rokstad.cli.options import ClusterOption
 from rokstad.cli.output import format_cell
 from rokstad.errors import InvalidInputError
+from rokstad.protocol.link import RadioBudget
+from rokstad.protocol.radio_limits import validate_budget
+from rokstad.protocol.radio_profiles import DEFAULT_RADIO_PROFILE, RADIO_PROFILES
 
+# The UDP address of a gateway unless another is given.
 DEFAULT_GATEWAY_ADDRESS = "127.0.0.1:8399"
 
 
@@ -19,8 +24,22 @@ def provision_link(
     cluster: ClusterOption,
     link: Annotated[str, typer.Option(metavar="ID", help="A link of the running cluster.")],
     output: Annotated[Path, typer.Option(metavar="DIR", file_okay=False)],
-    bytes_per_second: Annotated[int, typer.Option(help="The radio's budget.")] = 250,
-    packet_overhead_bytes: Annotated[int, typer.Option(help="The radio's own framing.")] = 0,
+    radio_profile: Annotated[
+        str, typer.Option(metavar="NAME", help="fsk or ideal. The options below override it.")
+    ] = DEFAULT_RADIO_PROFILE,
+    bytes_per_second: Annotated[int | None, typer.Option(help="The radio's budget.")] = None,
+    packet_overhead_bytes: Annotated[int | None, typer.Option(help="Its own framing.")] = None,
+    guard_ms: Annotated[float | None, typer.Option(help="The gap between two packets.")] = None,
+    sensor_delay_ms: Annotated[
+        float | None, typer.Option(help="A sensor's time from a sample or beacon to a packet.")
+    ] = None,
+    timestamp_jitter_ms: Annotated[
+        float | None, typer.Option(help="The largest error of an arrival time, either way.")
+    ] = None,
+    max_packet_bytes: Annotated[int | None, typer.Option(help="The longest packet.")] = None,
+    downlink_duty_cycle: Annotated[
+        float | None, typer.Option(help="The share of any hour in which the gateway may transmit.")
+    ] = None,
 ) -> None:
     """Write the settings and keys of a link's gateway and of each of its sensors."""
     from rokstad.cluster.configuration import Configuration
@@ -29,15 +48,21 @@ def provision_link(
     from rokstad.server.admin.session import ClusterSession
     from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
     from rokstad.server.transport import PeerKind
-    from rokstad.simulation.scenario import parse_radio_options
 
     async def fetch_configuration() -> Configuration:
         async with aclosing(ClusterSession(cluster, PeerKind.ADMIN)) as session:
             return await session.fetch_configuration()
 
-    budget = parse_radio_options(
-        bytes_per_second=bytes_per_second, packet_overhead_bytes=packet_overhead_bytes
-    ).budget
+    budget = _build_budget(
+        radio_profile,
+        bytes_per_second=bytes_per_second,
+        packet_overhead_bytes=packet_overhead_bytes,
+        guard_ms=guard_ms,
+        sensor_delay_ms=sensor_delay_ms,
+        timestamp_jitter_ms=timestamp_jitter_ms,
+        max_packet_bytes=max_packet_bytes,
+        downlink_duty_cycle=downlink_duty_cycle,
+    )
     radio_key = read_radio_key(cluster / SENSOR_DIRECTORY)
     configuration = run_until_signal(fetch_configuration())
     if link not in configuration.links:
@@ -93,12 +118,22 @@ def start_sensor(
     configure_logging(sensor_id=settings.sensor_id)
     samples = SampleInput(sys.stdin.fileno(), keeps_latest=latest)
     description = f"{settings.sensor_id} ({settings.link}, address {settings.provisioning.address})"
-    installation = Installation(description, settings.sensor_id)
+    installation = Installation(description, settings.sensor_id, settings.provisioning.error_bound)
     flash_path = flash or file.with_suffix(".flash")
     with open_flash(
         flash_path, installation, random.SystemRandom(), may_reassign=reassign_flash
     ) as opened_flash:
         drive_sensor(settings.provisioning, opened_flash, samples, address)
+
+
+def _build_budget(profile: str, **options: float | None) -> RadioBudget:
+    if profile not in RADIO_PROFILES:
+        names = " or ".join(RADIO_PROFILES)
+        raise InvalidInputError(f"--radio-profile must be {names}, got {profile!r}")
+    overrides = {name: value for name, value in options.items() if value is not None}
+    budget = replace(RADIO_PROFILES[profile], **overrides)
+    validate_budget(budget)
+    return budget
 
 
 def _parse_address(option: str, text: str) -> tuple[str, int]:

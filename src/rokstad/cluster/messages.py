@@ -7,11 +7,10 @@ import msgspec
 from rokstad.cluster.epochs import EPOCH_FIELD_LIMIT
 from rokstad.cluster.replica_set import ReplicaSet
 from rokstad.protocol.link import (
-    MAX_BYTES_PER_SECOND,
-    MIN_PAYLOAD_BYTES_PER_SECOND,
     Packet,
     RadioBudget,
 )
+from rokstad.protocol.radio_limits import validate_budget
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, Revision
 from rokstad.storage.batches import PackedRecord
@@ -204,11 +203,7 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
 
     def __post_init__(self) -> None:
         _GatewayRequest.__post_init__(self)
-        rate, overhead = self.budget.bytes_per_second, self.budget.packet_overhead_bytes
-        if overhead < 0 or not (
-            overhead + MIN_PAYLOAD_BYTES_PER_SECOND <= rate <= MAX_BYTES_PER_SECOND
-        ):
-            raise ValueError(f"budget is out of range: {self.budget}")
+        validate_budget(self.budget)
 
 
 class TickReply(_Message, frozen=True, tag=19):

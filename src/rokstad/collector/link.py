@@ -176,6 +176,10 @@ class LinkCollector:
         """Return each sensor's state, by address."""
         return [self._get_sensor_status(address) for address in range(len(self._series))]
 
+    def list_duplicate_addresses(self) -> list[int]:
+        """Return the addresses whose status has `has_duplicate_device`."""
+        return list(filter(self._rivals.has_duplicate, range(len(self._series))))
+
     def _get_sensor_status(self, address: int) -> SensorStatus:
         entry, known = self.rate_controller.table.entries[address], self._series[address].known
         mode: Literal["syndrome", "self_contained", "polled", "unknown"] = "polled"

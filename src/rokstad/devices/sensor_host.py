@@ -26,6 +26,7 @@ from rokstad.protocol.schedule import Airtime
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
 from rokstad.sensor.provisioning import Provisioning
+from rokstad.sensor.settings import Admission
 
 # The limit of the beacons that wait for their time on air. The oldest is dropped first.
 _MAX_PENDING_BEACONS = 64
@@ -66,6 +67,11 @@ class SensorHost:
         # The delay after a monotonic second that puts a sample on a whole second of link time.
         self._phase_us = 0
         self._has_input = True
+
+    @property
+    def is_displaced(self) -> bool:
+        """Whether the collector stores another device's readings for this address."""
+        return self._sensor.settings.admission is Admission.DISPLACED
 
     @property
     def is_finished(self) -> bool:

@@ -50,13 +50,15 @@ def drive_sensor(
                 with suppress(OSError):
                     data = udp_socket.recv(MAX_DATAGRAM_BYTES)
                     host.receive_datagram(data, now_us=read_monotonic_us())
-            was_synchronized = host.is_synchronized
+            was_synchronized, was_displaced = host.is_synchronized, host.is_displaced
             for create_datagrams in (host.advance_time, host.poll_subscription):
                 for data in create_datagrams(read_monotonic_us()):
                     with suppress(OSError):
                         udp_socket.sendto(data, address)
             if host.is_synchronized != was_synchronized:
                 _log_synchronization(host)
+            if host.is_displaced and not was_displaced:
+                _logger.warning("another device has this address; these samples are not collected")
     _logger.info("input ended and every reading is acknowledged")
 
 

@@ -12,6 +12,7 @@ from rokstad.devices.datagram import (
     decode_datagram,
     encode_datagram,
 )
+from rokstad.devices.duty_cycle import DutyCycle
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.link import MICROSECONDS, Packet, RadioBudget
 from rokstad.protocol.schedule import Airtime
@@ -35,6 +36,7 @@ class UdpRadio:
         self.second = now_us // MICROSECONDS
         self._budget, self._airtime = budget, Airtime(budget)
         self._key = datagram_key
+        self._duty_cycle = DutyCycle(budget.downlink_duty_cycle)
         self._expiry_seconds: dict[SocketAddress, int] = {}
         self._packets: set[Packet] = set()
         self._charged_bytes: Counter[int] = Counter()
@@ -46,6 +48,7 @@ class UdpRadio:
 
     def restart_time(self, now_us: int) -> None:
         """Drop the waiting packets, because link time has stepped to `now_us`."""
+        self._duty_cycle.shift_time(now_us - self.second * MICROSECONDS)
         self.second = now_us // MICROSECONDS
         self._packets.clear()
         self._charged_bytes.clear()
@@ -87,9 +90,13 @@ class UdpRadio:
         ]
 
     def address_beacon(self, beacon: Packet, *, now_us: int) -> list[tuple[bytes, SocketAddress]]:
-        """Return the datagrams that carry `beacon`, or none if its time has passed."""
+        """Return the datagrams that carry `beacon`, unless it is late or beyond the duty cycle."""
         if beacon.time_us < now_us:
             self.counters["late_beacons"] += 1
+            return []
+        duration_us = self._airtime.get_duration(len(beacon.payload))
+        if not self._duty_cycle.reserve_airtime(beacon.time_us, duration_us):
+            self.counters["over_duty_cycle_beacons"] += 1
             return []
         self.counters["beacons"] += 1
         data = encode_datagram(Downlink(beacon.time_us, beacon.payload), self._key)

@@ -15,6 +15,7 @@ from rokstad.server.context import NodeContext, Service
 from rokstad.server.dashboard.routes import create_lookup_router, create_page_router
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift.service import DriftService
+from rokstad.server.duplicate_devices import DuplicateDevices
 from rokstad.server.health import HealthReporter
 from rokstad.server.installations import InstallationService
 from rokstad.server.key_service import KeyService
@@ -28,6 +29,7 @@ def create_monitoring(
     """Return the services for the node to run, and the routers for its API."""
     alarms = AlarmService(context, collection, delivery)
     alarms.add_condition_source("clock_disagreement", ClockVoter(context).get_findings)
+    alarms.add_condition_source("duplicate_device", DuplicateDevices(context).get_findings)
     mqtt = MqttService(context, collection, delivery)
     drift = DriftService(context, collection, delivery, alarms)
     keys = KeyService(context)
