@@ -20,7 +20,7 @@ from rokstad.protocol.schedule import BlockGrid
 # A sensor can save up the airtime of this many block lengths.
 _BURST_BLOCKS = 2
 # Sensors off the frontier together earn this much of each second, or one equal share each.
-_DEMOTED_US = 100_000
+_DEMOTED_US = 50_000
 # An undecoded syndrome holds the frontier within its model's window for this many seconds.
 _WINDOW_HOLD_SECONDS = 20
 
@@ -243,7 +243,7 @@ class BlockDemand:
         source, rate_us = self._sources[address], tuning.MAX_AIRTIME_SHARES * self._share_us
         limit_us = _BURST_BLOCKS * self._grid.block_length * rate_us
         if address in self._demoted:
-            rate_us = min(rate_us, max(self._share_us, _DEMOTED_US / len(self._demoted)))
+            rate_us = max(self._share_us, _DEMOTED_US / len(self._demoted))
         balance_us = max(source.balance_us, -2 * limit_us)
         source.balance_us = min(balance_us + (second - source.balance_second) * rate_us, limit_us)
         source.balance_second = second

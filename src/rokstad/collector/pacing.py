@@ -1,9 +1,11 @@
 """How often beacons are sent, in how many copies, and for how long a frame."""
 
+import math
+
 from rokstad.collector import tuning
 from rokstad.collector.events import BlockId
 from rokstad.collector.frames import get_max_beacon_size
-from rokstad.protocol.beacon import MAX_COPY_COUNT, SYNC_BEACON_BYTES, Beacon
+from rokstad.protocol.beacon import EMPTY_BEACON_BYTES, MAX_COPY_COUNT, SYNC_BEACON_BYTES, Beacon
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.schedule import (
     BEACON_PERIOD_SECONDS,
@@ -24,8 +26,6 @@ _DUTY_BURST_SHARE = 0.1
 _FRAME_GAIN = 0.25
 # The price of reserved airtime while no frame overflows.
 _MIN_AIRTIME_PRICE = 0.1
-# Each copy of a beacon has room for at least this many bytes after the time and the session.
-_MIN_BEACON_BYTES = 12
 
 
 class Pacer:
@@ -40,8 +40,8 @@ class Pacer:
         self._late_share = tuning.LATE_SHARE / 2
         self._late_gain = 1 / max(_LATENESS_BLOCKS * sensor_count, 100)
         self._overflow_count, self._overflow_second, self.lag_seconds = 0, second, 0
-        # The airtime of a recent beacon's copy, and of the packets that it granted.
-        self._beacon_us, self._granted_us = 1.0, 1.0
+        # Per recent grant: the bytes of its beacon, and the airtime of its answer.
+        self._grant_size, self._grant_us = 3.0, float(airtime.get_cell(SYNC_BEACON_BYTES))
         self._duty_us = airtime.budget.downlink_duty_cycle * MICROSECONDS
         self._duty_credit_us = _DUTY_BURST_SHARE * _DUTY_CYCLE_SECONDS * self._duty_us / 2
 
@@ -86,15 +86,26 @@ class Pacer:
         min_seconds = BEACON_PERIOD_SECONDS * (2 if is_unhurried else 1)
         return max(min(_round_to_period(self.lag_seconds / 2), self.max_frame_seconds), min_seconds)
 
-    def choose_copy_count(self, plan: SlotPlan, second: int, loss: float, *, is_sync: bool) -> int:
+    def choose_copy_count(
+        self, plan: SlotPlan, seconds: range, grant_count: int, loss: float, *, is_sync: bool
+    ) -> int:
         """Return the number of copies that minimizes the airtime per answered grant."""
-        min_size = _MIN_BEACON_BYTES + is_sync * (SYNC_BEACON_BYTES - _MIN_BEACON_BYTES // 2)
-        share = tuning.COPY_PRICE * self._beacon_us / self._granted_us
-        counts = range(1, MAX_COPY_COUNT + 1)
-        return min(
-            (n for n in counts if n == 1 or get_max_beacon_size(plan, second, n) >= min_size),
-            key=lambda count: (1 + count * share) / (1 - loss**count),
-        )
+        header_size = SYNC_BEACON_BYTES - 2 if is_sync else EMPTY_BEACON_BYTES
+        frame_count = len(seconds) * plan.get_free_airtime()[0] / self._grant_us
+        target_count = max(min(grant_count, frame_count), 0.5)
+
+        def estimate_airtime(copy_count: int) -> float:
+            spare_size = get_max_beacon_size(plan, seconds.start, copy_count) - header_size
+            count = min(target_count, spare_size / self._grant_size)
+            if count < min(target_count, 1):
+                return math.inf
+            size = round(header_size + count * self._grant_size)
+            overhead_us = tuning.COPY_PRICE * copy_count * self._airtime.get_cell(size)
+            # A full beacon ends its frame early, within a beacon period.
+            overhead_us += (count < target_count) * BEACON_PERIOD_SECONDS * MICROSECONDS / 2
+            return (self._grant_us + overhead_us / count) / (1 - loss**copy_count)
+
+        return min(range(1, MAX_COPY_COUNT + 1), key=estimate_airtime)
 
     def record_block(self, block: BlockId, second: int) -> None:
         """Note a decoded block. A reading of exactly `max_age` is late once it is replicated."""
@@ -115,8 +126,11 @@ class Pacer:
         duration_us = beacon.copy_count * self._airtime.get_duration(size)
         self._duty_credit_us = self._get_duty_credit(beacon.second) - duration_us
         self.beacon_second = beacon.second
-        self._beacon_us += _FRAME_GAIN * (self._airtime.get_cell(size) - self._beacon_us)
-        self._granted_us += _FRAME_GAIN * (granted_us + 1 - self._granted_us)
+        if (count := len(beacon.grants)) > 1 and not (beacon.is_sync or beacon.roll_call):
+            self._grant_size += _FRAME_GAIN * (
+                (size - EMPTY_BEACON_BYTES) / count - self._grant_size
+            )
+            self._grant_us += _FRAME_GAIN * (granted_us / count - self._grant_us)
 
     def _get_duty_credit(self, second: int) -> float:
         """A token bucket. Its depth and its rate together stay within any hour's allowance."""

@@ -53,6 +53,7 @@ class BlockPlacer:
     def add_blocks(self, heap: list[Candidate]) -> list[BlockId]:
         """Grant blocks by priority and end. Return those that did not fit."""
         heapq.heapify(heap)
+        queued = {each.block for each in heap}
         second, unplaced = self.context.second, []
         horizon = second + self.builder.second_count
         while heap:
@@ -66,7 +67,8 @@ class BlockPlacer:
                     return unplaced + [each.block for each in heap]
                 continue
             following = self.demand.find_next_block(block.address, block.end, second - 1, horizon)
-            if following and self.needs_grant(following):
+            if following and following not in queued and self.needs_grant(following):
+                queued.add(following)
                 heapq.heappush(heap, Candidate(priority, following))
         return unplaced
 

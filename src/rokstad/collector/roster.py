@@ -107,6 +107,10 @@ class Roster:
         is_known = self._members[address].answer_count > 0
         return is_known and since > self._audible_since and not self.is_empty
 
+    def is_silent_since(self, second: int) -> bool:
+        """Return whether the current run of empty slots began before `second`."""
+        return self._unanswered_count > 0 and self._unanswered_since <= second
+
     def needs_sync(self, address: int) -> bool:
         """Return whether the sensor may lack the time or the session."""
         member = self._members[address]

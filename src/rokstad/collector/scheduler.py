@@ -20,9 +20,9 @@ from rokstad.collector.grants import FrameContext
 from rokstad.collector.pacing import Pacer
 from rokstad.collector.placement import MODEL_KINDS, BlockPlacer, GrantSizer
 from rokstad.collector.roster import Roster
-from rokstad.collector.slot_levels import LoadEstimator
+from rokstad.collector.slot_levels import LoadEstimator, has_room_for_beacons
 from rokstad.protocol import reports
-from rokstad.protocol.beacon import Beacon
+from rokstad.protocol.beacon import SYNC_BEACON_BYTES, Beacon
 from rokstad.protocol.grants import (
     MAX_SPAN,
     NO_LIMITS,
@@ -156,7 +156,7 @@ class Scheduler:
         self._has_coding = [False] * len(series)
         # By second: the granted slots, and how many copies their beacon had.
         self._granted: dict[int, list[tuple[Slot, int]]] = defaultdict(list)
-        self._sync_second = second
+        self._sync_second, self._answered_us = second, 0
         self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
         # By address: consecutive packets with a wrong tag, and when grants resume.
         self._wrong_tags: dict[int, tuple[int, int]] = {}
@@ -189,7 +189,9 @@ class Scheduler:
     def list_slots(self, second: int) -> list[tuple[Slot, int]]:
         """Return the slots of the finished `second`, and the copies of each one's beacon."""
         self._second, plan = second + 1, self._get_plan(second)
-        slots = self._granted.pop(second, [])
+        if self._pacer.lag_seconds > BEACON_PERIOD_SECONDS and self.state is State.POLLED:
+            self._load.record_backlog_second(self._answered_us)
+        slots, self._answered_us = self._granted.pop(second, []), 0
         addresses = self._grid.get_addresses(second + 1)
         search_second = second + 1 + self._pacer.get_search_delay()
         for rank, address in enumerate(addresses if plan.level else ()):
@@ -209,6 +211,7 @@ class Scheduler:
         """Note whether `slot` had a packet. Return it, unless the receiver can ignore it."""
         address, is_granted = slot.address, slot.beacon_second is not None
         is_due = is_granted or (self._is_active(address) and self._has_rate(address))
+        self._answered_us += is_answered * self._airtime.get_cell(slot.size)
         if slot.beacon_second == self._pacer.beacon_second and (slot.grant or is_answered):
             miss_probability = self.roster.get_miss_probability(copy_count)
             self._unanswered_probability *= (
@@ -260,6 +263,7 @@ class Scheduler:
         """Return whether a frame can start in the second after `second`."""
         # If nobody answers, a burst has hidden the beacon, and the rest of its frame is free.
         is_unheard = self._unanswered_probability < tuning.ABSENCE_PROBABILITY
+        is_unheard &= self.roster.is_silent_since(self._pacer.beacon_second)
         is_free = second + 1 >= self._frame_end or (is_unheard and self.state is State.POLLED)
         return is_free and (second + 1) % BEACON_PERIOD_SECONDS == 0
 
@@ -271,9 +275,14 @@ class Scheduler:
         self._cancel_slots(second)
         self._update_state()
         level = self._level if self.state is State.SLOTTED else 0
-        if (level, self._has_alerts) != (self.plan.level, self.plan.has_alerts):
-            self._previous_plan, self._plan_second, self._stale_share = self.plan, second, 1.0
-            self.plan = self._create_plan(level, self._has_alerts)
+        is_changed = (level, self._has_alerts) != (self.plan.level, self.plan.has_alerts)
+        plan = self._create_plan(level, self._has_alerts) if is_changed else self.plan
+        plans = plan, self._get_widest_plan(second)
+        if any(get_max_beacon_size(each, second, 1) < SYNC_BEACON_BYTES for each in plans):
+            return None
+        if is_changed:
+            self._previous_plan, self.plan = self.plan, plan
+            self._plan_second, self._stale_share = second, 1.0
         is_due = self._sync_count > 0 or self._stale_share > _MAX_STALE_SHARE
         if self.state in (State.SILENT, State.ROLL_CALL):
             frame = self._plan_roll_call(second, is_due)
@@ -317,13 +326,15 @@ class Scheduler:
         is_active: BoolArray = np.array([self._is_active(address) for address in addresses])
         # A new owner keeps the level until it knows what the blocks take.
         is_inherited = self.state is State.SLOTTED and not self._load.has_estimate
+        plan = self._create_plan(self.plan.level, self._has_alerts)
+        if not has_room_for_beacons(self._create_plan(self._level, self._has_alerts)):
+            self._level = 0
         if is_inherited or not is_active.any():
             return
         has_rate = np.array([self._has_rate(address) for address in addresses])
-        self._level = self._load.choose_level(self.plan, is_active, has_rate, self.roster.loss)
+        self._level = self._load.choose_level(plan, is_active, has_rate, self.roster.loss)
         self.are_slots_useful = not self._pacer.is_overflowing and bool(
-            self._level
-            or self._load.choose_level(self.plan, is_active, is_active, self.roster.loss)
+            self._level or self._load.choose_level(plan, is_active, is_active, self.roster.loss)
         )
 
     # Events
@@ -345,11 +356,7 @@ class Scheduler:
 
     def _record_size(self, event: events.SizeEstimated) -> None:
         self._load.record_size(event.address, event.get_packet_size(1))
-        span = MAX_SPAN
-        max_size = self._airtime.get_capacity(int(MICROSECONDS / tuning.MIN_PACKETS_PER_SECOND))
-        while span > 1 and event.get_packet_size(span) > max_size:
-            span //= 2
-        self._demand.set_max_span(event.address, span)
+        self._demand.set_max_span(event.address, self._load.choose_span(event))
 
     def _record_presence(self, event: events.PresenceReceived) -> None:
         slot, address = event.slot, event.slot.address
@@ -393,7 +400,7 @@ class Scheduler:
         if is_silent and not is_due and second - self._pacer.beacon_second < interval:
             return None
         calls = self.roster.list_absent() if is_silent else self.roster.list_uncalled()
-        builder = self._start_frame(second, self._pacer.max_frame_seconds, is_sync=True)
+        builder = self._start_frame(second, self._pacer.max_frame_seconds, len(calls), is_sync=True)
         builder.add_roll_call(self._filter_callable(calls), 0.9)
         return builder.finish_frame()[0]
 
@@ -429,7 +436,7 @@ class Scheduler:
         addressed += [each.block.address for each in candidates]
         second_count = pacer.choose_frame_seconds(has_slots=self.plan.level > 0)
         builder = self._start_frame(
-            second, second_count, is_sync=any(map(roster.needs_sync, addressed))
+            second, second_count, len(addressed), is_sync=any(map(roster.needs_sync, addressed))
         )
         is_waiting = bool(self._demand.sampled_until)
         control.add_announcements(builder, excluded, pacer.get_acknowledgement_period(is_waiting))
@@ -457,17 +464,27 @@ class Scheduler:
         pacer.record_frame(self._second, max(lags, default=(0,))[0], frontier_lag)
         return frame
 
-    def _start_frame(self, second: int, second_count: int, *, is_sync: bool) -> FrameBuilder:
-        # Where a sync beacon has room for nothing else, it alternates with an ordinary one.
+    def _get_widest_plan(self, second: int) -> SlotPlan:
+        """A beacon must also end before the slots of the sensors that have missed a change."""
+        plans = [self.plan] + [self._previous_plan] * (self._stale_share > _MAX_STALE_SHARE)
+        return min(plans, key=lambda each: each.get_grants_end(second))
+
+    def _start_frame(
+        self, second: int, second_count: int, grant_count: int, *, is_sync: bool
+    ) -> FrameBuilder:
+        """Start a frame for which about `grant_count` grants are waiting."""
         is_sync |= second - self._sync_second >= _SYNC_PERIOD_BLOCKS * self._grid.block_length
+        # Where a sync beacon has room for nothing else, it alternates with an ordinary one.
         is_sync = (is_sync and not self._was_sync_full) or self._sync_count > 0
-        # A beacon must end before the slots of the sensors that have missed a change.
-        plan = widest = self.plan
         if self._stale_share > _MAX_STALE_SHARE or self._sync_count > 1:
-            widest = min(plan, self._previous_plan, key=lambda each: each.get_grants_end(second))
             second_count = BEACON_PERIOD_SECONDS
+        plan, widest = self.plan, self._get_widest_plan(second)
         copy_count = self._pacer.choose_copy_count(
-            widest, second, self.roster.loss, is_sync=is_sync
+            widest,
+            range(second, second + second_count),
+            grant_count,
+            self.roster.loss,
+            is_sync=is_sync,
         )
         beacon = Beacon(second, self.session, is_sync, plan.level, plan.has_alerts, copy_count)
         max_size = get_max_beacon_size(widest, second, copy_count)
@@ -527,11 +544,14 @@ class Scheduler:
                 self._control.close_report(address, GrantKind.NEWEST_REPORT)
             elif self._is_active(address) and self._control.is_bound(address):
                 stale.append(address)
-        if stale and self._load.has_room_for_newest(
-            self.roster.present_count, len(addresses) / interval, self.roster.loss
-        ):
-            for address in sorted(stale, key=lambda each: self._grid.positions[each]):
+        has_room = self._load.has_room_for_newest(
+            self.roster.present_count, len(addresses) / interval
+        )
+        for address in sorted(stale, key=lambda each: self._grid.positions[each]):
+            if has_room:
                 self._control.request_report(address, GrantKind.NEWEST_REPORT, self._second)
+            else:
+                self._control.close_report(address, GrantKind.NEWEST_REPORT)
 
     def _list_calls(self, second: int) -> tuple[list[int], bool]:
         """Return the absent and the stopped sensors to call, and whether one is overdue."""

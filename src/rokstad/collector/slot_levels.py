@@ -6,7 +6,9 @@ import numpy as np
 
 from rokstad.arrays import BoolArray
 from rokstad.collector import tuning
-from rokstad.protocol.beacon import SYNC_BEACON_BYTES
+from rokstad.collector.events import SizeEstimated
+from rokstad.protocol.beacon import EMPTY_BEACON_BYTES, SYNC_BEACON_BYTES
+from rokstad.protocol.grants import MAX_SPAN
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.schedule import (
     BEACON_PERIOD_SECONDS,
@@ -22,8 +24,6 @@ _INITIAL_BLOCK_BYTES = 8.0
 _MIN_WIDTH = 8
 # The bytes of a beacon that a retry's grant takes.
 _GRANT_BYTES = 3
-# The size of a beacon without grants.
-_EMPTY_BEACON_BYTES = 6
 # The size of a typical report of the newest reading, with its grant.
 _NEWEST_BYTES = 8
 # With more blocks than this that need a grant anyway, polling all of them is cheaper.
@@ -32,8 +32,16 @@ _MAX_GRANTED_SHARE = 0.5
 _HYSTERESIS = 1.2
 # The usual load is the mean over about this many blocks per sensor.
 _USUAL_BLOCKS = 40
-# The share of the airtime that frames can fill with packets.
-_USABLE_SHARE = 0.85
+# The share of the airtime that delivers packets, until a backlog has shown it.
+_INITIAL_EFFICIENCY = 0.75
+# The efficiency is averaged over about this many seconds of backlog.
+_EFFICIENCY_SECONDS = 100
+
+
+def has_room_for_beacons(plan: SlotPlan) -> bool:
+    """Return whether the slots of `plan` leave most seconds room for a sync beacon."""
+    beacon_us = plan.airtime.get_cell(SYNC_BEACON_BYTES) + plan.airtime.delay_us
+    return plan.get_free_airtime()[1] >= beacon_us
 
 
 class LoadEstimator:
@@ -42,6 +50,7 @@ class LoadEstimator:
     def __init__(self, grid: BlockGrid, airtime: Airtime) -> None:
         self._grid, self._airtime = grid, airtime
         self._sizes = np.full(len(grid.positions), _INITIAL_BLOCK_BYTES)
+        self._efficiency = _INITIAL_EFFICIENCY
         self._peaks = self._sizes.copy()
         self._usual_cell_us, self._block_count = 0.0, 0
 
@@ -56,16 +65,36 @@ class LoadEstimator:
         self._block_count = min(self._block_count + 1, _USUAL_BLOCKS * sensor_count)
         self._usual_cell_us += (cell_us - self._usual_cell_us) / self._block_count
 
+    def record_backlog_second(self, answered_us: int) -> None:
+        """Note the airtime of the answered slots in a second during which blocks were waiting."""
+        self._efficiency += (answered_us / MICROSECONDS - self._efficiency) / _EFFICIENCY_SECONDS
+
+    def choose_span(self, estimate: SizeEstimated) -> int:
+        """Return the span that takes the least airtime per block, with the rest of its second."""
+
+        def estimate_airtime(span: int) -> float:
+            size = math.ceil(estimate.get_packet_size(span))
+            cell_us = self._airtime.get_cell(size)
+            if size > self._airtime.max_size:
+                return math.inf
+            # Smaller packets fill about half of what equal ones would leave.
+            return (cell_us + MICROSECONDS / (MICROSECONDS // cell_us)) / span
+
+        return min((1, 2, MAX_SPAN), key=estimate_airtime)
+
     @property
     def has_estimate(self) -> bool:
         """Whether about one block per sensor has been observed."""
         return self._block_count >= len(self._sizes)
 
-    def has_room_for_newest(self, present_count: int, report_rate: float, loss: float) -> bool:
-        """Return whether `report_rate` newest readings per second fit beside the usual load."""
+    def has_room_for_newest(self, present_count: int, report_rate: float) -> bool:
+        """Return whether `report_rate` newest readings per second fit beside the usual load.
+
+        The backlog then still drains, since its long blocks take less than the usual ones.
+        """
         load_us = self._usual_cell_us * present_count / self._grid.block_length
         load_us += report_rate * self._airtime.get_cell(_NEWEST_BYTES)
-        return load_us <= _USABLE_SHARE * MICROSECONDS * (1 - loss)
+        return load_us <= self._efficiency * MICROSECONDS
 
     def choose_level(
         self, current: SlotPlan, is_active: BoolArray, has_rate: BoolArray, loss: float
@@ -88,15 +117,15 @@ class LoadEstimator:
     ) -> float:  # fmt: skip
         """Return the granted airtime per second, raised for its queueing delay."""
         airtime, length = self._airtime, self._grid.block_length
-        mean_free_us, min_free_us = plan.get_free_airtime()
-        beacon_us = airtime.get_cell(SYNC_BEACON_BYTES) + airtime.delay_us
-        if plan.width < _MIN_WIDTH or min_free_us < beacon_us:
+        if plan.width < _MIN_WIDTH or not has_room_for_beacons(plan):
             return math.inf
         sizes, peaks = self._sizes[is_active], self._peaks[is_active]
         # The probability that a block exceeds the width. Its tail is heavy, for gusts.
         ratios = peaks / (plan.width + 1)
         overflows = np.minimum(0.4 * ratios**24 + 0.1 * ratios**6, 1.0)
-        if np.where(has_rate, overflows, 1.0).mean() > tolerance * _MAX_GRANTED_SHARE:
+        # A block that exceeds every packet needs a further grant even if it is polled.
+        avoidable = overflows * (sizes < airtime.max_size)
+        if np.where(has_rate, avoidable, 1.0).mean() > tolerance * _MAX_GRANTED_SHARE:
             return math.inf
         byte_us = MICROSECONDS / airtime.budget.bytes_per_second
         grant_us = airtime.get_cell(_GRANT_BYTES)
@@ -104,8 +133,8 @@ class LoadEstimator:
         rest_us = grant_us + byte_us * (np.maximum(sizes - plan.width, 0) + _GRANT_BYTES)
         granted_us = np.where(has_rate, loss * whole_us + overflows * rest_us, whole_us)
         demand_us = float(granted_us.sum()) / length / (1 - loss) ** 2
-        demand_us += airtime.get_cell(_EMPTY_BEACON_BYTES) / BEACON_PERIOD_SECONDS
-        utilization = demand_us / mean_free_us
+        demand_us += airtime.get_cell(EMPTY_BEACON_BYTES) / BEACON_PERIOD_SECONDS
+        utilization = demand_us / plan.get_free_airtime()[0]
         if utilization > tolerance * tuning.MAX_RETRY_UTILIZATION:
             return math.inf
         return demand_us * (1 + 2 * utilization) / tolerance

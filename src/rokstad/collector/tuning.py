@@ -26,8 +26,6 @@ CALL_BACKOFF = 0.125
 SILENCE_SECONDS = 20
 # Newest readings are requested this many seconds before they are twice `max_age` old.
 NEWEST_LEAD_SECONDS = 22
-# Blocks are lengthened only while a second holds this many of their packets.
-MIN_PACKETS_PER_SECOND = 2.0
 
 # Receiver
 

@@ -18,6 +18,8 @@ from rokstad.protocol.schedule import Frame, Rotation
 MAC_BYTES = 4
 # The most times that one beacon is transmitted.
 MAX_COPY_COUNT = 6
+# The size of an ordinary beacon that carries nothing.
+EMPTY_BEACON_BYTES = 6
 # A sync beacon of this size has room for its header.
 SYNC_BEACON_BYTES = 20
 # The width of a slot level.

@@ -163,11 +163,11 @@ class SlotPlan:
         return self._get_slots_end(second) - slot_count * self.pitch_us
 
     def get_free_airtime(self) -> tuple[float, int]:
-        """Return the mean and the least microseconds of a second that no slot takes."""
+        """Return the microseconds that no slot takes: of a mean second, and of a median one."""
         slot_count = self._sensor_count / self._rotation.block_length
         mean_us = MICROSECONDS - slot_count * self.pitch_us - self._alert_us / self._alert_period
-        alert_us = self._alert_us if self.level or self._alert_period < 4 else 0
-        return mean_us, MICROSECONDS - math.ceil(slot_count) * self.pitch_us - alert_us
+        alert_us = self._alert_us * (self._alert_period == 1)
+        return mean_us, MICROSECONDS - round(slot_count) * self.pitch_us - alert_us
 
     def _get_slots_end(self, second: int) -> int:
         has_alert_slot = (second + 1) % self._alert_period == 0
