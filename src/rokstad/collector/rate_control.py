@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.codec.activity import measure_activity
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
@@ -17,7 +18,8 @@ from rokstad.collector.rate_review import RateReviewer
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.risk import RiskBudget
 from rokstad.collector.side_information import SideInformation
-from rokstad.protocol.grants import Grant, GrantKind
+from rokstad.collector.slow_sensors import ListSizer
+from rokstad.protocol.grants import Grant, GrantKind, get_min_size
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.rates import Mode, Rate
 from rokstad.protocol.records import RateRecord
@@ -55,6 +57,7 @@ class RateController:
         is_inherited = [entry.active.coding is not None for entry in table.entries]
         self._reviewer = RateReviewer(risk, self._costs, prices, is_inherited)
         self._planner = GrantPlanner(self._costs, side_information, risk, prices)
+        self._list_sizer = ListSizer(config.sensors)
         self._unverified_counts = [0] * len(series)
         self._block_counts = [0] * len(series)
         self._learned_ends = [second - (1 << 40)] * len(series)
@@ -110,12 +113,11 @@ class RateController:
                 continue
             elif not is_installed and entry.active.coding:
                 self._publish_record(self.table.propose_rate(address, None))
-            elif (
-                are_slots_useful
-                and is_installed
-                and self._learned_ends[address] >= end - 2 * length
-            ):
-                self._review_rate(BlockId(end, address, end - length))
+            elif is_installed and self._block_counts[address]:
+                # A rate that needs no forecast can be chosen however far behind the sensor is.
+                is_current = are_slots_useful and self._learned_ends[address] >= end - 2 * length
+                if is_current or not self._side_information.has_model(address):
+                    self._review_rate(BlockId(end, address, end - length))
 
     def allows_long_blocks(self, address: int) -> bool:
         """Long blocks would delay the complete seconds from which a young model learns."""
@@ -135,7 +137,10 @@ class RateController:
         # The search cannot find the markers that precede a series.
         is_searchable = is_bound and not self._costs[block.address].has_raw_symbols
         if is_searchable and start is not None and start <= block.start:
-            return self._planner.plan_grant(block, progress, context)
+            grant = self._planner.plan_grant(block, progress, context)
+            length, tag_bits = block.end - block.start, grant.terms.tag_bits
+            size = self._list_sizer.get_max_size(block.address, length, tag_bits)
+            return replace(grant, size=max(size, get_min_size(grant.terms))) if size else grant
         # A series whose start is unknown has probably begun with this collector.
         first = max(block.start, self._first_second if start is None else start)
         kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION

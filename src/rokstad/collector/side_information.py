@@ -13,6 +13,10 @@ class SideInformation:
         self._link, self._neighbourhood = config.link, neighbourhood
         self._is_slow = [sensor.interval_seconds > 1 for sensor in config.sensors]
 
+    def has_model(self, address: int) -> bool:
+        """Return whether the sensor's blocks can ever be predicted."""
+        return self._neighbourhood is not None and not self._is_slow[address]
+
     def find_group(self, block: BlockId) -> tuple[Group | None, int]:
         """Return the group that can model `block`, and the sensor's index in it."""
         if self._neighbourhood is None or self._is_slow[block.address]:

@@ -84,8 +84,8 @@ class LoadEstimator:
 
     @property
     def has_estimate(self) -> bool:
-        """Whether about one block per sensor has been observed."""
-        return self._block_count >= len(self._sizes)
+        """Whether the blocks of about half of the sensors have been observed."""
+        return 2 * self._block_count >= len(self._sizes)
 
     def has_room_for_newest(self, present_count: int, report_rate: float) -> bool:
         """Return whether `report_rate` newest readings per second fit beside the usual load.
@@ -94,7 +94,7 @@ class LoadEstimator:
         """
         load_us = self._usual_cell_us * present_count / self._grid.block_length
         load_us += report_rate * self._airtime.get_cell(_NEWEST_BYTES)
-        return load_us <= self._efficiency * MICROSECONDS
+        return self.has_estimate and load_us <= self._efficiency * MICROSECONDS
 
     def choose_level(
         self, current: SlotPlan, is_active: BoolArray, has_rate: BoolArray, loss: float

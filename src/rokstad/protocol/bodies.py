@@ -22,6 +22,13 @@ def get_max_body_size(length: int) -> int:
     return _MAX_SYMBOL_BYTES * (length + 1)
 
 
+def count_list_bits(length: int, symbol: int) -> int:
+    """Return the bits of a slow sensor's body, if one of its `length` seconds has `symbol`."""
+    writer = BitWriter()
+    write_symbol(writer, symbol)
+    return 1 + (length - 1).bit_length() + writer.bit_count
+
+
 def _wrap_integer(value: int) -> int:
     return (value + 2**63) % 2**64 - 2**63
 

@@ -142,15 +142,17 @@ def encode_message(
     version: RateVersion, coding: Coding, tag: int, body: bytes, max_size: int
 ) -> bytes:
     """Return a message's first packet, of at most `max_size` bytes."""
-    is_fragmented = get_message_size(len(body), coding.tag_bits) > max_size
+    header = get_version_bit(version) << coding.tag_bits + 1 | tag
     writer = BitWriter()
-    writer.write_bits(get_version_bit(version) << 1 | is_fragmented, 2)
-    writer.write_bits(tag, coding.tag_bits)
-    if is_fragmented:
-        writer.write_bits(len(body), BODY_SIZE_BITS)
-        return (writer.to_bytes() + body)[:max_size]
+    writer.write_bits(header, 2 + coding.tag_bits)
     writer.write_bits(int.from_bytes(body), 8 * len(body))
-    return writer.to_bytes().rstrip(b"\0").ljust(get_message_size(0, coding.tag_bits), b"\0")
+    payload = writer.to_bytes().rstrip(b"\0").ljust(get_message_size(0, coding.tag_bits), b"\0")
+    if len(payload) <= max_size:
+        return payload
+    writer = BitWriter()
+    writer.write_bits(header | 1 << coding.tag_bits, 2 + coding.tag_bits)
+    writer.write_bits(len(body), BODY_SIZE_BITS)
+    return (writer.to_bytes() + body)[:max_size]
 
 
 def encode_fragment(body: bytes, grant: Grant) -> bytes:
