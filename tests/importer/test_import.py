@@ -13,9 +13,11 @@ from typer.testing import CliRunner
 from rokstad.cli.main import app
 from rokstad.errors import InvalidInputError
 from rokstad.importer.conversion import import_recordings
+from rokstad.importer.error_bounds import propose_error_bound
 from rokstad.importer.options import ConflictPolicy, DecimalSeparator, ImportOptions
 from rokstad.importer.text_table import read_text_tables
 from rokstad.simulation.scenario import load_scenario
+from rokstad.simulation.simulate import simulate_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.settings import FieldSettings
 
@@ -259,6 +261,53 @@ def test_field_stores_false_timestamps_only_with_consent(tmp_path):
     # With consent, the command proceeds to the cluster directory, which is empty.
     error = CliRunner().invoke(app, [*arguments, "--allow-false-timestamps"]).exception
     assert isinstance(error, InvalidInputError) and "900 s apart" not in str(error)
+
+
+def test_keep_interval_gives_each_reading_its_recorded_second(tmp_path):
+    text = "time,a,b\n" + "".join(
+        f"2024-03-13 10:{clock},{cells}\n"
+        for clock, cells in [
+            ("00:00", "1,"),
+            ("00:07", ",5"),
+            ("01:00", "2,"),
+            ("02:00", "3,"),
+            ("02:07", ",6"),
+        ]
+    )
+    result, values = import_texts(tmp_path, text, keep_interval=True)
+    assert (result.start, result.interval_seconds) == ("2024-03-13T10:00:00Z", 1)
+    samples = [{row: value for row, value in enumerate(each) if value} for each in values.values()]
+    assert samples == [{0: 1, 60: 2, 120: 3}, {7: 5, 127: 6}]
+    sensors = load_scenario(tmp_path / "output").sensors
+    assert [sensor.interval_seconds for sensor in sensors] == [60, 120]
+    with pytest.raises(InvalidInputError, match="the first with --end 2023-03-03"):
+        import_texts(tmp_path, "time,a\n2020-01-01,1\n2024-01-01,2\n", keep_interval=True)
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        (np.linspace(0.31, 0.36, 500), 0.0002),
+        (np.append(np.linspace(0.31, 0.36, 500), [900, np.nan, np.inf]), 0.0002),
+        (np.linspace(2.10, 2.14, 500).round(2), 0.005),
+        (np.linspace(0, 5000, 500), 0.05),
+        ([0.003, 0.003], 0.00001),
+        ([-1e308, 1e308], 0.05),
+        ([0, np.nan], 0.05),
+    ],
+)
+def test_the_proposed_bound_follows_range_and_resolution(values, expected):
+    assert propose_error_bound(np.array(values)) == expected
+
+
+def test_a_small_signal_keeps_its_detail_through_a_simulation(tmp_path):
+    samples = np.linspace(0.31, 0.36, 51).round(3)
+    import_texts(
+        tmp_path, format_rows(*(f"10:{row:02d},{value}" for row, value in enumerate(samples)))
+    )
+    simulate_scenario(load_scenario(tmp_path / "output"), tmp_path / "run")
+    delivered = pq.read_table(tmp_path / "run" / "delivered.parquet")
+    np.testing.assert_allclose(delivered["value"], samples, rtol=0, atol=0.0005)
 
 
 def test_long_parquet_keeps_ids_and_zones(tmp_path):

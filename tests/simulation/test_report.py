@@ -55,7 +55,12 @@ def test_the_page_shows_measured_answers_and_loads_nothing(tmp_path):
 @pytest.mark.parametrize(
     ("sensor_count", "row_count", "option", "expected"),
     [
-        (80, 200, "--no-side-information", r"<b>No\.</b>.*Not measured.*No projection"),
+        (
+            80,
+            200,
+            "--no-side-information",
+            r"<b>No\.</b>.*about [1-4]\d of its 80 .*Not measured.*No projection",
+        ),
         (1, 1, "--no-compare", r"an estimated.*This is a projection"),
     ],
 )

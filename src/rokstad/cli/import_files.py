@@ -31,6 +31,10 @@ def import_files(
         ),
     ] = None,
     interval: Annotated[float | None, Option(help="Seconds between the recorded rows.")] = None,
+    keep_interval: Annotated[
+        bool,
+        Option("--keep-interval", help="Keep the recorded times, instead of one row per second."),
+    ] = False,
     start: Annotated[str | None, Option(help="Skip readings before this time.")] = None,
     end: Annotated[str | None, Option(help="Skip readings at or after this time.")] = None,
     decimal: Annotated[DecimalSeparator | None, Option(help="Decimal separator.")] = None,
@@ -67,6 +71,7 @@ def import_files(
         skip_invalid_rows=skip_invalid_rows,
         on_conflict=on_conflict,
         interval=interval,
+        keep_interval=keep_interval,
         start=start,
         end=end,
         sensors=sensors,
@@ -84,5 +89,5 @@ def import_files(
     typer.echo(
         f"Wrote {output / 'scenario.toml'}: {result.sensor_count:,} sensors, "
         f"{result.row_count:,} rows from {result.start}, "
-        f"{result.reading_count:,} readings, {missing_count:,} missing"
+        f"{result.reading_count:,} readings, {missing_count:,} empty cells"
     )

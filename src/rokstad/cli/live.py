@@ -62,8 +62,8 @@ def start_field(
     if not allow_false_timestamps and (interval := read_row_interval(scenario)) != 1:
         raise InvalidInputError(
             f"{scenario.path}: the rows were recorded {interval:g} s apart, but the cluster would "
-            "store them permanently with timestamps 1 s apart; pass --allow-false-timestamps "
-            "for a test cluster"
+            "store them permanently with timestamps 1 s apart; import them with --keep-interval, "
+            "or pass --allow-false-timestamps for a test cluster"
         )
     options = FieldOptions(cluster, output_directory, speed, split_list(links), start_now, workers)
     configure_logging()

@@ -6,12 +6,13 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from rokstad.arrays import FloatArray
-from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.errors import InvalidInputError
-from rokstad.importer.grid import align_series, plan_grid
+from rokstad.importer.error_bounds import propose_error_bound
+from rokstad.importer.grid import align_series, infer_interval_seconds, plan_grid
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.parquet_table import read_parquet_table
 from rokstad.importer.sensor_ids import group_by_sensor
@@ -49,7 +50,7 @@ class ImportResult:
 def import_recordings(
     paths: Iterable[Path], output_directory: Path, options: ImportOptions
 ) -> ImportResult:
-    """Write a scenario with one row per second for each sampling interval of the recordings."""
+    """Write a scenario with a row for each sampling interval, or each second, of the files."""
     settings = ScenarioSettings()
     tables: list[Table] = []
     series: list[Series] = []
@@ -81,6 +82,10 @@ def import_recordings(
     for index, sensor_parts in enumerate(parts.values()):
         values[index] = align_series(sensor_parts, grid, options.on_conflict, counts)
     notes += [f"{action}: {count:,}" for action, count in counts.items() if count]
+    if options.sensors is None:
+        sensors = _propose_error_bounds(sensors, values, notes)
+    if options.keep_interval:
+        sensors = list(map(_set_interval, sensors, values))
     notes += _describe_ranges(sensors, values)
     if formulas := [text for text in parts if text.startswith(("=", "+", "-", "@"))]:
         notes.append(
@@ -90,7 +95,7 @@ def import_recordings(
     if grid.interval != MICROSECONDS:
         notes.append(
             f"the recording has one row every {grid.interval / MICROSECONDS:.12g} s; "
-            "the scenario replays it at one row per second"
+            "the scenario replays it at one row per second, unless you pass --keep-interval"
         )
     result = ImportResult(
         sensor_count=len(sensors),
@@ -158,6 +163,26 @@ def _create_inventory(
     return sensors
 
 
+def _propose_error_bounds(
+    sensors: list[SensorInfo], values: FloatArray, notes: list[str]
+) -> list[SensorInfo]:
+    result, ids_by_bound = [], defaultdict(list)
+    for sensor, bound in zip(sensors, map(propose_error_bound, values), strict=True):
+        result.append(msgspec.structs.replace(sensor, error_bound=bound))
+        if bound != sensor.error_bound:
+            ids_by_bound[bound].append(sensor.sensor_id)
+    for bound, sensor_ids in sorted(ids_by_bound.items()):
+        notes.append(f"proposed an error_bound of {bound:g} for {format_names(sensor_ids)}")
+    return result
+
+
+def _set_interval(sensor: SensorInfo, values: FloatArray) -> SensorInfo:
+    """Return `sensor` with its recorded interval, unless its inventory declares one."""
+    if sensor.interval_seconds > 1:
+        return sensor
+    return msgspec.structs.replace(sensor, interval_seconds=infer_interval_seconds(values))
+
+
 def _describe_ranges(sensors: list[SensorInfo], values: FloatArray) -> list[str]:
     """Return notes on sensors whose readings would carry little or no information."""
     groups = defaultdict(list)
@@ -167,10 +192,11 @@ def _describe_ranges(sensors: list[SensorInfo], values: FloatArray) -> list[str]
             groups["have no reading"].append(sensor.sensor_id)
         elif minimum == maximum:
             groups["are constant"].append(sensor.sensor_id)
-        elif maximum - minimum < 10 * ERROR_BOUND:
+        elif maximum - minimum < 10 * sensor.error_bound and (
+            (bound := propose_error_bound(series)) < sensor.error_bound
+        ):
             problem = (
-                f"vary by less than {10 * ERROR_BOUND}, so that the error bound of "
-                f"{ERROR_BOUND} hides their detail unless you use a smaller unit"
+                f"need an error_bound of {bound:g} for their detail, not {sensor.error_bound:g}"
             )
             groups[problem].append(sensor.sensor_id)
     return [f"kept sensors that {problem}: {format_names(ids)}" for problem, ids in groups.items()]

@@ -14,6 +14,7 @@ from rokstad.importer.series import Series
 from rokstad.importer.table import MAX_CELLS
 from rokstad.importer.time_column import convert_time, format_time
 from rokstad.importer.zones import parse_timezone
+from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS
 from rokstad.protocol.link import MICROSECONDS
 
 # A grid with more rows than this, of which fewer than 1% have a sample, suggests a clock reset.
@@ -67,7 +68,15 @@ def plan_grid(
     start = first_time + (phase if share >= 0.5 else int(np.median(phases)))
     grid = Grid(start, interval, first_time, last_time)
     _check_gaps(grid, times, sensor_count, notes)
-    return grid
+    return _create_second_grid(grid, sensor_count) if options.keep_interval else grid
+
+
+def infer_interval_seconds(values: FloatArray) -> int:
+    """Return the `interval_seconds` of a sensor that has `values` in consecutive seconds."""
+    seconds = np.flatnonzero(~np.isnan(values))
+    if len(seconds) < 2:
+        return 1
+    return min(_infer_interval(seconds * MICROSECONDS) // MICROSECONDS, MAX_INTERVAL_SECONDS)
 
 
 def align_series(
@@ -101,6 +110,18 @@ def align_series(
     counts[f"skipped readings that conflict with the {policy} one"] += int(is_conflict.sum())
     counts["moved readings to the nearest row"] += int((is_first & is_moved).sum())
     return aligned
+
+
+def _create_second_grid(recorded: Grid, sensor_count: int) -> Grid:
+    start = (recorded.first_time + MICROSECONDS // 2) // MICROSECONDS * MICROSECONDS
+    grid = Grid(start, MICROSECONDS, recorded.first_time, recorded.last_time)
+    if grid.row_count * sensor_count > MAX_CELLS:
+        end = format_time(start + (MAX_CELLS // sensor_count - 1) * MICROSECONDS)
+        raise InvalidInputError(
+            f"with --keep-interval, {grid.row_count:,} seconds of {sensor_count:,} sensors are "
+            f"over {MAX_CELLS:,} cells; import parts, the first with --end {end}"
+        )
+    return grid
 
 
 def _parse_bound(option: str, text: str, options: ImportOptions) -> int:

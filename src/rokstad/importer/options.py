@@ -37,6 +37,7 @@ class ImportOptions:
     skip_invalid_rows: bool = False
     on_conflict: ConflictPolicy = ConflictPolicy.ERROR
     interval: float | None = None
+    keep_interval: bool = False
     start: str | None = None
     end: str | None = None
     sensors: Path | None = None

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import structlog
@@ -63,7 +64,9 @@ def _find_conflicts(
             if sensor_ids := [each for each in link_ids if newest_seconds.get(each, -1) >= start]:
                 newest_second = max(newest_seconds[each] for each in sensor_ids)
                 is_after_scenario = newest_second >= start + scenario.row_count
-                if is_after_scenario or _has_other_values(client, scenario, sensor_ids, start):
+                if is_after_scenario or _has_other_values(
+                    client, scenario, configs[link], sensor_ids, start
+                ):
                     yield link, newest_second
 
 
@@ -81,14 +84,18 @@ def _fetch_newest_seconds(client: Client, links: Sequence[str], deadline: float)
 
 
 def _has_other_values(
-    client: Client, scenario: Scenario, sensor_ids: Sequence[str], start: int
+    client: Client, scenario: Scenario, config: LinkConfig, sensor_ids: Sequence[str], start: int
 ) -> bool:
+    bounds_by_id = {sensor.sensor_id: sensor.error_bound for sensor in config.sensors}
+    error_bounds = np.array([bounds_by_id[sensor_id] for sensor_id in sensor_ids])
     for samples in scenario.iterate_readings(sensor_ids):
         stored = client.read_readings(sensor=sensor_ids, start=start, end=start + len(samples))
         stored = stored.filter(pc.field("state") != "undecoded")
         rows = stored["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS - start
         columns = pc.index_in(stored["sensor_id"], pa.array(sensor_ids)).to_numpy()
-        if count_wrong_values(stored["value"].to_numpy(), samples[rows, columns]):
+        if count_wrong_values(
+            stored["value"].to_numpy(), samples[rows, columns], error_bounds[columns]
+        ):
             return True
         start += len(samples)
     return False

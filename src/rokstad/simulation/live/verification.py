@@ -5,15 +5,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rokstad.arrays import FloatArray
-from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.errors import RokstadError
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.simulation.scenario import Scenario
 
 
-def count_wrong_values(values: FloatArray, samples: FloatArray) -> int:
-    """Return how many `values` are not within the error bound of `samples`. NaN matches NaN."""
-    return int((~np.isclose(values, samples, rtol=0, atol=ERROR_BOUND, equal_nan=True)).sum())
+def count_wrong_values(values: FloatArray, samples: FloatArray, error_bounds: FloatArray) -> int:
+    """Return how many `values` are not within `error_bounds` of `samples`. NaN matches NaN."""
+    return int((~np.isclose(values, samples, rtol=0, atol=error_bounds, equal_nan=True)).sum())
 
 
 def verify_readings(scenario: Scenario, readings: pa.Table) -> float:
@@ -31,7 +30,8 @@ def verify_readings(scenario: Scenario, readings: pa.Table) -> float:
     if (times_us != (scenario.start + np.arange(scenario.row_count)) * MICROSECONDS).any():
         raise RokstadError("a sensor's readings are not in consecutive timestamp order")
     values = readings["value"].to_numpy()[rows]
-    if wrong_count := count_wrong_values(values, expected):
-        raise RokstadError(f"{wrong_count} readings differ from the samples by over {ERROR_BOUND}")
+    error_bounds = np.array([[sensor.error_bound] for sensor in scenario.sensors])
+    if wrong_count := count_wrong_values(values, expected, error_bounds):
+        raise RokstadError(f"{wrong_count} readings differ from the samples by over their bound")
     is_finite = np.isfinite(expected)
     return float(np.abs(values[is_finite] - expected[is_finite]).max(initial=0.0))

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from rokstad.arrays import FloatArray
-from rokstad.codec.quantizer import quantize_values
+from rokstad.codec.quantizer import ERROR_BOUND, quantize_values
 from rokstad.codec.self_contained import encode_block
 from rokstad.codec.tags import MIN_TAG_BITS
 from rokstad.protocol.schedule import get_block_length
@@ -16,7 +16,10 @@ _MAX_SENSORS = 500
 
 
 def sample_blocks(scenario: Scenario, max_age: int, block_count: int = 5000) -> list[FloatArray]:
-    """Return about `block_count` blocks, from evenly spaced times and up to 500 sensors."""
+    """Return about `block_count` blocks, from evenly spaced times and up to 500 sensors.
+
+    The values are scaled so that every sensor has the default error bound.
+    """
     indices = np.random.default_rng(0).permutation(len(scenario.sensors))[:_MAX_SENSORS]
     sensor_ids = [scenario.sensors[index].sensor_id for index in indices]
     length = min(get_block_length(max_age), scenario.row_count)
@@ -27,7 +30,8 @@ def sample_blocks(scenario: Scenario, max_age: int, block_count: int = 5000) -> 
         periods = (offset + np.arange(len(chunk))) // length
         selected.append(chunk[(periods % stride == 0) & (periods < period_count)])
         offset += len(chunk)
-    return list(np.ascontiguousarray(np.vstack(selected).T).reshape(-1, length))
+    scales = np.array([ERROR_BOUND / scenario.sensors[index].error_bound for index in indices])
+    return list(np.ascontiguousarray((np.vstack(selected) * scales).T).reshape(-1, length))
 
 
 def measure_self_contained(values: FloatArray) -> int:

@@ -12,7 +12,7 @@ from plotly.offline import get_plotlyjs
 from rokstad.simulation.report.baseline import estimate_uplink_bits, sample_blocks
 from rokstad.simulation.report.findings import BACKFILL_BUDGET_SHARE, LinkFinding, assess_links
 from rokstad.simulation.report.timeline import Timeline, read_timeline
-from rokstad.simulation.scenario import Scenario
+from rokstad.simulation.scenario import Scenario, read_row_interval
 
 REPORT_FILE = "report.html"
 
@@ -47,10 +47,11 @@ def write_report(
         autoescape=True,
         undefined=jinja2.StrictUndefined,
     )
-    environment.filters |= {"duration": _format_duration, "percent": _format_percent}
+    environment.filters |= {"duration": format_duration, "percent": _format_percent}
     page = environment.get_template("template.html").render(
         name=scenario.path.resolve().parent.name,
         scenario=scenario,
+        row_interval=read_row_interval(scenario),
         summary=summary,
         findings=findings,
         recoveries=timeline.recoveries,
@@ -87,7 +88,8 @@ def _build_chart_data(
     }
 
 
-def _format_duration(seconds: float) -> str:
+def format_duration(seconds: float) -> str:
+    """Return `seconds` in seconds, minutes or hours."""
     if seconds < 600:
         return f"{seconds:.0f} s"
     return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"

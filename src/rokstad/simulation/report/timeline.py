@@ -37,11 +37,14 @@ class Recovery:
 class Timeline:
     """Arrays are [links, bins of `bin_seconds`]. Times are seconds from the first reading.
 
-    Readings are binned by sample time. `is_normal` excludes outages and their recovery.
+    Readings are binned by sample time, and the seconds between a slow instrument's samples are
+    none. `is_normal` excludes outages and their recovery. `loads` has each link's traffic as a
+    share of its budget for the scenario's duration, and exceeds 1 in an overload.
     """
 
     links: list[str]
     bin_seconds: int
+    loads: FloatArray
     budget_used: FloatArray
     reading_counts: IntArray
     late_counts: IntArray
@@ -59,6 +62,7 @@ def read_timeline(scenario: Scenario, output_directory: Path, max_age: int) -> T
     timeline = Timeline(
         links=links,
         bin_seconds=bin_seconds,
+        loads=np.zeros(len(links)),
         budget_used=np.zeros(shape),
         reading_counts=np.zeros(shape, np.int64),
         late_counts=np.zeros(shape, np.int64),
@@ -95,13 +99,15 @@ def _convert_to_seconds(column: pa.Array, scenario: Scenario) -> IntArray:
 
 def _add_packets(timeline: Timeline, scenario: Scenario, path: Path) -> None:
     for batch in _iterate_batches(path, "timestamp", "link", "payload"):
-        batch = batch.filter(_convert_to_seconds(batch["timestamp"], scenario) < scenario.row_count)
-        bins = _convert_to_seconds(batch["timestamp"], scenario) // timeline.bin_seconds
+        seconds = _convert_to_seconds(batch["timestamp"], scenario)
         links = pc.index_in(batch["link"], pa.array(timeline.links)).to_numpy()
         sizes = pc.binary_length(batch["payload"]).to_numpy() + scenario.radio.packet_overhead_bytes
+        durations = sizes / scenario.radio.bytes_per_second
+        np.add.at(timeline.loads, links, durations / scenario.row_count)
+        rows = np.flatnonzero(seconds < scenario.row_count)
+        bins = seconds[rows] // timeline.bin_seconds
         widths = np.minimum(timeline.bin_seconds, scenario.row_count - bins * timeline.bin_seconds)
-        shares = sizes / (widths * scenario.radio.bytes_per_second)
-        np.add.at(timeline.budget_used, (links, bins), shares)
+        np.add.at(timeline.budget_used, (links[rows], bins), durations[rows] / widths)
 
 
 def _add_readings(
@@ -109,11 +115,14 @@ def _add_readings(
 ) -> None:
     sensor_ids = pa.array([sensor.sensor_id for sensor in scenario.sensors])
     sensor_links = np.array([link_indices[sensor.link] for sensor in scenario.sensors])
+    is_slow = np.array([sensor.interval_seconds > 1 for sensor in scenario.sensors])
     recoveries = defaultdict(list)
     for recovery in timeline.recoveries:
         recoveries[link_indices[recovery.link]].append(recovery)
     for batch in _iterate_batches(path, "sensor_id", "timestamp", "delivered_at", "value"):
-        links = sensor_links[pc.index_in(batch["sensor_id"], sensor_ids).to_numpy()]
+        sensor_indices = pc.index_in(batch["sensor_id"], sensor_ids).to_numpy()
+        is_reading = ~is_slow[sensor_indices] | np.array(batch["value"].is_valid())
+        batch, links = batch.filter(is_reading), sensor_links[sensor_indices[is_reading]]
         sampled_at = _convert_to_seconds(batch["timestamp"], scenario)
         delivered_at = _convert_to_seconds(batch["delivered_at"], scenario)
         ages = delivered_at - sampled_at

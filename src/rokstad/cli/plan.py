@@ -1,0 +1,76 @@
+"""The plan command."""
+
+import dataclasses
+from collections.abc import Callable
+from functools import partial
+from typing import Annotated
+
+import typer
+from typer import Option
+
+from rokstad.cli.progress import create_progress
+from rokstad.cli.runs import MaxAgeOption, OutputOption, ScenarioArgument
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.link import DEFAULT_MAX_AGE
+from rokstad.protocol.radio_profiles import RADIO_PROFILES
+
+
+def plan_scenario(
+    scenario_path: ScenarioArgument,
+    output_directory: OutputOption,
+    radio_profile: Annotated[
+        str | None,
+        Option(
+            metavar="NAME",
+            help=f"One of: {', '.join(RADIO_PROFILES)}.",
+            show_default="the scenario's radio",
+        ),
+    ] = None,
+    loss: Annotated[
+        float | None, Option(help="Fraction of packets lost.", show_default="the scenario's")
+    ] = None,
+    max_age: MaxAgeOption = DEFAULT_MAX_AGE,
+    min_headroom: Annotated[float, Option(help="Unused share of each link's budget.")] = 0.2,
+    outage_hours: Annotated[float, Option(help="The outage whose recovery is reported.")] = 24,
+    seconds: Annotated[int, Option(min=1, max=86_400, help="Length of each simulation.")] = 3600,
+) -> None:
+    """Find the links that a scenario's sensors need, by simulation."""
+    import msgspec
+
+    from rokstad.simulation.planning.planner import PlanTargets, plan_links
+    from rokstad.simulation.report.page import format_duration
+    from rokstad.simulation.scenario import load_scenario, parse_radio_options
+
+    targets = PlanTargets(max_age, min_headroom, outage_hours, seconds)
+    scenario = load_scenario(scenario_path)
+    settings = msgspec.structs.asdict(scenario.radio)
+    if radio_profile is not None:
+        if radio_profile not in RADIO_PROFILES:
+            raise InvalidInputError(
+                f"--radio-profile must be one of {', '.join(RADIO_PROFILES)}, got {radio_profile!r}"
+            )
+        settings |= msgspec.structs.asdict(RADIO_PROFILES[radio_profile])
+    if loss is not None:
+        settings["loss"] = loss
+    scenario = dataclasses.replace(scenario, radio=parse_radio_options(**settings))
+    with create_progress() as progress:
+        task = progress.add_task("Selecting the busiest period", total=None)
+
+        def start_progress(description: str, total: int) -> Callable[[int], None]:
+            progress.reset(task, description=description, total=total)
+            return partial(progress.advance, task)
+
+        plan = plan_links(scenario, output_directory, targets, start_progress)
+    for link in plan.links:
+        hours = link.recovery_hours
+        recovery = (
+            "is never recovered"
+            if hours is None
+            else f"takes {format_duration(3600 * hours)} to recover"
+        )
+        typer.echo(
+            f"{link.link} on dam {link.dam!r}: {link.sensor_count:,} sensors, "
+            f"{link.headroom:.0%} headroom, {1 - link.late_fraction:.1%} of readings within "
+            f"{max_age} s; an outage of {outage_hours:g} h {recovery}"
+        )
+    typer.echo(f"Links needed: {len(plan.links):,}. Wrote {output_directory / 'sensors.csv'}")

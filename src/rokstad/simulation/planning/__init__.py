@@ -1,0 +1,1 @@
+"""The links that a scenario needs, found by simulating candidate assignments."""

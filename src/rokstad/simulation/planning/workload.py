@@ -1,0 +1,103 @@
+"""The busiest period of a scenario, at the pace at which it was recorded."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from rokstad.arrays import FloatArray, IntArray
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, SensorInfo
+from rokstad.simulation.readings_file import allocate_series
+from rokstad.simulation.scenario import (
+    Scenario,
+    ScenarioSettings,
+    load_scenario,
+    read_row_interval,
+    write_scenario,
+)
+
+# The duration of a cold start, as a multiple of `max_age`.
+_WARM_UP_AGES = 10
+# The shortest recording that can be planned, as a multiple of `max_age`.
+_MIN_DURATION_AGES = 4
+# The number of values that are read from the scenario together.
+_BATCH_VALUES = 16_000_000
+# No reading takes more bits than a raw float64.
+_MAX_READING_BITS = 64
+
+
+@dataclass(frozen=True)
+class Workload:
+    """`scenario` has the busiest period after `warm_up_seconds`.
+
+    It is `share` of the duration of the recording.
+    """
+
+    scenario: Scenario
+    warm_up_seconds: int
+    share: float
+
+
+def write_workload(source: Scenario, directory: Path, seconds: int, max_age: int) -> Workload:
+    """Write the `seconds` of `source` in which the readings change most, after a warm-up."""
+    row_interval = read_row_interval(source)
+    row_seconds = np.rint(np.arange(source.row_count) * row_interval).astype(np.int64)
+    duration = int(row_seconds[-1]) + math.ceil(row_interval)
+    if min(duration, seconds) < _MIN_DURATION_AGES * max_age:
+        raise InvalidInputError(
+            f"{source.path}: the recording and --seconds must each cover {_MIN_DURATION_AGES} "
+            f"times --max-age ({max_age} s), got {duration} s and {seconds} s"
+        )
+    activity, sensors = np.zeros(source.row_count), []
+    for sensor, values in _iterate_series(source):
+        rows = np.flatnonzero(np.isfinite(values))
+        with np.errstate(over="ignore"):
+            bits = np.log2(2 + np.abs(np.diff(values[rows])) / sensor.error_bound)
+        activity[rows[1:]] += np.minimum(bits, _MAX_READING_BITS)
+        sensors.append(_set_recorded_interval(sensor, rows, row_interval))
+    if not activity.any():
+        raise InvalidInputError(f"{source.path}: no sensor has two readings")
+
+    warm_up_seconds = min(_WARM_UP_AGES * max_age, duration // 3)
+    length = min(duration, warm_up_seconds + seconds)
+    start = _find_busiest_second(activity, row_seconds, seconds) - warm_up_seconds
+    start = min(max(0, start), duration - length)
+    # A sensor takes at most one sample per second.
+    offsets, rows = np.unique(row_seconds - start, return_index=True)
+    is_selected = (offsets >= 0) & (offsets < length)
+    series = allocate_series(directory, len(sensors), length)
+    series.fill(np.nan)
+    for index, (_, values) in enumerate(_iterate_series(source)):
+        series[index, offsets[is_selected]] = values[rows[is_selected]]
+    settings = ScenarioSettings(source.seed, radio=source.radio)
+    path = write_scenario(directory, settings, sensors, source.start + start, series)
+    return Workload(load_scenario(path), warm_up_seconds, length / duration)
+
+
+def _iterate_series(scenario: Scenario) -> Iterator[tuple[SensorInfo, FloatArray]]:
+    batch_size = max(1, _BATCH_VALUES // scenario.row_count)
+    for offset in range(0, len(scenario.sensors), batch_size):
+        sensors = scenario.sensors[offset : offset + batch_size]
+        chunks = scenario.iterate_readings([sensor.sensor_id for sensor in sensors])
+        yield from zip(sensors, np.vstack(list(chunks)).T, strict=True)
+
+
+def _set_recorded_interval(sensor: SensorInfo, rows: IntArray, row_interval: float) -> SensorInfo:
+    """Give an imported sensor the interval of its sampled `rows`, unless it declares one."""
+    if row_interval == 1 or sensor.interval_seconds > 1:
+        return sensor
+    interval = round(row_interval * (np.diff(rows).min() if len(rows) > 1 else 1))
+    return msgspec.structs.replace(
+        sensor, interval_seconds=min(max(1, interval), MAX_INTERVAL_SECONDS)
+    )
+
+
+def _find_busiest_second(activity: FloatArray, row_seconds: IntArray, seconds: int) -> int:
+    """Return the start of the period of `seconds` whose rows have the greatest total activity."""
+    cumulative = np.append(0, activity.cumsum())
+    totals = cumulative[row_seconds.searchsorted(row_seconds + seconds)] - cumulative[:-1]
+    return int(row_seconds[totals.argmax()])

@@ -1,0 +1,125 @@
+import json
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from rokstad.cli.main import app
+from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.protocol.radio_profiles import RADIO_PROFILES
+from rokstad.simulation.planning.assignment import LinkAssigner
+from rokstad.simulation.planning.workload import write_workload
+from rokstad.simulation.scenario import (
+    RadioSettings,
+    ScenarioSettings,
+    load_scenario,
+    write_scenario,
+)
+
+START = 1_798_761_600
+
+
+def run_command(*arguments):
+    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+def write_series(directory, series, **radio):
+    """Write a scenario in which even and odd sensors are at opposite ends of the dam."""
+    sensors = [
+        SensorInfo(str(index), "dam", "old", "strain", (1000.0 * (index % 2) + index, 0.0, 0.0))
+        for index in range(len(series))
+    ]
+    settings = ScenarioSettings(radio=RadioSettings(**radio))
+    return write_scenario(directory, settings, sensors, START, series)
+
+
+def draw_noise(sensor_count, row_count):
+    return np.random.default_rng(1).normal(0, 5, (sensor_count, row_count))
+
+
+def test_the_plan_of_an_overloaded_link_is_on_time(tmp_path):
+    # Independent noise of 14.4 bits per reading: the 130 sensors need at least 234 B/s.
+    path = write_series(tmp_path / "site", 100 * draw_noise(130, 900), loss=0.02)
+    output = run_command("plan", path, "--output", tmp_path / "plan", "--seconds", 300)
+    links = json.loads((tmp_path / "plan/plan.json").read_text())["links"]
+    assert "Links needed: 2." in output
+    sensors = sorted(load_scenario(tmp_path / "plan").sensors, key=lambda sensor: sensor.position)
+    expected_links = [link["link"] for link in links for _ in range(link["sensor_count"])]
+    assert [sensor.link for sensor in sensors] == expected_links
+
+    run_command("simulate", tmp_path / "plan", "--output", tmp_path / "run", "--no-report")
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    assert (summary["late_links"], summary["readings"]) == ([], 130 * 900)
+    for link in links:
+        load = summary["links"][link["link"]]["bits_per_reading"] * link["sensor_count"] / 2000
+        assert link["headroom"] == pytest.approx(1 - load, abs=0.05)
+        # No link recovers sooner than one that uses its whole budget.
+        assert link["recovery_hours"] > 0.9 * 24 * load / (1 - load)
+
+
+def test_an_import_is_planned_at_its_recorded_interval(tmp_path):
+    # At one row per second, these sensors would need several links.
+    lines = ["time," + ",".join(f"p{index}" for index in range(200))]
+    for row, values in enumerate(1e4 * draw_noise(200, 200)):
+        lines.append(",".join(map(str, [START + 900 * row, *values.round(2)])))
+    (tmp_path / "site.csv").write_text("\n".join(lines) + "\n")
+    run_command("import", tmp_path / "site.csv", "--output", tmp_path / "site")
+    output = run_command(
+        "plan",
+        tmp_path / "site",
+        "--output",
+        tmp_path / "plan",
+        "--seconds",
+        900,
+        "--radio-profile",
+        "fsk",
+    )
+    assert "Links needed: 1." in output
+    scenario = load_scenario(tmp_path / "plan")
+    assert scenario.radio.budget == RADIO_PROFILES["fsk"]
+    assert {sensor.interval_seconds for sensor in scenario.sensors} == {900}
+    seconds = np.flatnonzero(np.isfinite(np.vstack(list(scenario.iterate_readings(["p0"])))))
+    assert {(scenario.start + second - START) % 900 for second in seconds} == {0}
+
+
+def test_a_loss_that_no_number_of_links_overcomes_is_reported(tmp_path):
+    path = write_series(tmp_path / "site", draw_noise(4, 300))
+    with pytest.raises(RokstadError, match=r"no number of links meets --max-age 10 .* p99 age of"):
+        run_command("plan", path, "--output", tmp_path / "plan", "--loss", 0.6, "--max-age", 10)
+
+
+@pytest.mark.parametrize(
+    ("output_name", "options", "message"),
+    [
+        ("plan", ["--radio-profile", "lora"], "--radio-profile must be one of"),
+        ("site", [], "would overwrite"),
+        ("plan", ["--min-headroom", "nan"], "--min-headroom must be"),
+        ("plan", ["--outage-hours", 100], "--outage-hours must be"),
+        ("plan", ["--max-age", 100], "must each cover 4 times --max-age"),
+    ],
+)
+def test_invalid_plans_are_refused(tmp_path, output_name, options, message):
+    path = write_series(tmp_path / "site", draw_noise(2, 300))
+    with pytest.raises(InvalidInputError, match=message):
+        run_command("plan", path, "--output", tmp_path / output_name, *options)
+
+
+def test_the_workload_is_the_busiest_period(tmp_path):
+    series = draw_noise(3, 5000) / 1000
+    series[:, 3000:3300] *= 1000
+    source = load_scenario(write_series(tmp_path / "site", series))
+    workload = write_workload(source, tmp_path / "workload", 300, 60)
+    assert workload.scenario.start + workload.warm_up_seconds - START in (3000, 3001)
+
+
+@pytest.mark.parametrize(("sensor_count", "link_count"), [(5, 5), (6, 4), (8100, 2)])
+def test_no_link_is_empty_or_too_large(sensor_count, link_count):
+    sensors = [
+        SensorInfo(str(index), "dam", "old", "level", interval_seconds=86_400 if index else 1)
+        for index in range(sensor_count)
+    ]
+    sizes = np.bincount(LinkAssigner(sensors, RadioSettings(), 60).assign_links(link_count))
+    assert len(sizes) == link_count and 1 <= sizes.min() <= sizes.max() <= MAX_LINK_ADDRESSES
