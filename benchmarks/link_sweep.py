@@ -12,7 +12,14 @@ from collections import Counter
 from dataclasses import asdict
 from pathlib import Path
 
-from benchmarks.links.cases import SWEEPS, Case, draw_case, list_sweep_cases, write_case
+from benchmarks.links.cases import (
+    SWEEPS,
+    Case,
+    compute_block_rate,
+    draw_case,
+    list_sweep_cases,
+    write_case,
+)
 from benchmarks.links.properties import check_case
 from benchmarks.links.runs import Result, Simulator, add_run_options, measure_all
 
@@ -43,7 +50,12 @@ def format_result(result: Result) -> str:
 def list_tasks(options: argparse.Namespace) -> list[tuple[str, Case]]:
     seeds = range(options.first_seed, options.first_seed + (options.random or options.seed_count))
     if options.random:
-        return [("random", draw_case(seed, options.seconds, options.max_sensors)) for seed in seeds]
+        cases = [draw_case(seed, options.seconds, options.max_sensors) for seed in seeds]
+        # The longest runs start first, so that all workers finish together.
+        cases.sort(
+            key=lambda case: -case.seconds * compute_block_rate(case.sensor_count, case.max_age)
+        )
+        return [("random", case) for case in cases]
     return [
         (sweep, case)
         for seed in seeds

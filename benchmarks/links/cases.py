@@ -18,6 +18,12 @@ from benchmarks.links.runs import DEFAULT_MAX_AGE
 _OUTAGE_END_SHARE = 0.42
 # The least budget of a random case, in addition to the overhead of two packets.
 _MIN_BYTES_PER_SECOND = 40
+# A random case with more blocks per second is shortened in proportion, which bounds its CPU time.
+_FULL_LENGTH_BLOCK_RATE = 4
+# No case is shortened to less than this multiple of `max_age`, plus `_MIN_SECONDS`.
+_MIN_AGES = 8
+# The time that the shortest case has for its cold start and its disturbances.
+_MIN_SECONDS = 600
 
 
 @dataclass(frozen=True)
@@ -70,6 +76,11 @@ def list_sweep_cases(name: str, seed: int, seconds: int) -> list[Case]:
     return [replace(Case(seed, seconds), **changes, **{parameter: value}) for value in values]
 
 
+def compute_block_rate(sensor_count: int, max_age: int) -> float:
+    """Return blocks per second. A longer block than the default costs as much CPU as several."""
+    return sensor_count / min(max_age, DEFAULT_MAX_AGE)
+
+
 def draw_case(seed: int, seconds: int, max_sensor_count: int) -> Case:
     """Return a random combination, with a budget from far above its need to about half of it."""
     rng = random.Random(seed)
@@ -84,6 +95,8 @@ def draw_case(seed: int, seconds: int, max_sensor_count: int) -> Case:
     # About 2 bits per reading and a tag per block. The properties use the measured load.
     need = sensor_count * (0.25 + (6 + overhead_bytes) / max_age) / (1 - loss)
     min_budget = _MIN_BYTES_PER_SECOND + 2 * overhead_bytes
+    share = _FULL_LENGTH_BLOCK_RATE / compute_block_rate(sensor_count, max_age)
+    seconds = min(seconds, max(round(share * seconds), _MIN_SECONDS + _MIN_AGES * max_age))
     return Case(
         seed,
         seconds,
