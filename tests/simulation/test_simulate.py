@@ -10,6 +10,7 @@ import pytest
 from typer.testing import CliRunner
 
 from rokstad.cli.main import app
+from rokstad.errors import RokstadError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.simulation.runner import create_local_links
@@ -21,7 +22,7 @@ from rokstad.simulation.scenario import (
     load_scenario,
     write_scenario,
 )
-from rokstad.simulation.simulate import build_link_configs
+from rokstad.simulation.simulate import build_link_configs, simulate_scenario
 from tests.support.link import START, assert_within_bound, create_values
 
 VALUES = create_values(24, 600)
@@ -115,3 +116,15 @@ def test_one_sensor_with_one_row(tmp_path):
 @pytest.mark.parametrize("max_age", ["5", "601"])
 def test_max_age_out_of_range_is_refused(directory, tmp_path, max_age):
     assert invoke_simulate(directory, tmp_path, "--max-age", max_age).exit_code == 2
+
+
+@pytest.mark.parametrize(
+    "radio", [RadioSettings(reorder=0.999), RadioSettings(packet_overhead_bytes=230, loss=0.9)]
+)
+def test_a_run_on_a_useless_radio_ends(tmp_path, monkeypatch, radio):
+    monkeypatch.setattr("rokstad.simulation.simulate._PROGRESS_SECONDS", 1000)
+    sensors = [SensorInfo(str(index), "dam", "link", "strain") for index in range(20)]
+    series = np.random.default_rng(0).normal(0, 1000, (20, 200))
+    path = write_scenario(tmp_path, ScenarioSettings(radio=radio), sensors, 10**9, series)
+    with pytest.raises(RokstadError, match="cannot carry its sensors"):
+        simulate_scenario(load_scenario(path), tmp_path / "run")

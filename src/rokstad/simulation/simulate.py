@@ -1,6 +1,7 @@
 """Runs a scenario from a cold start until every reading is acknowledged, and writes its files."""
 
 import hashlib
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
@@ -14,12 +15,37 @@ from rokstad.simulation.drift_log import DriftLog
 from rokstad.simulation.field import create_field
 from rokstad.simulation.outputs import SCHEMAS, RunWriter
 from rokstad.simulation.runner import create_local_links
-from rokstad.simulation.scenario import Scenario
+from rokstad.simulation.scenario import Scenario, WeakPath
 from rokstad.simulation.summary import RunSummary
 from rokstad.simulation.verification_times import VerificationTimes
 
-# A run fails if a link delivers nothing for this long after the scenario's last event.
-_STALL_SECONDS = 24 * 3600
+# Each link's progress is checked at this interval after the last outage or reboot.
+_PROGRESS_SECONDS = 24 * 3600
+# A run fails if a link delivers less than this share of the readings of such an interval.
+_MIN_PROGRESS_SHARE = 0.01
+
+
+class _ProgressCheck:
+    """Ends a run whose radio passes so few packets that it would practically never finish."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        events = [event for event in scenario.events if not isinstance(event, WeakPath)]
+        last_end = max((event.start + event.duration for event in events), default=0)
+        self._start = scenario.start + last_end
+        self._reading_counts: Counter[str] = Counter()
+
+    def add_readings(self, link: str, count: int) -> None:
+        self._reading_counts[link] += count
+
+    def check_link(self, config: LinkConfig, second: int) -> None:
+        if second <= self._start or (second - self._start) % _PROGRESS_SECONDS:
+            return
+        count = self._reading_counts.pop(config.link, 0)
+        if count < _MIN_PROGRESS_SHARE * _PROGRESS_SECONDS * len(config.sensors):
+            raise RokstadError(
+                f"link {config.link!r} delivered only {count:,} readings in {_PROGRESS_SECONDS} s; "
+                "its radio cannot carry its sensors"
+            )
 
 
 def build_link_configs(scenario: Scenario, max_age: int) -> dict[str, LinkConfig]:
@@ -48,10 +74,11 @@ def simulate_scenario(
     links = create_local_links(configs, scenario.start, has_side_information=has_side_information)
     alarms = {link: LocalAlarms(links[link], configs[link], rules) for link in links if rules}
     fields = {link: create_field(scenario, config) for link, config in configs.items()}
-    summary, drift = RunSummary(max_age), DriftLog(group_by_link(scenario.sensors))
-    quiet_from = scenario.start + max(
-        (event.start + event.duration for event in scenario.events), default=0
+    summary, drift = (
+        RunSummary(max_age, scenario.sensors),
+        DriftLog(group_by_link(scenario.sensors)),
     )
+    progress = _ProgressCheck(scenario)
     verification_times = VerificationTimes()
     with RunWriter(output_directory, list(SCHEMAS), verification_times) as writer:
         while fields:
@@ -67,7 +94,7 @@ def simulate_scenario(
                     writer.write_readings(readings, field.second * MICROSECONDS)
                     summary.add_readings(link, readings, field.second * MICROSECONDS)
                     report_progress(readings.num_rows)
-                    quiet_from = max(quiet_from, field.second)
+                    progress.add_readings(link, readings.num_rows)
                 drift.add_records(link, field.second - scenario.start, step.records)
                 log = field.drain_log()
                 writer.write_log(field.config, log)
@@ -76,8 +103,8 @@ def simulate_scenario(
                     alarms[link].add_records(field.second, step.records, drift.findings[link])
                 if log.acknowledgements and field.is_finished:
                     del fields[link]
-                elif field.second > quiet_from + _STALL_SECONDS:
-                    raise RokstadError(f"link {link!r} delivered nothing for {_STALL_SECONDS} s")
+                else:
+                    progress.check_link(field.config, field.second)
         counters = {link: local.collector.get_status().counters for link, local in links.items()}
         document = {**summary.build_document(counters), **drift.build_document()}
         writer.write_summary(document)

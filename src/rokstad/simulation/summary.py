@@ -1,14 +1,16 @@
 """The figures of a run, counted at the radio and at the consumer."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from rokstad.arrays import IntArray
 from rokstad.collector.risk import RISK_PER_READING, RISK_UNIT
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.simulation.field import FieldLog
 
@@ -38,8 +40,10 @@ class AgeHistogram:
 class RunSummary:
     """Accumulates the contents of `summary.json`."""
 
-    def __init__(self, max_age: int) -> None:
+    def __init__(self, max_age: int, sensors: Sequence[SensorInfo]) -> None:
         self._max_age = max_age
+        self._slow_ids = pa.array([each.sensor_id for each in sensors if each.interval_seconds > 1])
+        self._reading_counts: Counter[str] = Counter()
         self._byte_counts: dict[str, Counter[str]] = defaultdict(Counter)
         self._listening_us = self._sensor_seconds = 0
         self._ages: dict[str, AgeHistogram] = defaultdict(AgeHistogram)
@@ -55,8 +59,15 @@ class RunSummary:
     def add_readings(
         self, link: str, readings: pa.Table | pa.RecordBatch, delivered_at_us: int
     ) -> None:
-        """Count readings of one link that the consumer got at `delivered_at_us`."""
+        """Count readings of one link that the consumer got at `delivered_at_us`.
+
+        The seconds between a slow instrument's samples have no age.
+        """
+        self._reading_counts[link] += readings.num_rows
         ages_us = delivered_at_us - readings["timestamp"].to_numpy().view(np.int64)
+        if len(self._slow_ids):
+            is_slow = np.array(pc.is_in(readings["sensor_id"], self._slow_ids))
+            ages_us = ages_us[~is_slow | np.array(readings["value"].is_valid())]
         self._ages[link].add_counts(np.bincount(np.maximum(-(-ages_us // MICROSECONDS), 0)))
 
     def build_document(self, counters: Mapping[str, Mapping[str, int]]) -> dict[str, Any]:
@@ -65,7 +76,9 @@ class RunSummary:
         links = {}
         for link, byte_counts in sorted(self._byte_counts.items()):
             link_counters = Counter(counters.get(link, {}))
-            links[link] = _build_figures(byte_counts, self._ages[link], link_counters)
+            links[link] = _build_figures(
+                self._reading_counts[link], byte_counts, self._ages[link], link_counters
+            )
             total_ages.add_counts(self._ages[link].counts)
             total_bytes += byte_counts
             total_counters += link_counters
@@ -75,7 +88,7 @@ class RunSummary:
         return {
             "version": 1,
             "max_age": self._max_age,
-            **_build_figures(total_bytes, total_ages, total_counters),
+            **_build_figures(self._reading_counts.total(), total_bytes, total_ages, total_counters),
             "sensor_receive_share": round(
                 self._listening_us / MICROSECONDS / max(self._sensor_seconds, 1), 4
             ),
@@ -85,9 +98,8 @@ class RunSummary:
 
 
 def _build_figures(
-    byte_counts: Counter[str], ages: AgeHistogram, counters: Counter[str]
+    reading_count: int, byte_counts: Counter[str], ages: AgeHistogram, counters: Counter[str]
 ) -> dict[str, Any]:
-    reading_count = int(ages.counts.sum())
     purposes = {
         name.removesuffix("_bytes"): count
         for name, count in sorted(counters.items())

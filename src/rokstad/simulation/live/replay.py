@@ -125,7 +125,7 @@ class _Recorder:
         self._links = {sensor.sensor_id: sensor.link for sensor in scenario.sensors}
         self._remaining_count = scenario.row_count * len(scenario.sensors)
         self._writer = RunWriter(output_directory, ("packets", "acks", "delivered"))
-        self._summary = RunSummary(max_age)
+        self._summary = RunSummary(max_age, scenario.sensors)
         self._report_progress = report_progress
         self._lock = threading.Lock()
         self._is_closed = False

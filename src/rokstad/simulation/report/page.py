@@ -31,14 +31,14 @@ def write_report(
     """Write the report of a finished run, and return its path.
 
     `comparison` is the summary of the same scenario without side information. If it is None,
-    that run's bits are estimated.
+    that run's bits are estimated, unless there are slow instruments.
     """
     timeline = read_timeline(scenario, output_directory, summary["max_age"])
     findings = assess_links(scenario, summary, timeline)
     baseline_bits = None
     if comparison is not None:
         baseline_bits = comparison["bits_per_reading"]
-    elif has_side_information:
+    elif has_side_information and all(sensor.interval_seconds == 1 for sensor in scenario.sensors):
         blocks = sample_blocks(scenario, summary["max_age"])
         beacon_bits = summary["bits_per_reading_by_purpose"]["beacon"]
         baseline_bits = estimate_uplink_bits(blocks, scenario.radio) + beacon_bits
