@@ -19,6 +19,7 @@ from rokstad.cli.instruments import instrument_app
 from rokstad.cli.live import start_field, start_replay
 from rokstad.cli.mqtt import mqtt_app
 from rokstad.cli.node import start_node
+from rokstad.cli.plan import plan_scenario
 from rokstad.cli.readings import export_readings, follow_readings
 from rokstad.cli.report import write_report
 from rokstad.cli.simulate import run_simulation
@@ -37,6 +38,7 @@ _COMMANDS_BY_TOPIC: dict[str, dict[str, Callable[..., None] | typer.Typer]] = {
         "generate": generate_field,
         "import": import_files,
         "simulate": run_simulation,
+        "plan": plan_scenario,
         "replay": start_replay,
         "field": start_field,
     },
