@@ -15,8 +15,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow.compute as pc
 
+from rokstad.formats.scenario import RadioSettings, ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
-from rokstad.simulation.scenario import RadioSettings, ScenarioSettings, write_scenario
 from tests.support.cluster import start_cluster
 from tests.support.receivers import (
     HOST,

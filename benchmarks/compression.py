@@ -24,11 +24,11 @@ from compression_output import write_results
 from compression_peers import PEERS
 from reference.check_delivery import count_violations
 
+from rokstad.formats.inventory_file import read_inventory, write_inventory
+from rokstad.formats.scenario import load_scenario, read_settings, write_settings
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import DEFAULT_MAX_AGE
-from rokstad.simulation.inventory_file import read_inventory, write_inventory
 from rokstad.simulation.report.baseline import estimate_uplink_bits, sample_blocks
-from rokstad.simulation.scenario import load_scenario, read_settings, write_settings
 
 Result = dict[str, Any]
 

@@ -21,13 +21,13 @@ import numpy as np
 import pyarrow.parquet as pq
 from scipy.ndimage import median_filter
 
-from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.scenario import (
+from rokstad.formats.scenario import (
     RadioSettings,
     ScenarioSettings,
     load_scenario,
     write_scenario,
 )
+from rokstad.protocol.link import MICROSECONDS
 from rokstad.simulation.simulate import simulate_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.settings import FieldSettings

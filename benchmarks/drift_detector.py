@@ -25,8 +25,8 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.drift import THRESHOLDS, generate_series
+from rokstad.formats.scenario import load_scenario
 from rokstad.protocol.inventory import group_by_link
-from rokstad.simulation.scenario import load_scenario
 from rokstad.simulation.synthetic.faults import apply_drift
 from rokstad.simulation.synthetic.settings import DriftKind, FieldSettings, Physics
 from tests.support.drift import LINK, DailyField, DriftRun, create_sensors

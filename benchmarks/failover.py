@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from rokstad.simulation.scenario import load_scenario
+from rokstad.formats.scenario import load_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.settings import FieldSettings
 from tests.support.cluster import ProcessCluster, start_cluster, wait_until

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
+from rokstad.formats.scenario import load_scenario
 from rokstad.protocol.link import DEFAULT_MAX_AGE
-from rokstad.simulation.scenario import load_scenario
 from tests.support.simulated_cluster.cluster import ClusterOptions
 from tests.support.simulated_cluster.neighbour_faults import FAULTS, measure_neighbour_age
 

@@ -15,8 +15,8 @@ import pyarrow.parquet as pq
 from benchmarks.link_targets import Workload, write_workload
 from benchmarks.links.reference import generate_stress
 from benchmarks.links.runs import Result, Simulator, add_run_options, measure_all
+from rokstad.formats.scenario import load_scenario
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MICROSECONDS
-from rokstad.simulation.scenario import load_scenario
 
 OUTAGE_START_SECONDS = 1800
 

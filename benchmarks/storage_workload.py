@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.codec.quantizer import quantize_values
+from rokstad.formats.scenario import load_scenario
 from rokstad.protocol.records import Block
-from rokstad.simulation.scenario import load_scenario
 
 LINK = "link"
 BLOCK_SECONDS = 58

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
 from rokstad.delivery.times import convert_to_datetime
-from rokstad.simulation.inventory_file import write_inventory
+from rokstad.formats.inventory_file import write_inventory
 from tests.support.cluster import run_command, wait_until
 
 # Longer than a lease, so the paused node's links get new owners.

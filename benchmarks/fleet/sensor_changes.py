@@ -11,12 +11,12 @@ import msgspec
 from rokstad.cluster import sensor_changes
 from rokstad.cluster.configuration import Configuration
 from rokstad.cluster.register import SensorFields
+from rokstad.formats.scenario import load_scenario
 from rokstad.processes import interrupt_on_signals
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 from rokstad.server.admin.administrator import Administrator
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.live.workers import FieldOptions, run_links
-from rokstad.simulation.scenario import load_scenario
 
 _LINKS_PER_SOURCE, _SENSORS_PER_LINK = 40, 4
 

@@ -12,8 +12,8 @@ import numpy as np
 
 from benchmarks.fleet.sensor_changes import SensorChanges, plan_sensor_changes
 from rokstad.delivery.times import MAX_SECOND
-from rokstad.simulation.inventory_file import write_inventory
-from rokstad.simulation.scenario import load_scenario
+from rokstad.formats.inventory_file import write_inventory
+from rokstad.formats.scenario import load_scenario
 from tests.support.cluster import ROKSTAD
 
 _SENSORS_PER_DAM = 5000

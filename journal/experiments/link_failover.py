@@ -15,13 +15,13 @@ from pathlib import Path
 import numpy as np
 
 from rokstad.collector.link import LinkCollector
+from rokstad.formats.scenario import load_scenario
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary
 from rokstad.simulation.field import create_field
-from rokstad.simulation.scenario import load_scenario
 from rokstad.storage.summary import copy_summary, merge_records
 
 SCENARIO = load_scenario(Path(sys.argv[1]))

@@ -19,11 +19,11 @@ from rokstad.codec.quantizer import INDEX_LIMIT, quantize_values
 from rokstad.codec.search import Search
 from rokstad.codec.self_contained import encode_block
 from rokstad.collector.sizing import compute_penalties
+from rokstad.formats.scenario import load_scenario
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.prediction.sensor_model import compute_entropies
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.schedule import BlockGrid
-from rokstad.simulation.scenario import load_scenario
 
 WARM_UP_SECONDS, END_SECOND, ADDRESS_STRIDE, RETRY_BITS = 700, 1860, 5, 80
 

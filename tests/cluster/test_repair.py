@@ -5,7 +5,7 @@ from itertools import product
 
 import pytest
 
-from rokstad.simulation.scenario import RadioOutage
+from rokstad.formats.scenario import RadioOutage
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon
 from tests.support.simulated_cluster.cluster import (
     LINK,

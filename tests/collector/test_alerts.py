@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from rokstad.simulation.scenario import RadioOutage, RadioSettings
+from rokstad.formats.scenario import RadioOutage, RadioSettings
 from tests.support.link import LINK, LinkRun, create_values
 
 LIMITS = (-4000, 4000)

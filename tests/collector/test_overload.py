@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from rokstad.collector.scheduler import State
-from rokstad.simulation.scenario import RadioOutage, RadioSettings, WeakPath
+from rokstad.formats.scenario import RadioOutage, RadioSettings, WeakPath
 from tests.support.link import LINK, LinkRun, create_values
 
 

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol import uplink
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.scenario import RadioSettings
 from tests.support.link import LinkRun, create_values
 
 

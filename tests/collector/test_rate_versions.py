@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.collector.events import ReportVerified
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.protocol.reports import SeriesReport
 from rokstad.sensor.answers import AnswerEncoder
-from rokstad.simulation.scenario import RadioSettings
 from tests.support.link import EPOCH, START, LinkRun, create_values
 
 NEXT_EPOCH = Epoch(2, 7)

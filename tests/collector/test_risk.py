@@ -7,8 +7,8 @@ import pytest
 
 from rokstad.codec.tags import MIN_TAG_BITS
 from rokstad.collector.risk import RISK_PER_READING, RISK_UNIT, RiskBudget
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.rates import Mode
-from rokstad.simulation.scenario import RadioSettings
 from tests.support.link import LinkRun, create_values
 from tests.support.short_tags import count_undetected_errors
 

@@ -9,11 +9,11 @@ import pytest
 from rokstad.collector import events
 from rokstad.collector.coverage import load_series
 from rokstad.collector.scheduler import TRANSITIONS, Scheduler, State
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.grants import Grant, GrantKind, Terms
 from rokstad.protocol.rates import Session
 from rokstad.protocol.records import LinkSummary
 from rokstad.protocol.reports import Reading
-from rokstad.simulation.scenario import RadioSettings
 from tests.support.link import EPOCH, create_config
 
 SENSOR_COUNT = 200

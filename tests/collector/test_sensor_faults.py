@@ -5,9 +5,9 @@ import random
 import numpy as np
 import pytest
 
+from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.rates import Epoch
-from rokstad.simulation.scenario import RadioOutage, RadioSettings, SensorReboot
 from tests.support.link import LINK, LinkRun, create_values
 
 

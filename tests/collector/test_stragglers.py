@@ -2,7 +2,7 @@
 
 import pytest
 
-from rokstad.simulation.scenario import RadioSettings
+from rokstad.formats.scenario import RadioSettings
 from tests.support.link import LinkRun, create_values
 
 

@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 
 from rokstad.delivery.times import format_time
+from rokstad.formats.scenario import RadioOutage, ScenarioSettings, load_scenario, write_scenario
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.simulation.live.verification import verify_readings
-from rokstad.simulation.scenario import RadioOutage, ScenarioSettings, load_scenario, write_scenario
 from tests.support.cluster import run_command, start_cluster
 from tests.support.devices import DeviceLink
 from tests.support.link import START

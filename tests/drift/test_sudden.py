@@ -7,7 +7,7 @@ import pytest
 from scipy.signal import lfilter
 
 from rokstad.drift.state import Acceptance
-from rokstad.simulation.scenario import load_scenario
+from rokstad.formats.scenario import load_scenario
 from rokstad.simulation.synthetic.faults import apply_drift
 from rokstad.simulation.synthetic.settings import DriftKind
 from tests.support.drift import LINK, START, DailyField, DriftRun, create_sensors

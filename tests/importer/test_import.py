@@ -12,11 +12,11 @@ from typer.testing import CliRunner
 
 from rokstad.cli.main import app
 from rokstad.errors import InvalidInputError
+from rokstad.formats.scenario import load_scenario
 from rokstad.importer.conversion import import_recordings
 from rokstad.importer.error_bounds import propose_error_bound
 from rokstad.importer.options import ConflictPolicy, DecimalSeparator, ImportOptions
 from rokstad.importer.text_table import read_text_tables
-from rokstad.simulation.scenario import load_scenario
 from rokstad.simulation.simulate import simulate_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.settings import FieldSettings

@@ -10,8 +10,8 @@ import pytest
 
 from rokstad.alarms.event_log import PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
 from rokstad.cluster.actions import get_queued_actions
+from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.server.backup import create_backup
-from rokstad.simulation.scenario import ScenarioSettings, write_scenario
 from tests.monitoring.test_administration import invoke_command, send_request
 from tests.support.alarms import create_sensors
 from tests.support.cluster import start_cluster

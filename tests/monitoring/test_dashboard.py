@@ -11,8 +11,8 @@ import pytest
 from playwright.sync_api import expect
 
 from rokstad.client.settings import load_client_settings
+from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
-from rokstad.simulation.scenario import ScenarioSettings, write_scenario
 from tests.support.browser import (
     GET_PLOT,
     confirm_dialog,

@@ -9,8 +9,8 @@ import pytest
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
-from rokstad.simulation.scenario import ScenarioSettings, write_scenario
 from tests.support.cluster import run_command, start_cluster
 from tests.support.drift import START, DailyField
 

@@ -11,8 +11,8 @@ import numpy as np
 import pytest
 
 from rokstad.cli.cluster_sensors import move_sensors
+from rokstad.formats.scenario import RadioOutage, ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
-from rokstad.simulation.scenario import RadioOutage, ScenarioSettings, write_scenario
 from tests.support.cluster import start_cluster
 from tests.support.receivers import (
     HOST,

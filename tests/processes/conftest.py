@@ -1,6 +1,6 @@
 import pytest
 
-from rokstad.simulation.scenario import Scenario, load_scenario
+from rokstad.formats.scenario import Scenario, load_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.settings import FieldSettings
 

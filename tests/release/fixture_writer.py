@@ -17,12 +17,12 @@ import numpy as np
 from rokstad.cluster.configuration import Role, Token, hash_token
 from rokstad.cluster.token_commands import CreateToken
 from rokstad.devices.file_flash import Installation, open_flash
+from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.protocol.records import LostRange, RateRecord, SeriesStart, StateRecord
 from rokstad.sensor.flash import Bounds
 from rokstad.server.admin.administrator import Administrator
-from rokstad.simulation.scenario import ScenarioSettings, write_scenario
 from rokstad.storage.store import Store
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon
 from tests.support.cluster import start_cluster

@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from rokstad.errors import InvalidInputError
-from rokstad.simulation.scenario import ScenarioSettings
+from rokstad.formats.scenario import ScenarioSettings
 from tests.simulation.test_simulate import invoke_simulate, write_values
 from tests.support.link import START
 

@@ -7,7 +7,7 @@ from typer.testing import CliRunner
 
 from rokstad.cli.main import app
 from rokstad.errors import InvalidInputError
-from rokstad.simulation.scenario import load_scenario
+from rokstad.formats.scenario import load_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.layout import create_groups
 from rokstad.simulation.synthetic.settings import DriftKind, DriftLayout, FieldSettings, Physics

@@ -6,16 +6,16 @@ from typer.testing import CliRunner
 
 from rokstad.cli.main import app
 from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
-from rokstad.protocol.radio_profiles import RADIO_PROFILES
-from rokstad.simulation.planning.assignment import LinkAssigner
-from rokstad.simulation.planning.workload import write_workload
-from rokstad.simulation.scenario import (
+from rokstad.formats.scenario import (
     RadioSettings,
     ScenarioSettings,
     load_scenario,
     write_scenario,
 )
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.protocol.radio_profiles import RADIO_PROFILES
+from rokstad.simulation.planning.assignment import LinkAssigner
+from rokstad.simulation.planning.workload import write_workload
 
 START = 1_798_761_600
 

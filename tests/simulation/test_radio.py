@@ -5,9 +5,9 @@ import random
 import numpy as np
 import pytest
 
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.link import Packet
 from rokstad.simulation.radio import Radio
-from rokstad.simulation.scenario import RadioSettings
 
 PACKET = Packet(0, bytes(21))
 

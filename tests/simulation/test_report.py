@@ -8,8 +8,8 @@ from playwright.sync_api import sync_playwright
 from typer.testing import CliRunner
 
 from rokstad.cli.main import app
+from rokstad.formats.scenario import RadioOutage, RadioSettings, ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.simulation.scenario import RadioOutage, RadioSettings, ScenarioSettings, write_scenario
 from tests.support.receivers import find_program
 
 START = 1_798_761_600

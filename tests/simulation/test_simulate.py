@@ -11,10 +11,7 @@ from typer.testing import CliRunner
 
 from rokstad.cli.main import app
 from rokstad.errors import RokstadError
-from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.link import MICROSECONDS, Packet
-from rokstad.simulation.runner import create_local_links
-from rokstad.simulation.scenario import (
+from rokstad.formats.scenario import (
     RadioOutage,
     RadioSettings,
     ScenarioSettings,
@@ -22,6 +19,9 @@ from rokstad.simulation.scenario import (
     load_scenario,
     write_scenario,
 )
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.link import MICROSECONDS, Packet
+from rokstad.simulation.runner import create_local_links
 from rokstad.simulation.simulate import build_link_configs, simulate_scenario
 from tests.support.link import START, assert_within_bound, create_values
 

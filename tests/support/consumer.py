@@ -4,8 +4,8 @@ from multiprocessing.pool import ThreadPool
 
 import pyarrow as pa
 
+from rokstad.formats.scenario import Scenario
 from rokstad.simulation.live.verification import verify_readings
-from rokstad.simulation.scenario import Scenario
 from tests.support.cluster import ProcessCluster
 
 

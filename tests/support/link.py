@@ -8,6 +8,7 @@ from scipy.signal import lfilter
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.collector.link import LinkCollector
+from rokstad.formats.scenario import RadioSettings
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol.beacon import decode_beacon
 from rokstad.protocol.inventory import SensorInfo
@@ -17,7 +18,6 @@ from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary
 from rokstad.protocol.schedule import Airtime, BlockGrid
 from rokstad.simulation.field import LinkField
-from rokstad.simulation.scenario import RadioSettings
 from rokstad.storage.summary import merge_records
 
 START = 1_798_761_600

@@ -41,7 +41,7 @@ def commit_command(directory: Path, command: "AnyCommand") -> None:
 
 def read_checked_inventory(path: Path) -> list[SensorInfo]:
     """Return the sensors of `path`, after printing any warnings about them."""
-    from rokstad.simulation.inventory_file import describe_similar_names, read_inventory
+    from rokstad.formats.inventory_file import describe_similar_names, read_inventory
 
     sensors = read_inventory(path)
     for warning in describe_similar_names(sensors):

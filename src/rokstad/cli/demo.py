@@ -13,7 +13,7 @@ from rokstad.cli.progress import create_progress
 from rokstad.protocol.link import DEFAULT_MAX_AGE
 
 if TYPE_CHECKING:
-    from rokstad.simulation.scenario import Scenario
+    from rokstad.formats.scenario import Scenario
 
 _NODE_COUNT, _SENSOR_COUNT, _LINK_COUNT = 3, 300, 2
 # A link learns its model in the first minutes, so even a short demo has to be accelerated past
@@ -64,7 +64,7 @@ def run_demo(
 
 
 def _generate_scenario(directory: Path, seconds: int) -> "Scenario":
-    from rokstad.simulation.scenario import load_scenario
+    from rokstad.formats.scenario import load_scenario
     from rokstad.simulation.synthetic.generator import generate_scenario
     from rokstad.simulation.synthetic.settings import FieldSettings
 

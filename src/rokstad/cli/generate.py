@@ -44,7 +44,7 @@ def generate_field(
     loss: Annotated[float, typer.Option(help="Fraction of packets lost.")] = 0.05,
 ) -> None:
     """Write a synthetic scenario to DIR."""
-    from rokstad.simulation.scenario import parse_radio_options
+    from rokstad.formats.scenario import parse_radio_options
     from rokstad.simulation.synthetic.generator import generate_scenario
 
     if drift_fraction is None:

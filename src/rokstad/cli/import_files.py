@@ -7,9 +7,9 @@ import typer
 from typer import Option
 
 from rokstad.cli.progress import create_progress
+from rokstad.formats.delimited import DEFAULT_ENCODING, TextEncodingError
+from rokstad.formats.number_text import DecimalSeparator
 from rokstad.importer.options import ConflictPolicy, ImportOptions
-from rokstad.simulation.delimited import DEFAULT_ENCODING, TextEncodingError
-from rokstad.simulation.number_text import DecimalSeparator
 
 
 def import_files(

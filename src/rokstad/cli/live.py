@@ -54,9 +54,9 @@ def start_field(
     ] = False,
 ) -> None:
     """Run a scenario's sensors, radios and gateways until a cluster has acknowledged them."""
+    from rokstad.formats.scenario import load_scenario, read_row_interval
     from rokstad.server.logs import configure_logging
     from rokstad.simulation.live.workers import FieldOptions, run_field
-    from rokstad.simulation.scenario import load_scenario, read_row_interval
 
     scenario = load_scenario(scenario_path)
     if not allow_false_timestamps and (interval := read_row_interval(scenario)) != 1:
@@ -88,8 +88,8 @@ def start_replay(
     max_age: MaxAgeOption = DEFAULT_MAX_AGE,
 ) -> None:
     """Run a scenario through a temporary local cluster and a consumer of its HTTP stream."""
+    from rokstad.formats.scenario import load_scenario
     from rokstad.simulation.live.replay import replay_scenario, start_temporary_cluster
-    from rokstad.simulation.scenario import load_scenario
 
     scenario = load_scenario(scenario_path)
     output_directory.mkdir(parents=True, exist_ok=True)

@@ -37,9 +37,9 @@ def plan_scenario(
     """Find the links that a scenario's sensors need, by simulation."""
     import msgspec
 
+    from rokstad.formats.scenario import load_scenario, parse_radio_options
     from rokstad.simulation.planning.planner import PlanTargets, plan_links
     from rokstad.simulation.report.page import format_duration
-    from rokstad.simulation.scenario import load_scenario, parse_radio_options
 
     targets = PlanTargets(max_age, min_headroom, outage_hours, seconds)
     scenario = load_scenario(scenario_path)

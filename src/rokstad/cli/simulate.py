@@ -36,9 +36,9 @@ def run_simulation(
     ] = None,
 ) -> None:
     """Run a scenario from a cold start, in one process and in virtual time."""
+    from rokstad.formats.scenario import load_scenario
     from rokstad.importer.rule_file import load_scenario_rules
     from rokstad.simulation.report.page import write_report
-    from rokstad.simulation.scenario import load_scenario
     from rokstad.simulation.simulate import simulate_scenario
 
     scenario, comparison = load_scenario(scenario_path), None

@@ -11,6 +11,14 @@ import numpy as np
 
 from rokstad.arrays import FloatArray
 from rokstad.errors import InvalidInputError
+from rokstad.formats.inventory_file import read_inventory
+from rokstad.formats.readings_file import allocate_series
+from rokstad.formats.scenario import (
+    IMPORT_REPORT_NAME,
+    ScenarioSettings,
+    claim_directory,
+    write_scenario,
+)
 from rokstad.importer.error_bounds import propose_error_bound
 from rokstad.importer.grid import align_series, infer_interval_seconds, plan_grid
 from rokstad.importer.options import ImportOptions
@@ -22,14 +30,6 @@ from rokstad.importer.text_table import read_text_tables
 from rokstad.importer.time_column import format_time
 from rokstad.protocol.inventory import SensorInfo, validate_sensor
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.inventory_file import read_inventory
-from rokstad.simulation.readings_file import allocate_series
-from rokstad.simulation.scenario import (
-    IMPORT_REPORT_NAME,
-    ScenarioSettings,
-    claim_directory,
-    write_scenario,
-)
 
 MAX_FILE_BYTES = 1 << 30
 

@@ -8,10 +8,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rokstad.arrays import BoolArray, FloatArray
+from rokstad.formats.number_text import DecimalSeparator
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Column, Table
 from rokstad.protocol.validity import ERROR_CODES
-from rokstad.simulation.number_text import DecimalSeparator
 
 # Cells that mean no reading, in lower case.
 MISSING_MARKERS = ("", "nan", "-nan", "na", "n/a", "#n/a", "null", "none", "-", "--")

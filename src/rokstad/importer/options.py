@@ -5,9 +5,9 @@ from enum import StrEnum
 from pathlib import Path
 
 from rokstad.errors import InvalidInputError
+from rokstad.formats.delimited import DEFAULT_ENCODING
+from rokstad.formats.number_text import DecimalSeparator
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
-from rokstad.simulation.delimited import DEFAULT_ENCODING
-from rokstad.simulation.number_text import DecimalSeparator
 
 MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 1e-6, 366 * 86_400
 

@@ -7,8 +7,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from rokstad.formats.readings_file import translate_parquet_errors
 from rokstad.importer.table import Column, Table, validate_cell_count
-from rokstad.simulation.readings_file import translate_parquet_errors
 
 
 def read_parquet_table(path: Path) -> Table:

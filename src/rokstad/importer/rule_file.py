@@ -9,9 +9,9 @@ from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
 from rokstad.alarms.rule_effects import check_rule_change
 from rokstad.alarms.rules import DEFAULT_RULES, LIMIT_LABELS, LimitRule, RateOfChangeRule, Rule
 from rokstad.errors import InvalidInputError
+from rokstad.formats.delimited import find_header, normalize_column_name, select_cells
+from rokstad.formats.number_text import NumberParser
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.simulation.delimited import find_header, normalize_column_name, select_cells
-from rokstad.simulation.number_text import NumberParser
 
 _EXAMPLE_HEADER = ("name", "sensor", "low_low", "low", "high", "high_high")
 _SELECTOR_COLUMNS = ("sensor", "kind", "link", "dam")

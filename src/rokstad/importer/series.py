@@ -8,11 +8,11 @@ import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.errors import InvalidInputError
+from rokstad.formats.delimited import normalize_column_name, unescape_cell
 from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, parse_values
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Column, Logger, Table, format_names
 from rokstad.importer.time_column import extract_time_column
-from rokstad.simulation.delimited import normalize_column_name, unescape_cell
 
 # The names of a long table's column of sensor ids.
 _SENSOR_COLUMNS = ("sensor_id", "sensor", "sensor_name", "instrument", "channel", "tag", "variable")

@@ -8,8 +8,8 @@ import pyarrow as pa
 
 from rokstad.arrays import IntArray
 from rokstad.errors import InvalidInputError
-from rokstad.simulation.delimited import normalize_column_name
-from rokstad.simulation.readings_file import translate_parquet_errors
+from rokstad.formats.delimited import normalize_column_name
+from rokstad.formats.readings_file import translate_parquet_errors
 
 # The limit of the input, and of the resulting scenario.
 MAX_CELLS = 100_000_000

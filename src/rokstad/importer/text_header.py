@@ -9,11 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from rokstad.errors import InvalidInputError
-from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import Logger
-from rokstad.importer.time_text import TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
-from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
-from rokstad.simulation.delimited import (
+from rokstad.formats.delimited import (
     DELIMITERS,
     MAX_PREAMBLE_ROWS,
     Row,
@@ -21,6 +17,10 @@ from rokstad.simulation.delimited import (
     read_first_rows,
     unescape_cell,
 )
+from rokstad.importer.options import ImportOptions
+from rokstad.importer.table import Logger
+from rokstad.importer.time_text import TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
+from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
 
 # The first cell of a Campbell Scientific table.
 _CAMPBELL_SIGNATURES = ("TOA5", "TOACI1")

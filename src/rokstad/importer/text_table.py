@@ -13,6 +13,13 @@ import pyarrow.compute as pc
 from pyarrow import csv
 
 from rokstad.errors import InvalidInputError
+from rokstad.formats.delimited import (
+    DEFAULT_ENCODING,
+    Row,
+    UnclosedQuoteError,
+    UnterminatedRow,
+    iterate_rows,
+)
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import SAMPLED_CELLS, Column, Table, format_names, validate_cell_count
 from rokstad.importer.text_header import (
@@ -28,13 +35,6 @@ from rokstad.importer.text_header import (
 )
 from rokstad.importer.time_text import TIMESTAMP_PATTERN
 from rokstad.importer.zones import ZONE_LABEL_PATTERN
-from rokstad.simulation.delimited import (
-    DEFAULT_ENCODING,
-    Row,
-    UnclosedQuoteError,
-    UnterminatedRow,
-    iterate_rows,
-)
 
 # The number of cells that are converted to Arrow together.
 _BATCH_CELLS = 50_000

@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rokstad.arrays import BoolArray, IntArray
+from rokstad.formats.readings_file import MAX_TIMESTAMP
 from rokstad.importer.time_text import DATE_AND_CLOCK_PATTERN, parse_clock, parse_date
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.readings_file import MAX_TIMESTAMP
 
 # Stays negative after any clock time or UTC offset is added.
 INVALID_TIME = -(1 << 60)

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from rokstad.arrays import BoolArray, IntArray
 from rokstad.delivery.times import UNIX_EPOCH
 from rokstad.errors import InvalidInputError
+from rokstad.formats.readings_file import MAX_TIMESTAMP
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.stated_zones import assign_zones, extract_zone_column
 from rokstad.importer.table import Column, Table, format_names
@@ -29,7 +30,6 @@ from rokstad.importer.time_text import (
     infer_date_formats,
 )
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.readings_file import MAX_TIMESTAMP
 
 # YYYYMMDDHH, which has the magnitude of Unix seconds.
 _COMPACT_HOUR_PATTERN = r"^(19|20)\d\d[01]\d[0-3]\d[0-2]\d$"

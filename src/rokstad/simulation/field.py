@@ -10,13 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from rokstad.arrays import FloatArray
-from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
-from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
-from rokstad.sensor.flash import DEFAULT_CAPACITY, create_memory_flash
-from rokstad.sensor.provisioning import provision_sensors
-from rokstad.simulation.hardware import Device, LimitWatch, Probes
-from rokstad.simulation.radio import Radio, Transmission
-from rokstad.simulation.scenario import (
+from rokstad.formats.scenario import (
     RadioOutage,
     RadioSettings,
     Scenario,
@@ -24,6 +18,12 @@ from rokstad.simulation.scenario import (
     SensorReboot,
     WeakPath,
 )
+from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
+from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
+from rokstad.sensor.flash import DEFAULT_CAPACITY, create_memory_flash
+from rokstad.sensor.provisioning import provision_sensors
+from rokstad.simulation.hardware import Device, LimitWatch, Probes
+from rokstad.simulation.radio import Radio, Transmission
 
 Direction = Literal["up", "down"]
 

@@ -6,10 +6,10 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.schedule import Airtime
-from rokstad.simulation.scenario import RadioSettings
 
 _MAX_DELAY_US = 3 * MICROSECONDS
 _MAX_FLIPPED_BITS = 8

@@ -8,6 +8,7 @@ from typing import Any
 
 from rokstad.alarms.rules import Rule
 from rokstad.errors import RokstadError
+from rokstad.formats.scenario import Scenario, WeakPath
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MICROSECONDS, LinkConfig
 from rokstad.simulation.alarm_log import LocalAlarms, write_alarm_events
@@ -15,7 +16,6 @@ from rokstad.simulation.drift_log import DriftLog
 from rokstad.simulation.field import create_field
 from rokstad.simulation.outputs import SCHEMAS, RunWriter
 from rokstad.simulation.runner import create_local_links
-from rokstad.simulation.scenario import Scenario, WeakPath
 from rokstad.simulation.summary import RunSummary
 from rokstad.simulation.verification_times import VerificationTimes
 

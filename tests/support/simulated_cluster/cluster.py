@@ -9,9 +9,9 @@ from rokstad.arrays import FloatArray
 from rokstad.cluster.configuration import Configuration, NodeInfo
 from rokstad.cluster.events import OwnedLink
 from rokstad.cluster.replica_set import ReplicaSet, get_majority_size
+from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.sensor.flash import DEFAULT_CAPACITY
-from rokstad.simulation.scenario import RadioOutage, RadioSettings, SensorReboot
 from tests.support.simulated_cluster.clients import Clients
 from tests.support.simulated_cluster.coordinator import Coordinator
 from tests.support.simulated_cluster.history import History

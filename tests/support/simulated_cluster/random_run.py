@@ -4,7 +4,7 @@ import random
 from collections import Counter
 from contextlib import closing
 
-from rokstad.simulation.scenario import RadioSettings, SensorReboot
+from rokstad.formats.scenario import RadioSettings, SensorReboot
 from tests.support.simulated_cluster.cluster import (
     LINK,
     WARM_UP_SECONDS,

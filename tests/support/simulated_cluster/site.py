@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from rokstad.cluster.configuration import Configuration
+from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
 from rokstad.gateway.host import GatewayHost
 from rokstad.protocol.beacon import Beacon, decode_beacon
 from rokstad.protocol.link import MICROSECONDS, Packet
@@ -11,7 +12,6 @@ from rokstad.protocol.rates import Epoch, Session
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid
 from rokstad.simulation.field import LinkField
-from rokstad.simulation.scenario import RadioOutage, RadioSettings, SensorReboot
 from tests.support.simulated_cluster.history import Acknowledgement, History, RateCommand
 from tests.support.simulated_cluster.network import Network
 from tests.support.simulated_cluster.node import GATEWAY_NAME, RADIO_KEY

@@ -18,9 +18,9 @@ from rokstad.client import Client
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import LatestList
 from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.simulation.live.verification import count_wrong_values
-from rokstad.simulation.scenario import Scenario
 
 _OWNER_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.2

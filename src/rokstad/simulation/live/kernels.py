@@ -14,6 +14,7 @@ from numba.core import event
 from rokstad.codec.hash_tree import Layout
 from rokstad.codec.lanes import Lanes
 from rokstad.drift.warm_up import call_drift_kernels
+from rokstad.formats.scenario import RadioSettings
 from rokstad.prediction.evidence import CONTEXT_SECONDS
 from rokstad.prediction.factor_smoother import smooth_factors
 from rokstad.processes import start_process
@@ -21,7 +22,6 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MASTER_KEY_BYTES, LinkConfig
 from rokstad.simulation.field import LinkField
 from rokstad.simulation.runner import create_local_links
-from rokstad.simulation.scenario import RadioSettings
 
 _SENSOR_COUNT, _SECONDS = 12, 360
 _START = 1_000_000_000

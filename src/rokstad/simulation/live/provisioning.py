@@ -5,9 +5,9 @@ from pathlib import Path
 
 from rokstad.cluster.configuration import Configuration
 from rokstad.errors import InvalidInputError
+from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import LinkConfig
 from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
-from rokstad.simulation.scenario import Scenario
 
 
 def build_link_configs(

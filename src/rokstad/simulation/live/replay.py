@@ -15,6 +15,7 @@ import pyarrow as pa
 
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
+from rokstad.formats.scenario import Scenario
 from rokstad.processes import (
     interrupt_on_signals,
     run_concurrently,
@@ -32,7 +33,6 @@ from rokstad.simulation.live.driver import FieldDriver
 from rokstad.simulation.live.kernels import compile_kernels
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.outputs import RunWriter
-from rokstad.simulation.scenario import Scenario
 from rokstad.simulation.summary import RunSummary
 
 _START_TIMEOUT_SECONDS = 300.0

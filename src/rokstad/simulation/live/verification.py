@@ -6,8 +6,8 @@ import pyarrow.compute as pc
 
 from rokstad.arrays import FloatArray
 from rokstad.errors import RokstadError
+from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.scenario import Scenario
 
 
 def count_wrong_values(values: FloatArray, samples: FloatArray, error_bounds: FloatArray) -> int:

@@ -18,6 +18,7 @@ import pyarrow.parquet as pq
 from rokstad.cluster.configuration import Configuration
 from rokstad.cluster.placement import group_links
 from rokstad.errors import RokstadError
+from rokstad.formats.scenario import Scenario, load_scenario
 from rokstad.processes import request_parent_death_signal, run_until_signal
 from rokstad.protocol.link import LinkConfig
 from rokstad.server.admin.session import ClusterSession
@@ -29,7 +30,6 @@ from rokstad.simulation.live.driver import FieldDriver
 from rokstad.simulation.live.kernels import compile_kernels
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.outputs import SCHEMAS, RunWriter, TableName
-from rokstad.simulation.scenario import Scenario, load_scenario
 
 _TABLES: tuple[TableName, ...] = ("packets", "acks")
 _READINGS_PER_SECOND_PER_WORKER = 10_000

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from rokstad.arrays import IntArray
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
-from rokstad.simulation.scenario import RadioSettings
 
 # The first estimate of a reading's size. Measurements replace it.
 _READING_BYTES = 0.2

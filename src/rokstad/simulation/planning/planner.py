@@ -12,13 +12,8 @@ import msgspec
 from msgspec.structs import replace
 
 from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
-from rokstad.simulation.inventory_file import write_inventory
-from rokstad.simulation.planning.assignment import LinkAssigner
-from rokstad.simulation.planning.trials import LinkPlan, ProgressFactory, TrialRunner
-from rokstad.simulation.planning.workload import write_workload
-from rokstad.simulation.report.findings import MAX_LATE_FRACTION
-from rokstad.simulation.scenario import (
+from rokstad.formats.inventory_file import write_inventory
+from rokstad.formats.scenario import (
     RadioSettings,
     Scenario,
     ScenarioSettings,
@@ -26,6 +21,11 @@ from rokstad.simulation.scenario import (
     read_row_interval,
     write_settings,
 )
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.simulation.planning.assignment import LinkAssigner
+from rokstad.simulation.planning.trials import LinkPlan, ProgressFactory, TrialRunner
+from rokstad.simulation.planning.workload import write_workload
+from rokstad.simulation.report.findings import MAX_LATE_FRACTION
 
 # The file with the figures of a plan.
 PLAN_FILE = "plan.json"

@@ -10,10 +10,10 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from rokstad.formats.scenario import RadioOutage
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.simulation.planning.workload import Workload
 from rokstad.simulation.report.timeline import Timeline, read_timeline
-from rokstad.simulation.scenario import RadioOutage
 from rokstad.simulation.simulate import simulate_scenario
 
 # Gets a run's description and number of rows. Its result gets each count of delivered rows.

@@ -10,15 +10,15 @@ import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, SensorInfo
-from rokstad.simulation.readings_file import allocate_series
-from rokstad.simulation.scenario import (
+from rokstad.formats.readings_file import allocate_series
+from rokstad.formats.scenario import (
     Scenario,
     ScenarioSettings,
     load_scenario,
     read_row_interval,
     write_scenario,
 )
+from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, SensorInfo
 
 # The duration of a cold start, as a multiple of `max_age`.
 _WARM_UP_AGES = 10

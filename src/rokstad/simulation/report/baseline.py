@@ -8,9 +8,9 @@ from rokstad.arrays import FloatArray
 from rokstad.codec.quantizer import ERROR_BOUND, quantize_values
 from rokstad.codec.self_contained import encode_block
 from rokstad.codec.tags import MIN_TAG_BITS
+from rokstad.formats.scenario import RadioSettings, Scenario
 from rokstad.protocol.schedule import get_block_length
 from rokstad.protocol.uplink import get_message_size
-from rokstad.simulation.scenario import RadioSettings, Scenario
 
 _MAX_SENSORS = 500
 

@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
+from rokstad.formats.scenario import Scenario
 from rokstad.simulation.report.timeline import Timeline
-from rokstad.simulation.scenario import Scenario
 
 # A link is on time if at most this share of its readings is older than `max_age`.
 MAX_LATE_FRACTION = 0.01

@@ -9,10 +9,10 @@ import jinja2
 import numpy as np
 from plotly.offline import get_plotlyjs
 
+from rokstad.formats.scenario import Scenario, read_row_interval
 from rokstad.simulation.report.baseline import estimate_uplink_bits, sample_blocks
 from rokstad.simulation.report.findings import BACKFILL_BUDGET_SHARE, LinkFinding, assess_links
 from rokstad.simulation.report.timeline import Timeline, read_timeline
-from rokstad.simulation.scenario import Scenario, read_row_interval
 
 REPORT_FILE = "report.html"
 

@@ -11,8 +11,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
+from rokstad.formats.scenario import RadioOutage, Scenario
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.simulation.scenario import RadioOutage, Scenario
 
 _MAX_BINS = 240
 _BATCH_ROWS = 1 << 20

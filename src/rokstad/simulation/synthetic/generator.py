@@ -9,15 +9,15 @@ from pathlib import Path
 import numpy as np
 
 from rokstad.arrays import FloatArray
-from rokstad.protocol.inventory import SensorInfo
-from rokstad.simulation.readings_file import allocate_series
-from rokstad.simulation.scenario import (
+from rokstad.formats.readings_file import allocate_series
+from rokstad.formats.scenario import (
     RadioSettings,
     ScenarioEvent,
     ScenarioSettings,
     claim_directory,
     write_scenario,
 )
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.simulation.synthetic.faults import DEFECTS, add_noise, apply_defect, apply_drift
 from rokstad.simulation.synthetic.layout import SensorGroup, create_groups, create_inventory
 from rokstad.simulation.synthetic.physics import compute_response

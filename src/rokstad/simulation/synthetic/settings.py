@@ -4,8 +4,8 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from rokstad.errors import InvalidInputError
+from rokstad.formats.inventory_file import MAX_SENSORS
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
-from rokstad.simulation.inventory_file import MAX_SENSORS
 
 MAX_DURATION = 7 * 86_400
 # 2027-01-01T00:00:00Z

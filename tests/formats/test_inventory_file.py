@@ -5,12 +5,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo, assign_addresses
-from rokstad.simulation.inventory_file import (
+from rokstad.formats.inventory_file import (
     describe_similar_names,
     read_inventory,
     write_inventory,
 )
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo, assign_addresses
 
 HEADER = "sensor_id,dam,link,kind,x,y,z\n"
 INSTRUMENT_HEADER = "sensor_id,dam,link,kind,error_bound,interval_seconds,valid_min,valid_max\n"

@@ -15,8 +15,8 @@ import pyarrow.parquet as pq
 
 from rokstad.arrays import FloatArray
 from rokstad.errors import InvalidInputError
+from rokstad.formats.inventory_file import MAX_SENSORS
 from rokstad.protocol.inventory import TIMESTAMP_COLUMN
-from rokstad.simulation.inventory_file import MAX_SENSORS
 
 # 2100-01-01T00:00:00Z
 MAX_TIMESTAMP = 4_102_444_800

@@ -10,6 +10,8 @@ from pathlib import Path
 
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.errors import InvalidInputError
+from rokstad.formats.delimited import Row, find_header, normalize_column_name, select_cells
+from rokstad.formats.number_text import NumberParser
 from rokstad.protocol.inventory import (
     INVENTORY_COLUMNS,
     MAX_LINK_ADDRESSES,
@@ -18,8 +20,6 @@ from rokstad.protocol.inventory import (
     assign_addresses,
     validate_sensor,
 )
-from rokstad.simulation.delimited import Row, find_header, normalize_column_name, select_cells
-from rokstad.simulation.number_text import NumberParser
 
 MAX_SENSORS = 1_000_000
 MAX_COORDINATE_METRES = 1e8

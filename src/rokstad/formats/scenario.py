@@ -13,11 +13,11 @@ import tomli_w
 
 from rokstad.arrays import FloatArray
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
+from rokstad.formats.inventory_file import read_inventory, write_inventory
+from rokstad.formats.readings_file import ReadingsFile, write_readings
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MAX_BYTES_PER_SECOND, RadioBudget
 from rokstad.protocol.radio_limits import validate_budget
-from rokstad.simulation.inventory_file import read_inventory, write_inventory
-from rokstad.simulation.readings_file import ReadingsFile, write_readings
 
 # The size limit of `scenario.toml`.
 MAX_SCENARIO_BYTES = 4 << 20

@@ -9,10 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.link import RadioBudget
-from rokstad.simulation import readings_file
-from rokstad.simulation.scenario import (
+from rokstad.formats import readings_file
+from rokstad.formats.scenario import (
     RadioOutage,
     RadioSettings,
     ScenarioSettings,
@@ -22,6 +20,8 @@ from rokstad.simulation.scenario import (
     read_settings,
     write_scenario,
 )
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.link import RadioBudget
 
 START = 1_798_761_600
 SENSORS = [SensorInfo(name, "dam", "7", "strain") for name in ("a", "a.b", "007")]
