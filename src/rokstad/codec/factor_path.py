@@ -31,8 +31,8 @@ from rokstad.codec.quantizer import ABSENT, INDEX_LIMIT
 
 # Further columns of Prediction.side. UNCERTAINTY is the share of the variance that more neighbours
 # would remove. MISFIT is the common noise ratio that the scale includes.
-UNCERTAINTY, MISFIT, FACTOR_VARIANCE = range(3, 6)
-SIDE_COLUMNS = 6
+UNCERTAINTY, MISFIT = range(3, 5)
+SIDE_COLUMNS = 5
 # Further fields of a state.
 LEVEL, MEDIUM_AVERAGE, _FAST_AVERAGE, _OWN_LAG_1, _OWN_LAG_2, _SCALE_TREND = range(1, 7)
 FACTOR_LAG_1, FACTOR_LAG_2, SCALE_OFFSET = range(7, 10)

@@ -16,10 +16,13 @@ from scipy.linalg import block_diag
 from rokstad.arrays import BoolArray, FloatArray
 
 # Variances are in units of the estimation error of the factors with all sensors known.
-_MIN_INNOVATION = 0.08
-_MAX_EXTENDED_STATE = 20
+_MIN_INNOVATION = 0.2
+# The smoother's CPU time grows with the cube of the state's size.
+_MAX_EXTENDED_STATE = 48
+# With fewer rows per factor, the factors are taken to be independent.
+_MIN_ROWS_PER_FACTOR = 6
 # A second lag earns a state dimension if it explains this multiple of the remaining variance.
-_MIN_SECOND_LAG_GAIN = 1.0
+_MIN_SECOND_LAG_GAIN = 0.5
 # Where the transition amplifies an error more than this, a constant prior is unstable.
 _MAX_FILTER_GAIN = 1.3
 # Nor can it separate many slow modes, such as the stages of a thermal lag.
@@ -68,7 +71,9 @@ def fit_dynamics(
     lags = np.vstack([factors[:, 2:], factors[:, 1:-1], factors[:, :-2]])[:, is_consecutive]
     count = lags.shape[1] + 1
     moments = (lags @ lags.T + np.diag(np.tile(1 + factors.var(axis=1) / count**2, 3))) / count
-    if count < 6 * rank:  # Too few seconds for cross terms: each factor has its own AR(2).
+    if (
+        count < _MIN_ROWS_PER_FACTOR * rank
+    ):  # Too few seconds for cross terms: each factor has its own AR(2).
         moments *= np.tile(np.eye(rank), (3, 3))
     second_lags = _select_second_lags(moments, rank, count)
     # Remove as much of the estimation error as a sample of this size certainly contains.

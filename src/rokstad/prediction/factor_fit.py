@@ -22,7 +22,7 @@ _SEGMENT_SECONDS = 48
 # A factor is kept if its eigenvalue exceeds the largest that noise gives by this ratio.
 _EIGENVALUE_MARGIN = 1.2
 # The margin grows with the rank, as the CPU of each further factor does.
-_COSTLY_RANK = 24
+_COSTLY_RANK = 32
 _CLIP_DEVIATIONS = 5.0
 _MAX_ITERATIONS = 8
 _MIN_NOISE = 0.7 * QUANTIZER_VARIANCE

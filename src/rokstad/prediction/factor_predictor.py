@@ -11,7 +11,7 @@ from rokstad.arrays import BoolArray, Float32Array, FloatArray, IntArray
 from rokstad.codec import factor_path
 from rokstad.codec import path_model as path
 from rokstad.codec.distribution import get_table, get_tables
-from rokstad.prediction import drift, sensor_model
+from rokstad.prediction import sensor_model
 from rokstad.prediction.evidence import (
     CLEANED,
     CONTEXT_SECONDS,
@@ -27,7 +27,7 @@ from rokstad.prediction.evidence import (
 from rokstad.prediction.factor_filter import filter_factors
 from rokstad.prediction.factor_fit import FactorModel
 from rokstad.prediction.factor_smoother import smooth_factors
-from rokstad.prediction.fitter import MATURE_ROWS, Fitter
+from rokstad.prediction.fitter import Fitter
 from rokstad.prediction.history import History
 from rokstad.prediction.sensor_table import SensorTable
 from rokstad.prediction.shapes import ShapeChoice
@@ -50,15 +50,8 @@ class FactorPredictor:
         self._phases, self._is_active = phases, np.ones(sensor_count, np.bool_)
         self._is_reliable: BoolArray = np.ones(sensor_count, np.bool_)
         self._forecasts: dict[int, tuple[Float32Array, float]] = {}
-        self._volatility, self._usual_volatility, self._has_settled = 1.0, 1.0, False
-        # After a gap: when the levels will have converged, so that drift detection can resume.
-        self._alignment_second: int | None = None
+        self._volatility, self._usual_volatility = 1.0, 1.0
         self._fitter = Fitter(history, self.sensors)
-
-    @property
-    def is_settled(self) -> bool:
-        """Whether the model has seen enough for its code lengths to be nearly steady."""
-        return self.row_count >= MATURE_ROWS
 
     @property
     def row_count(self) -> int:
@@ -70,9 +63,8 @@ class FactorPredictor:
         self._evidence.move_to(head)
 
     def jump_to(self, head: int) -> None:
-        """Continue at a distant time, to which the levels may have wandered."""
+        """Continue at a distant time."""
         self.move_to(head)
-        self._alignment_second = head + self._history.recent_seconds
         state_second = head - self._history.recent_seconds // 4
         self.sensors.state_seconds = array("q", [state_second]) * len(self._phases)
         self._fitter.postpone_fit(self.row_count // 3)
@@ -145,8 +137,6 @@ class FactorPredictor:
         )  # fmt: skip
         if end > self.sensors.state_seconds[index]:
             self.sensors.states[index] = state
-            if self._has_settled and self._alignment_second is None:
-                drift.update_detector(self.sensors.detectors[index], symbols, side)
         volatility = self._volatility * math.exp(score / (60 + information))
         self._volatility = min(max(volatility, _MIN_VOLATILITY), _MAX_VOLATILITY)
         return cost, trace
@@ -155,7 +145,10 @@ class FactorPredictor:
         """Give the readings of a block that the factors did not predict the weight of the fit."""
         if self._model:
             deviations = trace[CLEANED] - self.sensors.states[index, factor_path.LEVEL]
-            is_known, weight = ~np.isnan(deviations), 1 / self._model.noise[index]
+            noise = max(
+                self._model.noise[index], self.sensors.statistics[index, sensor_model.NOISE]
+            )
+            is_known, weight = ~np.isnan(deviations), self._is_reliable[index] / noise
             trace[WEIGHT] = weight * is_known
             np.multiply(deviations, weight, out=trace[WEIGHTED_DEVIATION], where=is_known)
 
@@ -177,10 +170,6 @@ class FactorPredictor:
         self.shape.review_costs()
         self._usual_volatility *= (self._volatility / self._usual_volatility) ** 0.15
         self._update_active_sensors()
-        alignment_second = self._alignment_second
-        if self._model and alignment_second is not None and self._history.head >= alignment_second:
-            self.sensors.align_references(self._model)
-            self._alignment_second = None
         if fit := self._fitter.fit_if_due(self._model, is_needed=is_needed):
             self._install_model(*fit, np.array(is_idle))
         return fit is not None and fit.previous is None
@@ -238,14 +227,7 @@ class FactorPredictor:
     ) -> None:
         """Express the sensors' levels and the open evidence in the factors of `model`."""
         self._is_reliable = self.sensors.find_reliable()
-        self.sensors.adopt_model(
-            model,
-            previous,
-            recent,
-            self._is_reliable,
-            is_idle,
-            is_after_gap=self._alignment_second is not None,
-        )
+        self.sensors.adopt_model(model, previous, recent, self._is_reliable, is_idle)
         if previous is None:
             self._volatility = self._usual_volatility = 1.0
             self._history.clear_misfit()
@@ -262,4 +244,3 @@ class FactorPredictor:
             count_evidence_rows(len(model.transition)), length, head, np.float64(0)
         )
         self._evidence.values[:, :length] = self._compute_evidence(head - length, head)
-        self._has_settled |= self.is_settled

@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 
 from rokstad.arrays import BoolArray, FloatArray
-from rokstad.prediction import drift
 from rokstad.prediction.factor_fit import FactorModel, fit_model, recenter_model
 from rokstad.prediction.history import History
 from rokstad.prediction.readings import FIT_SECONDS
@@ -37,7 +36,7 @@ class Fitter:
 
     def __init__(self, history: History, sensors: SensorTable) -> None:
         self._history, self._sensors = history, sensors
-        self._was_drifting: BoolArray = np.zeros(len(sensors.detectors), np.bool_)
+        self._was_departed: BoolArray = np.zeros(len(sensors.states), np.bool_)
         self._fit_second = self._due_second = history.head
         self._lowest_cost = math.inf
         # After a change of regime: the bits per reading under the model from before it.
@@ -60,8 +59,8 @@ class Fitter:
         if history.head < self._due_second and not (is_needed and self._has_deteriorated()):
             return None
         # The past of a sensor that has left its neighbours would distort its present loadings.
-        is_drifting = drift.find_departed(self._sensors.detectors)
-        is_forgotten, self._was_drifting = is_drifting | self._was_drifting, is_drifting
+        is_departed = self._sensors.find_departed()
+        is_forgotten, self._was_departed = is_departed | self._was_departed, is_departed
         if is_forgotten.mean() <= _MAX_FORGOTTEN_SHARE:
             history.forget_sensors(is_forgotten)
         readings, is_usable = history.get_fit_window()

@@ -8,7 +8,7 @@ from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.path_model import Prediction
 from rokstad.prediction.factor_predictor import FactorPredictor
 from rokstad.prediction.fitter import MATURE_ROWS
-from rokstad.prediction.history import History, create_trace
+from rokstad.prediction.history import History, create_trace, is_garbage
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.recovery import DISTURBANCE_SECONDS
 from rokstad.prediction.regression_predictor import RegressionPredictor
@@ -35,7 +35,8 @@ class Group:
         self._factors = FactorPredictor(self.history, readings.phases[rows])
         self._regressions = RegressionPredictor(readings, self.history, rows.start)
         self._trials = Trials(rows.stop - rows.start)
-        self.sensors = self._factors.sensors
+        # The sensors whose last block was garbage. They have no model until it stops.
+        self._faulty: set[int] = set()
         # The rows of the regressions while most sensors use them, and otherwise 0.
         self._regression_rows = 0
         self._review_second = readings.head
@@ -70,6 +71,8 @@ class Group:
 
     def predict_block(self, index: int, start: int, end: int) -> Estimate | None:
         """Return the prediction from the neighbours known now, or None without a model."""
+        if index in self._faulty:
+            return None
         prediction = self._prepare_predictor(index, end).predict_block(index, start, end)
         return Estimate(prediction) if prediction else None
 
@@ -80,12 +83,16 @@ class Group:
 
         A forecast that `is_typical` ignores the gusts within this block, so it suits later ones.
         """
+        if index in self._faulty:
+            return None
         return self._prepare_predictor(index, end).forecast_entropies(index, start, end, is_typical)
 
     def compute_entropies(
         self, index: int, start: int, end: int, expected: Sequence[tuple[int, int, int]] = ()
     ) -> FloatArray | None:
         """Return each symbol's entropy, given known blocks and `expected` (index, start, end)."""
+        if index in self._faulty:
+            return None
         return self._prepare_predictor(index, end).compute_entropies(index, start, end, expected)
 
     def estimate_jump_probability(self, index: int, length: int) -> float:
@@ -98,13 +105,18 @@ class Group:
         self, index: int, start: int, symbols: IntArray, estimate: Estimate | None = None
     ) -> float | None:
         """Learn from verified `symbols`. Return their code length, or None without a model."""
+        if is_garbage(symbols):
+            self._faulty.add(index)
+            return None
+        self._faulty.discard(index)
         end = start + len(symbols)
         predictor = self._prepare_predictor(index, end)
         prediction = estimate.prediction if estimate else predictor.predict_block(index, start, end)
         if prediction:
             cost, trace = predictor.learn_block(index, start, symbols, prediction)
             self.history.record_cost(cost / len(symbols))
-            if prediction.is_regression:
+            # Where few sensors use the regression, they are the ones that the factors do not fit.
+            if prediction.is_regression and self._regression_rows:
                 self._factors.weigh_trace(index, trace)
             if self._trials.is_running(index) or self._trials.claim_trial(index, len(symbols)):
                 self._run_trial(index, start, symbols, cost)

@@ -37,6 +37,8 @@ _COST_MEMORY_BLOCKS = (0.25, 16, 4)
 _SPIKE_DEVIATIONS = 15
 # In bits. One sensor's outlier must not pass for a change of regime.
 _MAX_COUNTED_COST = 10.0
+# One spike or step may be larger than this. A block with more such changes is not a measurement.
+_GARBAGE_STEPS = 1 << 17
 
 
 def _remove_spikes(readings: FloatArray) -> FloatArray:
@@ -48,6 +50,14 @@ def _remove_spikes(readings: FloatArray) -> FloatArray:
     deviations = np.abs(readings - np.sort(readings[is_index])[middle])
     limit = _SPIKE_DEVIATIONS * (np.sort(deviations[is_index])[middle] + 0.5)
     return np.where(is_index & (deviations < limit), readings, np.nan)
+
+
+def is_garbage(symbols: IntArray) -> bool:
+    """Return whether a block keeps jumping by more than any table's distribution spans."""
+    if abs(symbols.item(0) - symbols.item(-1)) < _GARBAGE_STEPS // 16:
+        return False
+    indices = symbols[(symbols > -INDEX_LIMIT) & (symbols < INDEX_LIMIT)]
+    return bool(np.count_nonzero(np.abs(np.diff(indices)) > _GARBAGE_STEPS) > 2)
 
 
 def create_trace(symbols: IntArray) -> FloatArray:

@@ -29,6 +29,7 @@ _TERM_MEMORY_READINGS = 10_000
 _TERM_PRECISION = 60.0 * np.eye(TERM_COUNT)
 # Per block, of the correction of a sensor's expected scales.
 _SCALE_OFFSET_GAIN = 0.15
+_ENERGIES = slice(ENERGY, RELEVANT_ENERGY + 1)
 
 
 class _Sensor:
@@ -85,8 +86,8 @@ class RegressionPredictor:
         features = self._sensors[index].regression.features
         delays = self._readings.compute_delays(self._first_row + index)
         expected_ends = end - delays[features.rows] + features.lags
-        known_ends = np.minimum(known_ends, start if is_typical else expected_ends)
-        return self._estimate_entropies(index, start, end, known_ends, expected_ends)
+        known_ends = np.minimum(known_ends, expected_ends)
+        return self._estimate_entropies(index, start, end, known_ends, expected_ends, is_typical)
 
     def compute_entropies(
         self, index: int, start: int, end: int, expected: Sequence[tuple[int, int, int]]
@@ -98,7 +99,7 @@ class RegressionPredictor:
         for other, _, other_end in expected:
             block_ends[self._first_row + other] = other_end
         expected_ends = np.maximum(known_ends, block_ends[features.rows] + features.lags)
-        return self._estimate_entropies(index, start, end, known_ends, expected_ends)
+        return self._estimate_entropies(index, start, end, known_ends, expected_ends, False)
 
     def learn_block(
         self, index: int, start: int, symbols: IntArray, prediction: path.Prediction
@@ -140,13 +141,24 @@ class RegressionPredictor:
         kernels.complete_side(side, sensor.parameters, state, sensor.scale_offset, values, offset)
 
     def _estimate_entropies(
-        self, index: int, start: int, end: int, known_ends: IntArray, expected_ends: IntArray
+        self,
+        index: int,
+        start: int,
+        end: int,
+        known_ends: IntArray,
+        expected_ends: IntArray,
+        is_pooled: bool,
     ) -> FloatArray:
-        """Take the energies from the known features, and the variances from the expected ones."""
+        """Take the energies from the known features, and the variances from the expected ones.
+
+        If the energy `is_pooled`, every second has the geometric mean of the block.
+        """
         sensor = self._sensors[index]
         side = sensor.regression.build_side(start, end, expected_ends, has_context=True)
         if (known_ends < expected_ends).any():
             known = sensor.regression.build_side(start, end, known_ends, has_context=True)
-            side[:, ENERGY], side[:, RELEVANT_ENERGY] = known[:, ENERGY], known[:, RELEVANT_ENERGY]
+            side[:, _ENERGIES] = known[:, _ENERGIES]
+        if is_pooled:
+            side[:, _ENERGIES] = np.exp(np.log(side[:, _ENERGIES]).sum(axis=0) / len(side))
         self._complete_side(sensor, start, side, sensor.state)
         return sensor_model.compute_entropies(side, get_table(self.shape.index), math.nan)

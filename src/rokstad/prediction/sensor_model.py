@@ -48,6 +48,8 @@ ACTIVITY_ROWS = 6
 
 INITIAL_PARAMETERS = (*gaps.INITIAL_COSTS, 0.2) + (0.0,) * factor_path.FEATURE_COUNT
 _MISFIT_PRIOR_WEIGHT = 100.0
+# In bits. Costlier readings are faults, which must not choose the other sensors' distribution.
+_FAULT_COST = 20.0
 _DISPUTE_VOTES = 1.3
 _MAX_SHARP_ROW = int(INDICES_PER_OCTAVE * math.log2(0.3 / MIN_SCALE))
 _JUMP_DISTANCE, JUMP_MEMORY_READINGS = 8.0, 200
@@ -100,7 +102,6 @@ def build_side(
             variance = misfit * noise + uncertain + (misfit - 1) * min(uncertain, noise)
             side[time, path.MEAN], side[time, factor_path.MISFIT] = moments[0, time], misfit
             side[time, path.SCALE_INDEX] = path.get_scale_index(variance)
-            side[time, factor_path.FACTOR_VARIANCE] = moments[1, time]
             side[time, factor_path.UNCERTAINTY] = uncertain / (
                 uncertain + misfit * noise + QUANTIZER_VARIANCE
             )
@@ -166,9 +167,10 @@ def record_error(
     tables: Float32Array, shape: int, shape_costs: FloatArray, row: int, error: float
 ) -> float:
     """Add the code length of `error` to every shape's total, and return that under `shape`."""
-    for index in range(shape_costs.size):
+    cost = path.get_error_cost(tables[shape], row, error)
+    for index in range(shape_costs.size if cost < _FAULT_COST else 0):
         shape_costs[index] += path.get_error_cost(tables[index], row, error)
-    return path.get_error_cost(tables[shape], row, error)
+    return cost
 
 
 @allocation_free_kernel

@@ -9,15 +9,15 @@ from rokstad.arrays import BoolArray, FloatArray
 from rokstad.codec import factor_path
 from rokstad.codec import path_model as path
 from rokstad.codec.distribution import QUANTIZER_VARIANCE
-from rokstad.prediction import drift, sensor_model
+from rokstad.prediction import sensor_model
 from rokstad.prediction.factor_fit import FactorModel, compute_means, estimate_factors
 
 # A sensor that lacked neighbours for a while may have taken the signal for its own noise. It
 # starts afresh if its online noise exceeds what a new fit finds by this factor.
 _MAX_NOISE_RATIO = 4.0
-_MAX_REFERENCE_GROWTH = 1.5
 _MAX_JUMP_COUNT = 0.5
-_ROBUST_ITERATIONS, _GAP_MEDIANS, _GAP_DEVIATIONS = 10, 8.0, 4.0
+# A sensor has left its neighbours if its level has moved by this many deviations since the fit.
+_MAX_LEVEL_DEVIATIONS = 6.0
 # With fewer reliable sensors, it is the model that has failed.
 _MIN_RELIABLE_SHARE = 0.5
 
@@ -30,7 +30,8 @@ class SensorTable:
         self.state_seconds = array("q", [head]) * sensor_count
         self.parameters = np.zeros((sensor_count, factor_path.PARAMETER_COUNT))
         self.statistics = np.zeros((sensor_count, sensor_model.STATISTICS_SIZE))
-        self.detectors = np.zeros((sensor_count, drift.DETECTOR_SIZE))
+        self._fitted_levels: FloatArray = np.zeros(sensor_count)
+        self._fitted_noise: FloatArray = np.full(sensor_count, np.inf)
 
     def estimate_jump_probability(self, index: int, length: int) -> float:
         """Return the probability of a jump in `length` readings. One past jump predicts none."""
@@ -38,29 +39,20 @@ class SensorTable:
         rate -= 1 / sensor_model.JUMP_MEMORY_READINGS
         return 1 - math.exp(-length * rate) if rate > 0 else 0.0
 
+    def find_departed(self) -> BoolArray:
+        """Return the sensors whose level or noise has changed far more than the others' have."""
+        ratios = self.statistics[:, sensor_model.NOISE] / self._fitted_noise
+        common = max(float(np.median(ratios)), 1.0)
+        shifts = (self.states[:, factor_path.LEVEL] - self._fitted_levels) ** 2 / self._fitted_noise
+        return np.asarray(
+            (ratios > _MAX_NOISE_RATIO * common) | (shifts > _MAX_LEVEL_DEVIATIONS**2 * common)
+        )
+
     def find_reliable(self) -> BoolArray:
         """Return the sensors whose recent readings all agree with their present levels."""
         jump_counts = self.statistics[:, sensor_model.JUMP_RATE] * sensor_model.JUMP_MEMORY_READINGS
-        is_reliable = drift.find_unsuspected(self.detectors) & (jump_counts < _MAX_JUMP_COUNT)
+        is_reliable = ~self.find_departed() & (jump_counts < _MAX_JUMP_COUNT)
         return is_reliable | bool(is_reliable.mean() < _MIN_RELIABLE_SHARE)
-
-    def align_references(self, model: FactorModel) -> None:
-        """Move the drift references to the levels after a gap or a change of regime.
-
-        Levels wander unobserved, and a new origin of the factors shifts them all along the
-        loadings. A sensor that has moved far more than the others keeps its old reference.
-        """
-        shifts = self.states[:, factor_path.LEVEL] - self.detectors[:, drift.LEVEL]
-        residuals, is_known = np.zeros(len(shifts)), np.ones((len(shifts), 1), np.bool_)
-        deviations = np.sqrt(model.noise)
-        for _ in range(_ROBUST_ITERATIONS):
-            noise = deviations / 10 + np.abs(residuals)
-            factors = estimate_factors(model.loadings, noise, shifts[:, None], is_known)
-            residuals = shifts - model.loadings @ factors[:, 0]
-        limits = np.maximum(
-            _GAP_MEDIANS * np.median(np.abs(residuals)), _GAP_DEVIATIONS * deviations
-        )
-        self.detectors[:, drift.LEVEL] += shifts - residuals * (np.abs(residuals) > limits)
 
     def adopt_model(
         self,
@@ -69,13 +61,8 @@ class SensorTable:
         recent: FloatArray,
         is_reliable: BoolArray,
         is_idle: BoolArray,
-        *,
-        is_after_gap: bool,
     ) -> None:
-        """Express the levels in the factors of `model`, which may continue `previous`.
-
-        While `is_after_gap`, no drift reference is reset.
-        """
+        """Express the levels in the factors of `model`, which may continue `previous`."""
         levels, is_modelled = self.states[:, factor_path.LEVEL], np.isfinite(model.noise)
         new_levels, variances = _estimate_levels(model, model.centers, recent, is_reliable)
         is_reset = is_modelled
@@ -87,36 +74,8 @@ class SensorTable:
             # difference between the two models is applied.
             corrections = levels - _estimate_levels(previous, levels, recent, is_reliable)[0]
             new_levels += np.where(is_modelled & ~is_reset, corrections, 0.0)
-            self._shift_references(model, new_levels - levels, is_reliable & ~is_reset)
-        levels[:] = new_levels
-        if previous is None:
-            self.align_references(model)
+        levels[:], self._fitted_levels, self._fitted_noise = new_levels, new_levels, model.noise
         self._reset_rows(is_reset, model.noise[is_reset])
-        is_known = self.detectors[:, drift.READING_COUNT] > 0
-        needs_reference = is_reset & (
-            ~is_known | (drift.find_unsuspected(self.detectors) & (not is_after_gap))
-        )
-        self.detectors[needs_reference, drift.LEVEL] = levels[needs_reference]
-        # A fit to a new regime would take a drift that has just begun for the sensor's noise.
-        limits = np.where(
-            is_known, _MAX_REFERENCE_GROWTH * self.detectors[:, drift.VARIANCE], np.inf
-        )
-        variances = np.minimum(model.noise, limits)
-        self.detectors[needs_reference, drift.VARIANCE] = variances[needs_reference]
-
-    def _shift_references(
-        self, model: FactorModel, shifts: FloatArray, is_steady: BoolArray
-    ) -> None:
-        """Move the drift references with the levels, from one model to the next.
-
-        A drifting sensor's level also moves because its loadings change. Its reference follows only
-        the origin of the factors, so that it is still valid when the sensor recovers.
-        """
-        origin = estimate_factors(model.loadings, model.noise, shifts[:, None], is_steady[:, None])
-        is_departed = drift.find_departed(self.detectors) & ~is_steady
-        self.detectors[:, drift.LEVEL] += np.where(
-            is_departed, model.loadings @ origin[:, 0], shifts
-        )
 
     def _reset_rows(self, is_reset: BoolArray, noise: FloatArray) -> None:
         self.states[is_reset, factor_path.MEDIUM_AVERAGE :] = 0.0
