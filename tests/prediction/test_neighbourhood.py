@@ -161,3 +161,40 @@ def test_newest_reading_far_ahead_moves_no_model():
         feed.neighbourhood.load_history(LINK, blocks)
     assert feed.neighbourhood.find_group(LINK, 0, 344, 400)[0] is group
     assert feed.measure_bits(400) == Feed(create_shared_field(40, 700)).measure_bits(400)
+
+
+@pytest.mark.parametrize("create_field", [create_shared_field, create_local_field])
+def test_sensor_that_is_many_blocks_late_still_has_neighbours(create_field):
+    feed = Feed(create_field(16, 1500)).run_until(500).run_until(1500, skipped=[0])
+    for start in range(feed.grid.get_boundary(0, 500), 1000, 56):
+        feed.observe_block(0, start, start + 56)
+    assert feed.bits[0, 560:1000].mean() < 2
+
+
+def test_new_owner_finds_the_regressions_in_stored_history():
+    feed = Feed(create_local_field(40, 1100))
+    ends = [feed.grid.get_boundary(address, 900) for address in range(40)]
+    runs = [Block(i, 0, end, pack_symbols(feed.symbols[i, :end])) for i, end in enumerate(ends)]
+    feed.neighbourhood.load_history(LINK, runs)
+    feed.second = 900
+    assert feed.measure_bits(0) < 2.6
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize(("seed", "max_age"), [(0, 60), (1, 60), (2, 20), (3, 600)])
+def test_faults_gaps_and_any_order_give_finite_code_lengths(seed, max_age):
+    rng, row_count = np.random.default_rng(seed), 3000 + 10 * max_age
+    values = np.vstack([create_local_field(8, row_count), create_shared_field(4, row_count)])
+    for _ in range(40):
+        start = rng.integers(200, row_count)
+        part = values[rng.integers(12) :: rng.choice([1, 12, 12]), start:][:, : rng.integers(200)]
+        fault = rng.choice([np.nan, 0.0, 1e3, 1e5, 1e8, 2.0**55]) * rng.normal(size=part.shape)
+        step = rng.choice([1, 1, 2, 50])
+        part[:, ::step] = fault[:, ::step]
+    feed = Feed(values, max_age=max_age).run_until(row_count // 4)
+    feed.second = 4 * row_count // 5
+    feed.run_until(row_count).second = row_count // 4
+    feed.run_until(row_count // 2)
+    for start in rng.integers(row_count - 4 * max_age, size=150).tolist():
+        feed.observe_block(int(rng.integers(12)), start, start + int(rng.integers(1, 4 * max_age)))
+    assert np.isfinite(feed.bits).mean() > 0.4

@@ -13,12 +13,14 @@ from rokstad.prediction.recovery import Recovery
 from rokstad.prediction.sensor_table import SensorTable
 
 # With fewer rows, a fit estimates levels and noise better than the sensors' online state does.
+_MIN_CONTINUED_ROWS = 70
+# From this many rows on, a model's code lengths are nearly steady.
 MATURE_ROWS = 150
 _MAX_FORGOTTEN_SHARE = 0.15
 # What a fit of few rows costs above the entropy of its residuals.
 _YOUNG_MODEL_BITS = 0.8
 # The next fit is due after this share of new rows, which grows as the window fills.
-_REFIT_GROWTH, _LATE_GROWTH = 0.3, 0.5
+_REFIT_GROWTH, _LATE_GROWTH = 0.35, 1.0
 _COST_TOLERANCE, _EARLY_REFIT_BITS, _MIN_EARLY_REFIT_SECONDS = 0.1, 25.0, 120
 _MIN_FIT_ROWS, _LEVEL_ROWS = 12, 64
 
@@ -67,7 +69,7 @@ class Fitter:
         columns = np.flatnonzero(is_usable)
         if len(columns) < _MIN_FIT_ROWS:
             return None
-        is_continued = current and current.row_count >= MATURE_ROWS and self._outdated_cost is None
+        is_continued = current and current.row_count >= _MIN_CONTINUED_ROWS and self._outdated_cost is None
         previous, recovery = current if is_continued else None, self._recovery
         try:
             if recovery and recovery.is_restored and len(columns) < MATURE_ROWS:

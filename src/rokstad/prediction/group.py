@@ -16,6 +16,8 @@ from rokstad.prediction.trials import Trials
 
 # Between reviews of the models: in general, and while the field is steady.
 _REVIEW_SECONDS = (6, 18)
+# A younger factor model improves faster than a regression that beats it would pay.
+_MIN_TRIAL_ROWS = 56
 
 
 class Estimate(msgspec.Struct, frozen=True, gc=False):
@@ -31,9 +33,9 @@ class Group:
     """
 
     def __init__(self, readings: Readings, rows: slice) -> None:
-        self._readings, self.history = readings, History(readings, rows)
-        self._factors = FactorPredictor(self.history, readings.phases[rows])
-        self._regressions = RegressionPredictor(readings, self.history, rows.start)
+        self._readings, self._history = readings, History(readings, rows)
+        self._factors = FactorPredictor(self._history, readings.phases[rows])
+        self._regressions = RegressionPredictor(readings, self._history, rows.start)
         self._trials = Trials(rows.stop - rows.start)
         # The sensors whose last block was garbage. They have no model until it stops.
         self._faulty: set[int] = set()
@@ -47,7 +49,7 @@ class Group:
     def is_settled(self) -> bool:
         """Whether the model has seen enough of this regime for nearly steady code lengths."""
         return self.row_count >= MATURE_ROWS and (
-            not self._regression_rows or self.history.is_steady
+            not self._regression_rows or self._history.is_steady
         )
 
     @property
@@ -63,7 +65,7 @@ class Group:
     def resume_after_jump(self) -> None:
         """Follow the readings to a distant time."""
         head = self._readings.head
-        self.history.move_to(head)
+        self._history.move_to(head)
         self._factors.jump_to(head)
         self._disturbance_end = None
         # The first blocks lack neighbours, and their cost would pass for a change of regime.
@@ -114,15 +116,17 @@ class Group:
         prediction = estimate.prediction if estimate else predictor.predict_block(index, start, end)
         if prediction:
             cost, trace = predictor.learn_block(index, start, symbols, prediction)
-            self.history.record_cost(cost / len(symbols))
+            self._history.record_cost(cost / len(symbols))
             # Where few sensors use the regression, they are the ones that the factors do not fit.
             if prediction.is_regression and self._regression_rows:
                 self._factors.weigh_trace(index, trace)
-            if self._trials.is_running(index) or self._trials.claim_trial(index, len(symbols)):
+            if self._trials.is_running(index) or self._trials.claim_trial(
+                index, cost, len(symbols)
+            ):
                 self._run_trial(index, start, symbols, cost)
         else:
             cost, trace = None, create_trace(symbols)
-        self.history.store_trace(index, start, trace)
+        self._history.store_trace(index, start, trace)
         self._factors.add_trace(index, start, trace)
         if end >= self._review_second:
             self.review_models()
@@ -130,13 +134,14 @@ class Group:
 
     def store_symbols(self, index: int, start: int, symbols: IntArray) -> None:
         """Keep past `symbols` for later fits, as far as the readings reach back."""
-        self._prepare_predictor(index, start + len(symbols))
+        self._extend_to(start + len(symbols))
         first = max(start, self._readings.head - self._readings.length)
-        self.history.store_trace(index, first, create_trace(symbols[first - start :]))
+        self._history.store_trace(index, first, create_trace(symbols[first - start :]))
 
     def review_models(self) -> None:
         """Fit the factors again if that is due, and update the group's properties."""
-        history, trials = self.history, self._trials
+        self._extend_to(self._readings.head)
+        history, trials = self._history, self._trials
         uses_regression, regime_start = trials.uses_regression, history.regime_start
         is_needed = trials.usual_regression_share <= 0.5
         if self._factors.review_model(uses_regression, is_needed=is_needed):
@@ -157,19 +162,23 @@ class Group:
 
     def _prepare_predictor(self, index: int, end: int) -> FactorPredictor | RegressionPredictor:
         """Return a sensor's predictor, with its windows extended to `end`."""
+        self._extend_to(end)
+        return self._regressions if self._trials.uses_regression[index] else self._factors
+
+    def _extend_to(self, end: int) -> None:
         readings = self._readings
         if end > readings.head:
             readings.move_to(end)
-        if readings.head > self.history.head:
-            self.history.move_to(readings.head)
+        if readings.head > self._history.head:
+            self._history.move_to(readings.head)
             self._factors.move_to(readings.head)
-        return self._regressions if self._trials.uses_regression[index] else self._factors
 
     def _run_trial(self, index: int, start: int, symbols: IntArray, cost: float) -> None:
         """Code a block with the predictor that its sensor does not use, and compare the costs."""
         trials, regressions = self._trials, self._regressions
         has_regression = trials.uses_regression[index] or trials.is_running(index)
-        if not (has_regression or regressions.add_sensor(index, start)):
+        is_worth_testing = self._factors.row_count >= _MIN_TRIAL_ROWS
+        if not (has_regression or (is_worth_testing and regressions.add_sensor(index, start))):
             return
         other = self._factors if trials.uses_regression[index] else regressions
         if prediction := other.predict_block(index, start, start + len(symbols)):

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from rokstad.arrays import FloatArray, IntArray
+from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.codec import regression_path
 from rokstad.prediction import regression_kernels as kernels
 from rokstad.prediction.features import Features, compute_row_weights, find_samples
@@ -30,6 +30,8 @@ _TOLERATED_GROWTH = 80.0
 _FAILURES_PER_CHANGE = 2
 # A feature is left out if its peak, in its own deviations, exceeds the others' by this factor.
 _MAX_PEAK_RATIO = 30.0
+# In squared steps. A burst is no fault, however calm the sensor has been.
+_MIN_PEAK_VARIANCE = 25.0
 # A selection ends this long before the block, so that the neighbours' leads are known.
 _LEAD_SECONDS = 4
 # An update takes at least this share of the rows, so that short blocks share its cost.
@@ -111,8 +113,7 @@ class Regression:
         size, length = len(self._gram), end - start
         counts = np.minimum(np.maximum(known_ends - start, 0), length)
         design = self.features.gather_design(self._readings, start, end)
-        peaks = np.abs(design).max(axis=1) / np.sqrt(self._gram.diagonal() / self._gram[0, 0] + 25)
-        counts[peaks > _MAX_PEAK_RATIO * (1 + np.sort(peaks)[size // 4])] = 0
+        counts[self._find_faulty(design)] = 0
         counts[0], counts[-OWN_COUNT:] = length, 0
         order, root = (-counts).argsort(kind="stable"), np.empty((size, size + length))
         root[:, size:] = design[order]
@@ -135,6 +136,12 @@ class Regression:
         """Return the sensor's own lags at second `start`."""
         own = self.features.select(slice(-OWN_COUNT, -1))
         return own.gather_values(self._readings, start, start + 1)[:, 0] + own.centers
+
+    def _find_faulty(self, design: FloatArray) -> BoolArray:
+        """Return the features that have left their usual range while the others have not."""
+        variances = self._gram.diagonal() / self._gram[0, 0] + _MIN_PEAK_VARIANCE
+        peaks = np.abs(design).max(axis=1) / np.sqrt(variances)
+        return np.asarray(peaks > _MAX_PEAK_RATIO * (1 + np.sort(peaks)[len(peaks) // 4]))
 
     def _select_features(self, sample: Sample, current: tuple[Features, FloatArray] | None) -> None:
         self.features, self._gram = select_features(self._readings, self._row, sample, current)

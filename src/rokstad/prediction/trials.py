@@ -11,11 +11,13 @@ _DECISIVE_BITS = 14.0
 _MIN_SAVING_BITS = 0.04
 # Trials per reading, of the regression and of the factors. Starting a regression takes about as
 # much CPU time as predicting 2,000 readings.
-_MIN_RATES = (1 / 60_000, 1 / 4000)
+_MIN_RATES = (1 / 20_000, 1 / 2000)
+# Per reading. Cheaper blocks have less to gain, and start fewer trials.
+_FULL_RATE_BITS = 3.0
 # After a new start of the factor model.
-_INITIAL_RATE = 1 / 1000
+_INITIAL_RATE = 1 / 1500
 # At this rate, nearly every block starts a trial.
-_MAX_RATE = 1 / 20
+_MAX_RATE = 1 / 5
 # A rate grows while more than a quarter of its trials succeed.
 _SUCCESS_FACTOR, _FAILURE_FACTOR = 8.0, 0.5
 
@@ -57,10 +59,11 @@ class Trials:
         """Return whether a sensor's trial has started and not ended."""
         return index in self._savings
 
-    def claim_trial(self, index: int, reading_count: int) -> bool:
+    def claim_trial(self, index: int, cost_bits: float, reading_count: int) -> bool:
         """Count a block of a sensor without a trial, and return whether it should start one."""
         choice = self.uses_regression[index]
-        credit = self._credits[choice] + reading_count * self._rates[choice]
+        weight = min(cost_bits / reading_count / _FULL_RATE_BITS, 1.0) ** 2
+        credit = self._credits[choice] + weight * reading_count * self._rates[choice]
         self._credits[choice] = credit % 1
         return credit >= 1
 
