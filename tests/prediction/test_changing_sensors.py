@@ -1,4 +1,4 @@
-"""Correlation drift gives no wrong reading, and costs bits only while it lasts."""
+"""A change of correlation gives no wrong reading, and costs bits only while it lasts."""
 
 import numpy as np
 import pytest
