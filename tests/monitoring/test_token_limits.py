@@ -116,8 +116,8 @@ def test_selector_of_another_dam_is_refused_on_every_route(limited, selector):
     for path, methods in limited.get("/openapi.json").json()["paths"].items():
         names = {each["name"] for each in methods.get("get", {}).get("parameters", ())}
         if names >= selector.keys():
-            parameters = {name: RANGE[name] for name in names & RANGE.keys()}
-            parameters |= {"sensor": "own-a"} | selector
+            values = RANGE | {"sensor": "own-a"} | selector
+            parameters = {name: values[name] for name in names & values.keys()}
             with limited.stream("GET", path, params=parameters) as response:
                 statuses[path] = response.status_code
     statuses["acceptances"] = limited.post(
