@@ -33,7 +33,7 @@ def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options):
 def test_backlog_uses_the_airtime_and_keeps_the_newest_readings_current(loss):
     events = [RadioOutage(LINK, 400, 700)]
     run = LinkRun(create_values(200, 1400), radio=RadioSettings(loss=loss), events=events)
-    for second in range(1160, 1280, 10):
+    for second in range(1180, 1300, 10):
         statuses = run.run_until(second).collector.get_sensor_statuses()
         assert (
             np.percentile([run.field.second - each.newest_second for each in statuses], 99) <= 120

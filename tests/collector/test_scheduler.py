@@ -78,6 +78,10 @@ class Bench:
         ]
 
 
+def count_bytes(blocks, size):
+    return sum(size * (block.end - block.start) // 56 for block in blocks)
+
+
 def test_outage_passes_through_every_state_and_returns_to_slots():
     bench = Bench(packet_overhead_bytes=8).run_until(200)
     bench.is_answering = lambda address: not 200 <= bench.second < 500
@@ -101,16 +105,16 @@ def test_throughput_stays_at_capacity_under_overload():
     bench.sizes = [100] * SENSOR_COUNT
     blocks = [block for second, block in bench.run_until(900).blocks if second > 300]
     assert bench.scheduler.state is State.POLLED
-    assert 100 * len(blocks) >= 0.78 * 250 * 600
+    assert count_bytes(blocks, 100) >= 0.78 * 250 * 600
 
 
 def test_excessive_sensors_get_only_what_the_others_leave():
     bench = Bench(backlog_seconds=0).run_until(200)
     for address in range(20):
         bench.series[address].start, bench.sizes[address] = -20_000, 100
-    bench.run_until(900)
+    blocks = [each for at, each in bench.run_until(900).blocks if at > 300 and each.address < 20]
     assert np.percentile(bench.list_delays(300, range(20, SENSOR_COUNT)), 99) <= 4
-    assert 100 * len(bench.list_delays(300, range(20))) >= 0.4 * 250 * 600
+    assert count_bytes(blocks, 100) >= 0.4 * 250 * 600
 
 
 @pytest.mark.parametrize(("loss", "expected_counts"), [(0.0, {1}), (0.3, {2, 3}), (0.6, {3, 4, 5})])

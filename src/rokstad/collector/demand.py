@@ -51,6 +51,8 @@ class _Request:
     slot_count: int = 0
     is_held: bool = False
     needs_model: bool = False
+    # Whether the rest of its message exceeds what the sensor can afford.
+    is_excessive: bool = False
 
 
 @dataclass(slots=True)
@@ -140,7 +142,9 @@ class BlockDemand:
         for address in [each for each in self._demoted if each not in excluded]:
             if self._update_balance(address, second) < 0:
                 priorities[address] = Priority.EXCESSIVE
-            elif positions.get(address, frontier) >= frontier:
+            elif positions.get(address, frontier) >= frontier and not any(
+                request.is_excessive for request in self._sources[address].requests.values()
+            ):
                 self._demoted.remove(address)
             # A frontier that is late itself leaves nothing, so the others then get their share.
             elif lag_seconds <= self._grid.block_length // 2:
@@ -229,11 +233,14 @@ class BlockDemand:
             request.is_held |= is_answered
         return request is not None
 
-    def record_progress(self, block: BlockId, progress: Progress) -> None:
-        """Note that `block` needs another packet."""
+    def record_progress(self, block: BlockId, progress: Progress, missing_us: int) -> None:
+        """Note that `block` needs more packets, which take at least `missing_us` of airtime."""
         if request := self._sources[block.address].requests.get(block):
             request.progress, request.is_held = progress, False
             self.addresses.add(block.address)
+            request.is_excessive |= missing_us > max(self._sources[block.address].balance_us, 0)
+            if request.is_excessive:
+                self._demoted.add(block.address)
 
     def close_request(self, block: BlockId) -> None:
         """Forget `block`. Any second of it that is still unknown is requested again."""

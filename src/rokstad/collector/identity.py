@@ -1,5 +1,6 @@
 """Decides what a second device at one address is: a duplicate, or the first one's successor."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from rokstad.collector.coverage import Series
@@ -17,7 +18,6 @@ _TAKEOVER_REPORTS = 3
 class _Rival:
     """An unbound device. Its `report_count` reports are those since the bound one was heard."""
 
-    series_id: int
     uncontested_since: int
     last_second: int
     report_count: int = 0
@@ -25,13 +25,20 @@ class _Rival:
 
 
 class RivalDevices:
-    """The devices that have a sensor's key, but not the series id whose readings are stored."""
+    """The devices that have a sensor's key, but not the series id whose readings are stored.
 
-    def __init__(self, block_length: int) -> None:
+    `duplicates` are the addresses at which an earlier owner found one.
+    """
+
+    def __init__(self, block_length: int, duplicates: Iterable[int], second: int) -> None:
         self._block_length = block_length
-        self._rivals: dict[int, _Rival] = {}
+        self._rivals = {each: _Rival(second, second, is_duplicate=True) for each in duplicates}
         # The addresses that may have a second device, and until when that is checked.
         self._suspicions: dict[int, int] = {}
+
+    def list_duplicates(self) -> list[int]:
+        """Return the addresses that have a duplicate device."""
+        return sorted(filter(self.has_duplicate, self._rivals))
 
     def has_duplicate(self, address: int) -> bool:
         """Return whether a device at `address` has readings that will not be stored."""
@@ -52,7 +59,7 @@ class RivalDevices:
         It never does if its series overlaps the stored one, since it would be told that those
         readings are saved.
         """
-        rival = self._rivals.setdefault(address, _Rival(report.series_id, second, second))
+        rival = self._rivals.setdefault(address, _Rival(second, second))
         rival.last_second, rival.report_count = second, rival.report_count + 1
         if report.first_second < series.known_end:
             rival.is_duplicate = True

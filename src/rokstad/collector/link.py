@@ -46,8 +46,16 @@ from rokstad.protocol.records import (
 from rokstad.protocol.schedule import MAX_LEASE_SECONDS, Airtime, get_block_length
 from rokstad.protocol.uplink import Identity
 
-# The slot level and the alert flag. A new owner needs them to find the periodic packets.
-SLOTS_KEY = "collector/slots/1"
+# The key of the `_LinkMemory`.
+MEMORY_KEY = "collector/link/1"
+
+
+class _LinkMemory(NamedTuple):
+    """What a new owner needs to find the periodic packets, and to keep alarms raised."""
+
+    slot_level: int = 0
+    has_alerts: bool = False
+    duplicates: tuple[int, ...] = ()
 
 
 class Step(NamedTuple):
@@ -83,12 +91,14 @@ class LinkCollector:
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
         self._statistics = LinkStatistics(config)
-        self._matcher, self._rivals = SlotMatcher(self._airtime), RivalDevices(length)
-        saved_risk, saved_slots = map(summary.states.get, (risk.STATE_KEY, SLOTS_KEY))
+        self._matcher = SlotMatcher(self._airtime)
+        saved_risk, saved_memory = map(summary.states.get, (risk.STATE_KEY, MEMORY_KEY))
         self._risk = risk.RiskBudget(sensor_count, length, saved_risk.value if saved_risk else None)
-        self._saved_slots = (0, False)
-        if saved_slots:
-            self._saved_slots = msgspec.msgpack.decode(saved_slots.value, type=tuple[int, bool])
+        self._memory = _LinkMemory()
+        if saved_memory:
+            self._memory = msgspec.msgpack.decode(saved_memory.value, type=_LinkMemory)
+        duplicates = (address for address in self._memory.duplicates if address < sensor_count)
+        self._rivals = RivalDevices(length, duplicates, second)
 
         side_information = SideInformation(config, neighbourhood)
         table = RateTable(
@@ -102,7 +112,7 @@ class LinkCollector:
         )
         self.scheduler = Scheduler(
             config, Session(epoch, 0, sensor_count), self._series, self.rate_controller,
-            self._compute_token, slots=self._saved_slots,
+            self._compute_token, slots=self._memory[:2],
             window_seconds=neighbourhood.open_seconds if neighbourhood else UNBOUNDED,
             second=second,
         )  # fmt: skip
@@ -315,8 +325,7 @@ class LinkCollector:
     def _save_state(self) -> None:
         if (saved_risk := self._risk.save_if_changed()) is not None:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
-        plan = self.scheduler.plan
-        if (plan.level, plan.has_alerts) != self._saved_slots:
-            self._saved_slots = plan.level, plan.has_alerts
-            value = msgspec.msgpack.encode(self._saved_slots)
-            self._records.append(StateRecord(SLOTS_KEY, self._get_revision(), value))
+        plan, duplicates = self.scheduler.plan, tuple(self._rivals.list_duplicates())
+        if (memory := _LinkMemory(plan.level, plan.has_alerts, duplicates)) != self._memory:
+            self._memory, value = memory, msgspec.msgpack.encode(memory)
+            self._records.append(StateRecord(MEMORY_KEY, self._get_revision(), value))

@@ -142,11 +142,16 @@ class Scheduler:
         self._unanswered_probability = 1.0
         self._plan_second = self._level_second = self._state_second = self._frame_end = second
         self.roster = Roster([bool(each.known) for each in series], self._grid.block_length, second)
-        origin = None if any(each.known for each in series) else second
+        # On a young link, a sensor that has not delivered has probably begun with the others.
+        origin: int | None = min(
+            (each.known[0][0] for each in series if each.known), default=second
+        )
         # A call is much shorter than a block, so sensors that may be off are called first.
         recent = max(each.known_end for each in series) - 2 * MAX_SPAN * self._grid.block_length
         stale = (address for address, each in enumerate(series) if each.known_end < recent)
-        self.roster.mark_absent(stale, second)
+        if origin is not None and origin < second - 2 * self._grid.block_length:
+            origin = None
+            self.roster.mark_absent(stale, second)
         self._demand = BlockDemand(
             self._grid, series, sizer.allows_long_blocks, window_seconds, origin, second
         )
@@ -240,8 +245,10 @@ class Scheduler:
                 self._close_block(event)
             case events.SizeEstimated():
                 self._record_size(event)
-            case events.BlockIncomplete():
-                self._demand.record_progress(event.block, event.progress)
+            case events.BlockIncomplete(progress=progress):
+                missing = progress.missing if isinstance(progress, events.MessageProgress) else ()
+                missing_us = sum(self._airtime.get_cell(end - start) for start, end in missing)
+                self._demand.record_progress(event.block, progress, missing_us)
             case events.PresenceReceived():
                 self._record_presence(event)
             case events.ReportVerified(address=address):
@@ -532,7 +539,9 @@ class Scheduler:
 
     def _request_reports(self, excluded: set[int]) -> None:
         """Ask for the start of unknown series, and for the newest reading of lagging ones."""
-        interval = 2 * self._max_age - min(tuning.NEWEST_LEAD_SECONDS, self._max_age // 2)
+        interval = 2 * self._max_age - min(
+            tuning.NEWEST_LEAD_SECONDS / (1 - self.roster.loss) ** 2, 0.7 * self._max_age
+        )
         addresses, stale = self._demand.addresses - excluded, []
         for address in addresses:
             series, sampled_until = self._series[address], self._demand.sampled_until.get(address)
