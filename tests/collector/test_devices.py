@@ -44,7 +44,7 @@ def test_duplicate_is_reported_and_neither_stored_nor_acknowledged(has_failover)
     run = LinkRun(create_values(6, 700), max_age=20).run_until(100)
     rival = Rival(run)
     if has_failover:
-        run.run_until(300).start_collector(Epoch(2, 1))
+        run.run_until(590).start_collector(Epoch(2, 1))
     statuses = run.run_until(600).collector.get_sensor_statuses()
     assert [status.has_duplicate_device for status in statuses] == [True] + [False] * 5
     assert run.run_to_completion().ages[400:, 0].max() <= 40

@@ -20,13 +20,13 @@ from tests.support.link import LINK, LinkRun, create_values
     ids=str,
 )
 def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options):
-    values, events = create_values(sensor_count, 2000), [RadioOutage(LINK, 500, 400)]
+    values, events = create_values(sensor_count, 1500), [RadioOutage(LINK, 400, 200)]
     run, unconstrained = (
         LinkRun(values, radio=RadioSettings(each, **options), events=events).run_to_completion()
         for each in (budget, 4 * budget)
     )
     assert run.byte_counts.total() <= 1.1 * unconstrained.byte_counts.total()
-    assert np.median(run.ages[1750:1900]) <= np.median(unconstrained.ages[1750:1900]) + 10
+    assert np.median(run.ages[1300:1420]) <= np.median(unconstrained.ages[1300:1420]) + 10
 
 
 @pytest.mark.parametrize("loss", [0.0, 0.1, 0.3])

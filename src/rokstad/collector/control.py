@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rokstad.collector.acknowledgements import Acknowledger
 from rokstad.collector.coverage import Series
 from rokstad.collector.events import PresenceReceived
-from rokstad.collector.frames import FrameBuilder
+from rokstad.collector.frames import FrameBuilder, PlannedFrame
 from rokstad.protocol.beacon import Beacon, RateCommand
 from rokstad.protocol.grants import NO_LIMITS, TOKEN_BITS, Grant, GrantKind, Limits, Terms
 from rokstad.protocol.link import MICROSECONDS
@@ -189,20 +189,24 @@ class ControlTraffic:
                 credit_us -= self._get_setup_airtime(grants[-1], builder.beacon)
         _add_in_rotation(builder, grants)
 
-    def record_beacon(self, beacon: Beacon, frame_end: int) -> None:
-        """Note what `beacon` carries. The answers are due before the second `frame_end`."""
+    def record_frame(self, frame: PlannedFrame) -> None:
+        """Note what the beacon of `frame` carries."""
+        beacon = frame.beacon
         for command in beacon.commands:
             del self._commands[command.address]
             if command.rate.coding:
                 self.commanded.add(command.address)
-        for grant in beacon.grants:
-            # The frame's last second is still unobserved when the next frame is planned.
+        for _, grant, start_us in frame.answers:
+            if grant is None:
+                continue
+            # This is the first beacon that is planned after the answer was due.
+            retry_second = start_us // MICROSECONDS + 2
             if (key := (grant.address, grant.terms.kind)) in self._reports:
-                self._reports[key] = frame_end + 1
+                self._reports[key] = retry_second
             elif grant.terms.kind == GrantKind.SETUP:
-                self._count_token(grant, frame_end)
+                self._count_token(grant, retry_second)
                 del self._setups[grant.address]
-                self._setups[grant.address] = frame_end + 1
+                self._setups[grant.address] = retry_second
                 credit_us = self._get_setup_credit(beacon.second)
                 self._setup_credit_us = credit_us - self._get_setup_airtime(grant, beacon)
                 self._setup_second = beacon.second

@@ -1,6 +1,7 @@
 """How often beacons are sent, in how many copies, and for how long a frame."""
 
 import math
+from itertools import product
 
 from rokstad.collector import tuning
 from rokstad.collector.events import BlockId
@@ -11,6 +12,7 @@ from rokstad.protocol.schedule import (
     BEACON_PERIOD_SECONDS,
     MAX_FRAME_SECONDS,
     MAX_LEASE_SECONDS,
+    RETRY_SECONDS,
     Airtime,
     SlotPlan,
     get_block_length,
@@ -18,12 +20,16 @@ from rokstad.protocol.schedule import (
 
 # The late share is averaged over about this many blocks per sensor.
 _LATENESS_BLOCKS = 3
+# The lasting late share is averaged over about this many.
+_LASTING_LATENESS_BLOCKS = 150
 # The period over which a duty cycle is measured.
 _DUTY_CYCLE_SECONDS = 3600
 # The share of the duty cycle that can be saved up for a burst of beacons.
 _DUTY_BURST_SHARE = 0.1
 # The running averages over frames have this gain.
 _FRAME_GAIN = 0.25
+# A beacon that fewer sensors than this share would miss gets no further copy.
+_NEGLIGIBLE_LOSS = 0.03
 # The price of reserved airtime while no frame overflows.
 _MIN_AIRTIME_PRICE = 0.1
 
@@ -38,10 +44,13 @@ class Pacer:
         self._airtime, self._max_age = airtime, max_age
         self._block_length = get_block_length(max_age)
         self._late_share = tuning.LATE_SHARE / 2
+        self._lasting_late_share, self._block_count = 0.0, 0
+        self._max_block_count = _LASTING_LATENESS_BLOCKS * sensor_count
         self._late_gain = 1 / max(_LATENESS_BLOCKS * sensor_count, 100)
         self._overflow_count, self._overflow_second, self.lag_seconds = 0, second, 0
         # Per recent grant: the bytes of its beacon, and the airtime of its answer.
         self._grant_size, self._grant_us = 3.0, float(airtime.get_cell(SYNC_BEACON_BYTES))
+        self._byte_us = MICROSECONDS / airtime.budget.bytes_per_second
         self._duty_us = airtime.budget.downlink_duty_cycle * MICROSECONDS
         self._duty_credit_us = _DUTY_BURST_SHARE * _DUTY_CYCLE_SECONDS * self._duty_us / 2
 
@@ -49,6 +58,9 @@ class Pacer:
     def wait_seconds(self) -> int:
         """How long after its end a lost block may wait for a beacon."""
         max_seconds = min(tuning.MAX_WAIT_SECONDS, self._block_length / 8)
+        # After a disturbance has spent the hours' allowance, waiting must make no reading late.
+        if self._lasting_late_share > tuning.LATE_SHARE:
+            max_seconds = min(max_seconds, self._max_age - self._block_length - RETRY_SECONDS)
         return round(max_seconds * max(1 - (self._late_share / tuning.LATE_SHARE) ** 2, 0.0))
 
     @property
@@ -86,31 +98,38 @@ class Pacer:
         min_seconds = BEACON_PERIOD_SECONDS * (2 if is_unhurried else 1)
         return max(min(_round_to_period(self.lag_seconds / 2), self.max_frame_seconds), min_seconds)
 
-    def choose_copy_count(
+    def choose_shape(
         self, plan: SlotPlan, seconds: range, grant_count: int, loss: float, *, is_sync: bool
-    ) -> int:
-        """Return the number of copies that minimizes the airtime per answered grant."""
+    ) -> tuple[int, int]:
+        """Return the copies, and how many of `seconds`, that take the least airtime per answer."""
         header_size = SYNC_BEACON_BYTES - 2 if is_sync else EMPTY_BEACON_BYTES
-        frame_count = len(seconds) * plan.get_free_airtime()[0] / self._grant_us
-        target_count = max(min(grant_count, frame_count), 0.5)
+        free_us = plan.get_free_airtime()[0]
 
-        def estimate_airtime(copy_count: int) -> float:
+        def estimate_airtime(shape: tuple[int, int]) -> float:
+            copy_count, second_count = shape
+            share_us = self._grant_us + copy_count * self._grant_size * self._byte_us
+            target_count = max(min(grant_count, second_count * free_us / share_us), 0.5)
             spare_size = get_max_beacon_size(plan, seconds.start, copy_count) - header_size
             count = min(target_count, spare_size / self._grant_size)
             if count < min(target_count, 1):
                 return math.inf
             size = round(header_size + count * self._grant_size)
             overhead_us = tuning.COPY_PRICE * copy_count * self._airtime.get_cell(size)
-            # A full beacon ends its frame early, within a beacon period.
-            overhead_us += (count < target_count) * BEACON_PERIOD_SECONDS * MICROSECONDS / 2
+            # A full beacon ends its frame early, and the rest of a beacon period stays idle.
+            overhead_us += min((target_count - count) * share_us, MICROSECONDS)
             return (self._grant_us + overhead_us / count) / (1 - loss**copy_count)
 
-        return min(range(1, MAX_COPY_COUNT + 1), key=estimate_airtime)
+        max_count = sum(loss**count > _NEGLIGIBLE_LOSS for count in range(MAX_COPY_COUNT))
+        second_counts = range(len(seconds), 0, -BEACON_PERIOD_SECONDS)
+        return min(product(range(1, max_count + 1), second_counts), key=estimate_airtime)
 
     def record_block(self, block: BlockId, second: int) -> None:
         """Note a decoded block. A reading of exactly `max_age` is late once it is replicated."""
         late_share = (second + 1 - self._max_age - block.start) / (block.end - block.start)
-        self._late_share += self._late_gain * (min(max(late_share, 0.0), 1.0) - self._late_share)
+        late_share = min(max(late_share, 0.0), 1.0)
+        self._block_count = min(self._block_count + 1, self._max_block_count)
+        self._lasting_late_share += (late_share - self._lasting_late_share) / self._block_count
+        self._late_share += self._late_gain * (late_share - self._late_share)
         self._late_share = min(self._late_share, 2 * tuning.LATE_SHARE)
 
     def record_frame(self, second: int, lag_seconds: int, frontier_lag_seconds: int) -> None:

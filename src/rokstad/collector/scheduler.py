@@ -443,7 +443,10 @@ class Scheduler:
         addressed += [each.block.address for each in candidates]
         second_count = pacer.choose_frame_seconds(has_slots=self.plan.level > 0)
         builder = self._start_frame(
-            second, second_count, len(addressed), is_sync=any(map(roster.needs_sync, addressed))
+            second,
+            second_count,
+            len(addressed) + (pacer.lag_seconds > self._grid.block_length) * UNBOUNDED,
+            is_sync=any(map(roster.needs_sync, addressed)),
         )
         is_waiting = bool(self._demand.sampled_until)
         control.add_announcements(builder, excluded, pacer.get_acknowledgement_period(is_waiting))
@@ -486,7 +489,7 @@ class Scheduler:
         if self._stale_share > _MAX_STALE_SHARE or self._sync_count > 1:
             second_count = BEACON_PERIOD_SECONDS
         plan, widest = self.plan, self._get_widest_plan(second)
-        copy_count = self._pacer.choose_copy_count(
+        copy_count, second_count = self._pacer.choose_shape(
             widest,
             range(second, second + second_count),
             grant_count,
@@ -531,7 +534,7 @@ class Scheduler:
             )
             self._granted[second].append((slot, beacon.copy_count))
             self._frame_end, granted_us = max(self._frame_end, second + 1), granted_us + cell_us
-        self._control.record_beacon(beacon, self._frame_end)
+        self._control.record_frame(frame)
         self._pacer.record_beacon(beacon, frame.size, granted_us)
         self._sync_second = beacon.second if beacon.is_sync else self._sync_second
         self._sync_count = max(self._sync_count - 1, 0)
