@@ -2,7 +2,7 @@
 
 import asyncio
 from itertools import permutations
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -11,8 +11,10 @@ from rokstad.alarms.model import Acknowledgement
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.state import CHECKPOINT_KEY
 from rokstad.cluster.events import OwnedLink, RecordsCommitted
+from rokstad.errors import UnavailableError
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, StateRecord
+from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.settings import AlarmSettings
 from rokstad.server.alarms.worker import LinkWorker, WorkerResources
 from rokstad.storage.summary import merge_summary
@@ -165,3 +167,16 @@ def test_acknowledgement_survives_a_later_checkpoint_that_lacks_it():
         assert second.committer.open_alarms[0].acknowledgement == acknowledgement
 
     asyncio.run(run_owners())
+
+
+def test_failed_commit_shows_no_alarm_and_is_reported_until_a_retry_succeeds():
+    harness, owned = MonitorHarness([]), OwnedLink("link", Epoch(1, 1), LinkSummary())
+    write_state = AsyncMock(side_effect=[UnavailableError("the disks are full"), None])
+    collection = Mock(owned_links={"link": owned}, write_state=write_state)
+    committer = StateCommitter(collection, owned, harness.state, lambda _: None)
+    harness.add_values(0, [-7999])
+    with pytest.raises(UnavailableError):
+        asyncio.run(committer.commit_if_due())
+    assert committer.is_failing and not committer.open_alarms
+    asyncio.run(committer.commit_if_due())
+    assert committer.open_alarms and not committer.is_failing

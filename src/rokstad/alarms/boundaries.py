@@ -23,13 +23,14 @@ class Boundary(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class RangeBoundaries(msgspec.Struct, array_like=True):
-    """The boundaries of one sensor's evaluated ranges under `trigger`.
+    """The boundaries of one sensor's evaluated ranges under one condition.
 
     `by_start` is keyed by the start of a range, and holds None if it has no decisive reading. It
     omits the usual range, which clears the condition with its first reading and at its end.
     """
 
-    trigger: Trigger
+    # Only version 1 of the checkpoint has a value here.
+    unused_trigger: Trigger | None = None
     by_start: dict[int, Boundary | None] = {}
 
     def insert_range(

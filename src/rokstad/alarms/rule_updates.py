@@ -147,7 +147,7 @@ class RuleUpdate:
                     by_start[start] = boundary
         if by_start:
             by_condition = self._progress.boundaries.setdefault(address, {})
-            by_condition[trigger.condition] = RangeBoundaries(trigger, by_start)
+            by_condition[trigger.condition] = RangeBoundaries(by_start=by_start)
 
     def _apply_newest_reading(
         self, address: int, trigger: Trigger, range_start: int, now: float

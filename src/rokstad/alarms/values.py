@@ -120,7 +120,7 @@ class ValueEvaluator:
         signal, runs = self._apply_persistence(address, trigger, signal, ranges)
         boundary, end = find_boundary(signal), signal.start + signal.values.size
         by_condition = self._progress.boundaries.pop(address, {})
-        boundaries = by_condition.pop(trigger.condition, None) or RangeBoundaries(trigger)
+        boundaries = by_condition.pop(trigger.condition, None) or RangeBoundaries()
         is_active, following = boundaries.insert_range(ranges, signal.start, end, boundary)
         if boundaries.by_start:
             by_condition[trigger.condition] = boundaries

@@ -28,6 +28,7 @@ class StateCommitter:
     """Writes `state` to a majority, and then passes the new log entries to `on_commit`.
 
     `open_alarms` and `action_id` are as of the last commit, so no failover can revert them.
+    `is_failing` says that the last write of the checkpoint failed, as on full disks.
     """
 
     def __init__(
@@ -45,6 +46,7 @@ class StateCommitter:
         self._lock = asyncio.Lock()
         self._has_committed = asyncio.Event()
         self._checkpoint = b""
+        self.is_failing = False
 
     def request_commit(self) -> None:
         """Make the next `commit_if_due` commit."""
@@ -55,7 +57,7 @@ class StateCommitter:
         now, log = time.monotonic(), self._state.log
         if self._state.table.get_open_alarms() != self.open_alarms:
             self._deadline = min(self._deadline, now + _REVISION_DELAY_SECONDS)
-        if log.committed_sequence < log.next_sequence or now >= self._deadline:
+        if self.is_failing or log.committed_sequence < log.next_sequence or now >= self._deadline:
             await self.commit_state()
 
     async def commit_state(self) -> None:
@@ -65,9 +67,9 @@ class StateCommitter:
             self._deadline = time.monotonic() + _CHECKPOINT_SECONDS
             checkpoint, sequence = state.encode_checkpoint(), log.next_sequence
             open_alarms, action_id = state.table.get_open_alarms(), state.progress.action_id
-            if checkpoint != self._checkpoint:
-                await self._write_state(CHECKPOINT_KEY, checkpoint)
-            self._checkpoint, self.open_alarms, self.action_id = checkpoint, open_alarms, action_id
+            if self.is_failing or checkpoint != self._checkpoint:
+                await self._write_checkpoint(checkpoint)
+            self.open_alarms, self.action_id = open_alarms, action_id
             first_sequence, log.committed_sequence = log.committed_sequence, sequence
             self._on_commit(log.get_committed_entries(first_sequence))
             self._has_committed.set()
@@ -99,3 +101,11 @@ class StateCommitter:
                     log.archived_sequence = entries[-1].sequence + 1
             except UnavailableError as error:
                 _logger.warning("alarm_log_archiving_delayed", link=link, error=str(error))
+
+    async def _write_checkpoint(self, checkpoint: bytes) -> None:
+        try:
+            await self._write_state(CHECKPOINT_KEY, checkpoint)
+        except UnavailableError:
+            self.is_failing = True
+            raise
+        self._checkpoint, self.is_failing = checkpoint, False

@@ -83,7 +83,11 @@ class AlarmService:
 
     def _get_served_links(self) -> dict[str, str]:
         workers = self._find_current_workers(self.workers)
-        return {link: worker.committer.action_id for link, worker in workers.items()}
+        return {
+            link: worker.committer.action_id
+            for link, worker in workers.items()
+            if not worker.committer.is_failing
+        }
 
     def _handle_event(self, event: LinkEvent) -> None:
         if isinstance(event, OwnershipStarted):

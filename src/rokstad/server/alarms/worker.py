@@ -157,6 +157,7 @@ class LinkWorker:
         ]
 
     async def _run_step(self, monitor: LinkMonitor, get_second: Callable[[], int]) -> None:
+        self._has_value_rules = monitor.has_value_rules
         self.state.table.expire_shelves(now=time.time())
         if await self._evaluate_queue(monitor):
             has_time = self._owned.second is not None
