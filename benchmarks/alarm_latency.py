@@ -1,21 +1,21 @@
 """Delay of webhook and email notifications on node processes, in real time.
 
-Run as `python -m benchmarks.alarm_latency`. 100 sensors have one spike each. The reference is the
-time at which a consumer of the ordered stream receives that reading.
+Run as `python -m benchmarks.alarm_latency`. 100 sensors have one spike each over their HH. The
+delays are from the spike's sample, and from the owner's evaluation of the durable reading.
 """
 
 import argparse
+import itertools
 import json
 import re
 import tempfile
-import threading
 import time
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
-import pyarrow.compute as pc
 
-from rokstad.formats.scenario import RadioSettings, ScenarioSettings, write_scenario
+from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from tests.support.cluster import start_cluster
 from tests.support.receivers import (
@@ -26,19 +26,30 @@ from tests.support.receivers import (
     start_webhook_server,
 )
 
-SPIKE_COUNT, LINK_SENSOR_COUNT, DURATION = 100, 300, 300
+SPIKE_COUNT, LINK_SENSOR_COUNT, DURATION = 100, 300, 480
 
 
-def record_notifications(webhook: WebhookServer, mailbox: Mailbox, times: dict[str, dict]) -> None:
+def measure_delays(webhook: WebhookServer, mailbox: Mailbox) -> None:
+    events, times = {}, {"webhook": {}, "email": {}}
+    deadline = time.monotonic() + 2 * DURATION
     while min(map(len, times.values())) < SPIKE_COUNT:
+        assert time.monotonic() < deadline, f"{len(events)} of {SPIKE_COUNT} alarms arrived"
         while webhook.requests:
             for event in json.loads(webhook.requests.pop()[1])["events"]:
-                if event["alarm"]["condition"] == "high":
-                    times["webhook"].setdefault(event["alarm"]["sensor_id"], time.monotonic())
+                if (event["type"], event["alarm"]["condition"]) == ("raised", "high_high"):
+                    events[event["alarm"]["sensor_id"]] = event
+                    times["webhook"].setdefault(event["alarm"]["sensor_id"], time.time())
         while mailbox.messages:
-            for sensor_id in re.findall(r"(\w+): H limit", mailbox.messages.pop().get_content()):
-                times["email"].setdefault(sensor_id, time.monotonic())
+            for sensor_id in re.findall(r"(\w+): HH limit", mailbox.messages.pop().get_content()):
+                times["email"].setdefault(sensor_id, time.time())
         time.sleep(0.01)
+    for name, field in itertools.product(times, ("sampled_at", "recorded_at")):
+        delays = [
+            times[name][sensor_id] - datetime.fromisoformat(event[field]).timestamp()
+            for sensor_id, event in events.items()
+        ]
+        median, p99, maximum = np.percentile(delays, (50, 99, 100))
+        print(f"{name} after {field}: median {median:.2f}, p99 {p99:.2f}, maximum {maximum:.2f} s")
 
 
 def main(directory: Path, sensor_count: int, node_count: int) -> None:
@@ -51,18 +62,15 @@ def main(directory: Path, sensor_count: int, node_count: int) -> None:
     rng = np.random.default_rng(1)
     series = rng.normal(0, 0.04, (sensor_count, DURATION)) + 3 * np.sin(np.arange(DURATION) / 20)
     spike_rows = rng.choice(sensor_count, SPIKE_COUNT, replace=False)
-    series[spike_rows, rng.integers(60, DURATION - 60, SPIKE_COUNT)] = 12
-    # Without loss, the stream never holds a verified reading back behind an undecoded one.
-    settings = ScenarioSettings(radio=RadioSettings(loss=0))
-    scenario_path = write_scenario(directory / "scenario", settings, sensors, 0, series)
-    streamed_at, notified_at = {}, {"webhook": {}, "email": {}}
+    series[spike_rows, rng.integers(DURATION - 180, DURATION - 30, SPIKE_COUNT)] = 12
+    scenario_path = write_scenario(directory / "scenario", ScenarioSettings(), sensors, 0, series)
     with (
         start_webhook_server() as webhook,
         start_smtp_server() as mailbox,
         start_cluster(directory / "cluster", sensors, node_count=node_count) as cluster,
         cluster.create_client() as client,
     ):
-        rule = {"type": "limit", "name": "high", "high": 10}
+        rule = {"type": "limit", "name": "high", "high_high": 10}
         client.send_request("POST", "/api/v1/alarms/rules", json=rule)
         channel = {"type": "webhook", "name": "hook", "url": webhook.url}
         client.send_request("POST", "/api/v1/alarms/channels", json=channel)
@@ -70,20 +78,8 @@ def main(directory: Path, sensor_count: int, node_count: int) -> None:
         channel |= {"digest_seconds": 0}  # This many alarms would count as a flood.
         channel |= {"security": "none", "sender": "a@example.org", "recipients": ["b@example.org"]}
         client.send_request("POST", "/api/v1/alarms/channels", json=channel)
-        recorder = threading.Thread(
-            target=record_notifications, args=(webhook, mailbox, notified_at), daemon=True
-        )
-        recorder.start()
         cluster.start_field(scenario_path, directory / "output", "--start-now")
-        for batch in client.stream_readings():
-            for sensor_id in batch.readings.filter(pc.field("value") > 10)["sensor_id"].to_pylist():
-                streamed_at[sensor_id] = time.monotonic()
-            if len(streamed_at) == SPIKE_COUNT:
-                break
-        recorder.join(60)
-    for name, times in notified_at.items():
-        delays = [times[sensor_id] - streamed_at[sensor_id] for sensor_id in streamed_at]
-        print(f"{name}: median {np.median(delays):.2f} s, maximum {max(delays):.2f} s")
+        measure_delays(webhook, mailbox)
 
 
 if __name__ == "__main__":

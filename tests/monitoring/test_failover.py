@@ -104,7 +104,6 @@ def run(tmp_path_factory):
             return all(event["id"] in notified_ids for event in events) and events
 
         cluster.wait_until_healthy()
-        move_sensors(cluster.directory, ["remote-7"], "a", at="2026-01-01T00:01:40Z")
         for rule in RULES:
             call_api("POST", "alarms/rules", rule)
         webhook.status = 503
@@ -112,6 +111,7 @@ def run(tmp_path_factory):
         server = {"host": HOST, "port": mailbox.port, "security": "none"}
         addresses = {"sender": "a@example.org", "recipients": ["b@example.org"]}
         call_api("POST", "alarms/channels", {"type": "email", "name": "mail"} | server | addresses)
+        move_sensors(cluster.directory, ["remote-7"], "a", at="2026-01-01T00:01:40Z")
         broker = {"host": HOST, "port": broker_port, "tls": False}
         call_api("PUT", "mqtt", broker)
         field = cluster.start_field(scenario_path, directory / "output", "--speed=30")
@@ -185,7 +185,8 @@ def test_step_raises_drift_alarm(run):
 
 
 def test_outage_raises_one_link_alarm_and_its_readings_alarm_with_their_sample_time(run):
-    assert run.alarms.keys() == {"step", "spikes", "ramp", "remote-0", None}
+    assert run.alarms.keys() == {"step", "spikes", "ramp", "remote-0", "remote-7", None}
+    assert run.alarms["remote-7"]["condition"] == "backlog_wait"
     assert run.alarms[None]["condition"] == "dead_link"
     assert (run.alarms[None]["occurrence_count"], run.alarms[None]["is_active"]) == (1, False)
     assert get_offset(run.alarms["remote-0"]["started_at"]) == OUTAGE_SPIKE_SECOND

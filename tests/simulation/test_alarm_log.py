@@ -37,7 +37,10 @@ def test_events_have_the_times_of_their_samples(tmp_path):
         ("1", 201, "invalid_value", "cleared"),
         ("2", 390, "rate_of_change", "raised"),
     ]
-    assert all(0 < (row["recorded_at"] - row["sampled_at"]).total_seconds() <= 120 for row in rows)
+    for row in rows:
+        is_crossing = (row["severity"], row["type"]) == ("critical", "raised")
+        delay = (row["recorded_at"] - row["sampled_at"]).total_seconds()
+        assert 0 < delay <= (5 if is_crossing else 120), row
 
 
 def test_rules_that_a_cluster_would_refuse_are_refused_before_the_run(tmp_path):

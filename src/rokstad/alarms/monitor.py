@@ -10,6 +10,7 @@ from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory, get_pairing_tolerance
 from rokstad.alarms.model import Condition
 from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_runs
@@ -42,6 +43,8 @@ class LinkMonitor:
         `series_starts` has the first timestamp of each address for which it is known.
         """
         self._sensors, self._triggers = update.sensors, update.triggers
+        # The limits whose crossing each sensor reports at once, by address.
+        self.critical_indices = compute_critical_indices(self._sensors, self._triggers)
         update.apply_to_state(series_starts, now=now)
         self._values = ValueEvaluator(self._sensors, self._triggers, self._state, self._max_age)
         self._health.set_triggers(self._sensors, self._triggers)

@@ -22,6 +22,7 @@ from rokstad.alarms.rules import (
     Severity,
 )
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, quantize_values, reconstruct_values
+from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
 
 # The conditions that compare values with a limit.
@@ -38,8 +39,6 @@ _HYSTERESIS_BOUNDS = 4
 Triggers = Mapping[Condition, Trigger]
 # Keyed by address, including `LINK_ADDRESS`.
 LinkTriggers = Mapping[int, Triggers]
-# A sample crosses a critical limit if its quantizer index is <= the first or >= the second.
-CriticalIndices = tuple[int | None, int | None]
 
 
 class TriggerResolver:
@@ -108,9 +107,7 @@ def list_value_triggers(triggers: Triggers) -> list[Trigger]:
     return [triggers[condition] for condition in VALUE_CONDITIONS if condition in triggers]
 
 
-def compute_critical_indices(
-    sensors: Sequence[SensorInfo], triggers: LinkTriggers
-) -> list[CriticalIndices]:
+def compute_critical_indices(sensors: Sequence[SensorInfo], triggers: LinkTriggers) -> list[Limits]:
     """Return the quantizer indices of each address's LL and HH, or None where it has none.
 
     A sample whose index equals or lies beyond one of them raises that limit. A limit outside the

@@ -36,6 +36,7 @@ class LocalAlarms:
         self._state = LinkAlarmState(config.link, {})
         update = RuleUpdate(self._state, config.sensors, rules)
         self._monitor = LinkMonitor(update, max_age=config.max_age, series_starts={}, now=0)
+        local.collector.set_limits(self._monitor.critical_indices)
 
     def add_records(
         self,

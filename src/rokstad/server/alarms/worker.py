@@ -25,6 +25,7 @@ from rokstad.cluster.actions import get_queued_actions, list_later_actions
 from rokstad.cluster.events import LinkEvent, OwnedLink, RecordsCommitted
 from rokstad.errors import UnavailableError
 from rokstad.processes import wait_for_event
+from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, Record, StateRecord
 from rokstad.server.alarms.archive import LogArchive
@@ -75,6 +76,8 @@ class LinkWorker:
         self._records: list[Record] = []
         self._is_behind = self._has_value_rules = True
         self._wakeup = asyncio.Event()
+        # The collector that was last given limits, and those limits.
+        self._published_limits: object = None
 
     def request_step(self) -> None:
         """Evaluate at once, for example because the configuration has changed."""
@@ -158,6 +161,7 @@ class LinkWorker:
 
     async def _run_step(self, monitor: LinkMonitor, get_second: Callable[[], int]) -> None:
         self._has_value_rules = monitor.has_value_rules
+        self._publish_limits(monitor.critical_indices)
         self.state.table.expire_shelves(now=time.time())
         if await self._evaluate_queue(monitor):
             has_time = self._owned.second is not None
@@ -166,6 +170,13 @@ class LinkWorker:
         self._copy_actions(self.state)
         self.committer.acknowledgements.restore_acknowledgements(self.state)
         await self.committer.commit_if_due()
+
+    def _publish_limits(self, limits: list[Limits]) -> None:
+        """Pass `limits` to the collector, unless it has them or they lack a new sensor."""
+        collector, is_complete = self._owned.collector, len(limits) == len(self._get_sensors())
+        if collector and is_complete and (collector, limits) != self._published_limits:
+            collector.set_limits(limits)
+            self._published_limits = collector, limits
 
     def _apply_findings(self, monitor: LinkMonitor) -> None:
         for condition, get_findings in self._resources.sources.items():
