@@ -39,9 +39,9 @@ _EFFICIENCY_SECONDS = 100
 
 
 def has_room_for_beacons(plan: SlotPlan) -> bool:
-    """Return whether the slots of `plan` leave most seconds room for a sync beacon."""
+    """Return whether the slots of `plan` fit, and leave most seconds room for a sync beacon."""
     beacon_us = plan.airtime.get_cell(SYNC_BEACON_BYTES) + plan.airtime.delay_us
-    return plan.get_free_airtime()[1] >= beacon_us
+    return plan.is_valid and plan.get_free_airtime()[1] >= beacon_us
 
 
 class LoadEstimator:

@@ -162,6 +162,12 @@ class SlotPlan:
         slot_count = len(range(first, self._sensor_count, self._rotation.block_length))
         return self._get_slots_end(second) - slot_count * self.pitch_us
 
+    @property
+    def is_valid(self) -> bool:
+        """Whether every slot starts late enough for its block's last sample."""
+        rank_count = math.ceil(self._sensor_count / self._rotation.block_length)
+        return rank_count * self.pitch_us + self._alert_us + self.airtime.delay_us <= MICROSECONDS
+
     def get_free_airtime(self) -> tuple[float, int]:
         """Return the microseconds that no slot takes: of a mean second, and of a median one."""
         slot_count = self._sensor_count / self._rotation.block_length
