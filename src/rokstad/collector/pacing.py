@@ -30,6 +30,8 @@ _DUTY_BURST_SHARE = 0.1
 _FRAME_GAIN = 0.25
 # A beacon that fewer sensors than this share would miss gets no further copy.
 _NEGLIGIBLE_LOSS = 0.03
+# The size of a reading before any model exists, from which the first price of airtime follows.
+_COLD_BYTES_PER_READING = 0.8
 # The price of reserved airtime while no frame overflows.
 _MIN_AIRTIME_PRICE = 0.1
 
@@ -38,7 +40,12 @@ class Pacer:
     """Trades beacon bytes for age: retries wait for a shared beacon only while few are late."""
 
     def __init__(self, airtime: Airtime, max_age: int, sensor_count: int, second: int) -> None:
-        self.beacon_second, self.airtime_price = second, _MIN_AIRTIME_PRICE
+        cell_us = airtime.get_cell(round(_COLD_BYTES_PER_READING * get_block_length(max_age)))
+        cold_load = sensor_count * cell_us / get_block_length(max_age) / MICROSECONDS
+        self.beacon_second, self.airtime_price = (
+            second,
+            min(max(cold_load, _MIN_AIRTIME_PRICE), 1.0),
+        )
         frame_seconds = tuning.BACKLOG_FRAME_BYTES / airtime.budget.bytes_per_second
         self.max_frame_seconds = min(_round_to_period(frame_seconds), MAX_FRAME_SECONDS)
         self._airtime, self._max_age = airtime, max_age
@@ -138,7 +145,7 @@ class Pacer:
         self._overflow_count = (self._overflow_count + 1) * has_overflowed
         self._overflow_second = second if has_overflowed else self._overflow_second
         price = 1.0 if has_overflowed else _MIN_AIRTIME_PRICE
-        self.airtime_price += (price - self.airtime_price) * (0.5 if has_overflowed else 0.05)
+        self.airtime_price += (price - self.airtime_price) * (0.5 if has_overflowed else 0.03)
 
     def record_beacon(self, beacon: Beacon, size: int, granted_us: int) -> None:
         """Note a beacon of `size` bytes that grants `granted_us` of airtime."""

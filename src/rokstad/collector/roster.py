@@ -45,8 +45,9 @@ class Roster:
 
     def __init__(self, has_delivered: Iterable[bool], block_length: int, second: int) -> None:
         self.absences: dict[int, int] = {}
-        self.loss = _INITIAL_LOSS
+        self.loss, self.is_airtime_scarce = _INITIAL_LOSS, False
         self._members = [_Member(answer_count=int(each)) for each in has_delivered]
+        self._heard_count = sum(member.answer_count for member in self._members)
         self._block_length, self._audible_since = block_length, second
         self._slot_count = _INITIAL_LOSS_SLOTS
         self._unanswered_count, self._unanswered_since = 0, second
@@ -71,6 +72,7 @@ class Roster:
             self._record_miss(address, second, miss_probability)
             return False
         miss_count = min(member.miss_count, 2 * self._get_miss_limit(member, miss_probability))
+        self._heard_count += not member.answer_count
         member.answer_count = min(member.answer_count + 1, _LOSS_MEMORY_ANSWERS)
         member.mean_misses += (miss_count - member.mean_misses) / (member.answer_count + 1)
         member.miss_count = self._unanswered_count = 0
@@ -101,11 +103,12 @@ class Roster:
         for address in addresses:
             self.absences.setdefault(address, second)
 
-    def is_absent_alone(self, address: int) -> bool:
-        """Return whether the sensor became absent while the link kept working."""
+    def is_absent_alone(self, address: int, second: int) -> bool:
+        """Return whether the sensor has been absent for a while, although the link kept working."""
         since = self.absences.get(address, self._audible_since)
         is_known = self._members[address].answer_count > 0
-        return is_known and since > self._audible_since and not self.is_empty
+        is_lasting = self._audible_since < since < second - self._block_length // 2
+        return is_known and is_lasting and not self.is_empty
 
     def is_silent_since(self, second: int) -> bool:
         """Return whether the current run of empty slots began before `second`."""
@@ -114,7 +117,7 @@ class Roster:
     def needs_sync(self, address: int) -> bool:
         """Return whether the sensor may lack the time or the session."""
         member = self._members[address]
-        return address in self.absences or (member.miss_count > 1 and not member.has_heard_session)
+        return address in self.absences or (member.miss_count > 2 and not member.has_heard_session)
 
     def list_uncalled(self) -> list[int]:
         """Return the absent sensors that have not been called since the link became audible."""
@@ -152,7 +155,13 @@ class Roster:
         member.miss_count += not self.is_empty
         if address in self.absences:
             return
-        limit = self._get_miss_limit(member, miss_probability) if member.answer_count else 1
+        limit = self._get_miss_limit(member, miss_probability)
+        # While blocks wait for airtime, the delay of a call costs less than further empty slots.
+        limit /= 1 + self.is_airtime_scarce
+        if not member.answer_count:
+            # It is probably off once that explains its empty slots better than the loss does.
+            absent_share = (len(self.absences) + 1) / (len(self.absences) + self._heard_count + 8)
+            limit = math.log(absent_share, max(miss_probability, 0.01))
         if member.miss_count >= limit:
             self.absences[address] = second
         if not self._unanswered_count:

@@ -42,6 +42,8 @@ from rokstad.protocol.uplink import SERIES_ID_BYTES
 
 # A session starts with this many sync beacons. A sensor without the time needs two.
 _INITIAL_SYNC_BEACONS = 3
+# Any further beacon in a session's first seconds is a sync beacon too.
+_INITIAL_SYNC_SECONDS = 12
 # Some beacon is a sync beacon every this many block lengths, for devices that nobody misses.
 _SYNC_PERIOD_BLOCKS = 5
 # A change of the slots is repeated until this share of the sensors may have missed it.
@@ -161,7 +163,8 @@ class Scheduler:
         self._has_coding = [False] * len(series)
         # By second: the granted slots, and how many copies their beacon had.
         self._granted: dict[int, list[tuple[Slot, int]]] = defaultdict(list)
-        self._sync_second, self._answered_us = second, 0
+        self._session_second = self._sync_second = second
+        self._answered_us = 0
         self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
         # By address: consecutive packets with a wrong tag, and when grants resume.
         self._wrong_tags: dict[int, tuple[int, int]] = {}
@@ -177,7 +180,7 @@ class Scheduler:
     def replace_device(self, address: int) -> None:
         """Start a new session, in which the former device at `address` is not admitted."""
         self.session = self.session._replace(generation=self.session.generation + 1)
-        self._sync_count = _INITIAL_SYNC_BEACONS
+        self._sync_count, self._session_second = _INITIAL_SYNC_BEACONS, self._second
         self._cancel_slots(-UNBOUNDED)
         self._control.mark_unbound(address)
         self._control.repeat_admissions(range(len(self._series)), self._second)
@@ -226,7 +229,7 @@ class Scheduler:
         if is_answered or (is_due and not self._sync_count):
             frame_second = self._second if slot.beacon_second is None else slot.beacon_second
             # Two devices with one address collide, which looks like the absence of both.
-            if is_answered and self.roster.is_absent_alone(address):
+            if is_answered and self.roster.is_absent_alone(address, self._second):
                 self._control.repeat_admissions([address], self._second)
             if self.roster.record_slot(
                 address, self._second, frame_second, copy_count, is_answered=is_answered
@@ -472,6 +475,7 @@ class Scheduler:
         ]
         frontier_lag = max((lag for lag, is_on_frontier in lags if is_on_frontier), default=0)
         pacer.record_frame(self._second, max(lags, default=(0,))[0], frontier_lag)
+        roster.is_airtime_scarce = frontier_lag > BEACON_PERIOD_SECONDS
         return frame
 
     def _get_widest_plan(self, second: int) -> SlotPlan:
@@ -483,6 +487,7 @@ class Scheduler:
         self, second: int, second_count: int, grant_count: int, *, is_sync: bool
     ) -> FrameBuilder:
         """Start a frame for which about `grant_count` grants are waiting."""
+        is_sync |= second < self._session_second + _INITIAL_SYNC_SECONDS
         is_sync |= second - self._sync_second >= _SYNC_PERIOD_BLOCKS * self._grid.block_length
         # Where a sync beacon has room for nothing else, it alternates with an ordinary one.
         is_sync = (is_sync and not self._was_sync_full) or self._sync_count > 0
