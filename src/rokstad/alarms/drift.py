@@ -16,13 +16,13 @@ def list_drift_findings(departures: Iterable[Departure]) -> dict[Condition, list
     """Return the findings of each of `DRIFT_CONDITIONS`."""
     active = [departure for departure in departures if departure.end is None]
     findings = [
-        Finding(departure.address, departure.start, "departs from its expected value")
+        Finding(departure.address, departure.start, "Departs from its expected value")
         for departure in active
         if not departure.is_link_wide
     ]
     link_findings = []
     if starts := [departure.start for departure in active if departure.is_link_wide]:
-        message = f"link-wide change: {len(starts)} sensor(s) depart from their expected values"
+        message = f"Link-wide change: {len(starts)} sensor(s) depart from their expected values"
         link_findings.append(Finding(LINK_ADDRESS, min(starts), message))
     return dict(zip(DRIFT_CONDITIONS, (findings, link_findings), strict=True))
 
@@ -36,7 +36,7 @@ def list_acceptance_actions(
             type="drift_accepted",
             user=each.acceptance.user,
             wall_time=each.acceptance.wall_time,
-            message=f"accepted the {'link-wide change' if each.is_link_wide else 'new behaviour'}",
+            message=f"Accepted the {'link-wide change' if each.is_link_wide else 'new behaviour'}",
             comment=each.acceptance.comment,
             sensor=None if each.is_link_wide else sensors[each.address].sensor_id,
             link=sensors[each.address].link,
