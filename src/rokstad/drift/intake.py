@@ -56,8 +56,9 @@ class BlockIntake:
     def find_missing_ranges(self, covered: Coverage) -> list[SensorRange]:
         """Return the address, start and end of the parts of `covered` that the tables lack."""
         missing = []
+        newest_end = max((ranges[-1][1] for ranges in covered.values() if ranges), default=0)
         for group in self._senders:
-            horizon = group.get_end() - group.long.capacity * group.long.row_seconds
+            horizon = newest_end - group.long.capacity * group.long.row_seconds
             missing += [
                 (address, *gap)
                 for address in group.columns

@@ -69,7 +69,9 @@ class Fitter:
         columns = np.flatnonzero(is_usable)
         if len(columns) < _MIN_FIT_ROWS:
             return None
-        is_continued = current and current.row_count >= _MIN_CONTINUED_ROWS and self._outdated_cost is None
+        is_continued = (
+            current and current.row_count >= _MIN_CONTINUED_ROWS and self._outdated_cost is None
+        )
         previous, recovery = current if is_continued else None, self._recovery
         try:
             if recovery and recovery.is_restored and len(columns) < MATURE_ROWS:
