@@ -26,6 +26,8 @@ Result = dict[str, Any]
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
 # The default of `rokstad simulate --max-age`.
 DEFAULT_MAX_AGE = 60
+# A file of this name beside a scenario is passed as `--rules`.
+RULES_FILE = "rules.csv"
 # The time in which an interrupted run may close its files.
 _CLOSE_TIMEOUT_SECONDS = 10
 
@@ -76,6 +78,8 @@ class Simulator:
             return {"status": "skipped"}
         command = [sys.executable, "-P", "-m", "rokstad", "simulate", str(scenario_path)]
         command += [f"--output={output_directory}", f"--max-age={max_age}", "--no-report"]
+        if (rules_path := scenario_path.with_name(RULES_FILE)).exists():
+            command.append(f"--rules={rules_path}")
         environment = os.environ | {"PYTHONPATH": _prepend_path(self.source_directory)}
         with subprocess.Popen(
             command,

@@ -10,6 +10,7 @@ import pytest
 from typer.testing import CliRunner
 
 from rokstad.cli.main import app
+from rokstad.delivery.latest import LatestSamples
 from rokstad.errors import RokstadError
 from rokstad.formats.scenario import (
     RadioOutage,
@@ -45,6 +46,14 @@ def invoke_simulate(directory, output_directory, *options):
 def read_packets(path):
     table = pq.read_table(path)
     return table.set_column(0, "time_us", table["timestamp"].cast(pa.int64())).to_pylist()
+
+
+def read_arrivals(directory):
+    arrivals = defaultdict(list)
+    for row in read_packets(directory / "arrivals.parquet"):
+        tick = row["time_us"] // MICROSECONDS + 1
+        arrivals[row["link"], tick].append(Packet(row["time_us"], row["payload"]))
+    return arrivals
 
 
 @pytest.fixture(scope="module")
@@ -85,10 +94,7 @@ def test_runs_are_deterministic(directory, tmp_path):
 
 def test_arrivals_alone_reproduce_every_reading_and_beacon(directory):
     configs = build_link_configs(load_scenario(directory), 60)
-    arrivals, expected_beacons = defaultdict(list), defaultdict(list)
-    for row in read_packets(directory / "arrivals.parquet"):
-        tick = row["time_us"] // MICROSECONDS + 1
-        arrivals[row["link"], tick].append(Packet(row["time_us"], row["payload"]))
+    arrivals, expected_beacons = read_arrivals(directory), defaultdict(list)
     for row in read_packets(directory / "packets.parquet"):
         if row["direction"] == "down":
             expected_beacons[row["link"]].append(Packet(row["time_us"], row["payload"]))
@@ -105,6 +111,34 @@ def test_arrivals_alone_reproduce_every_reading_and_beacon(directory):
         ["delivered_at", "verified_at"]
     )
     assert pa.Table.from_batches(batches).cast(delivered.schema).equals(delivered)
+
+
+def test_verified_at_is_when_latest_first_has_the_reading(directory):
+    configs, arrivals = build_link_configs(load_scenario(directory), 60), read_arrivals(directory)
+    table = pq.read_table(directory / "delivered.parquet")
+    seconds, verified, delivered = (
+        table[name].cast(pa.int64()).to_numpy() // MICROSECONDS
+        for name in ("timestamp", "verified_at", "delivered_at")
+    )
+    assert (verified < delivered).any()
+    sensor_ids, links = (
+        table["sensor_id"].cast(pa.int64()).to_numpy(),
+        create_local_links(configs, START),
+    )
+    latest, sensors = LatestSamples(links["a"]._source), configs["a"].sensors
+    for tick in range(START + 1, START + 500):
+        for name, link in links.items():
+            link.advance(tick, arrivals[name, tick])
+        for plan in latest.plan_reads(range(len(sensors)), tick)[1]:
+            for block in links["a"].read_blocks([(plan.sensor.address, plan.start, plan.end)]):
+                latest.examine_block(block, plan.list_covered())
+        reports, plans = latest.plan_reads(range(len(sensors)), tick)
+        expected = {
+            sensor.address: rows.max()
+            for sensor in sensors
+            if (rows := seconds[(sensor_ids == int(sensor.sensor_id)) & (verified <= tick)]).size
+        }
+        assert not plans and {address: each.second for address, each in reports.items()} == expected
 
 
 def test_one_sensor_with_one_row(tmp_path):

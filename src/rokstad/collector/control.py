@@ -19,7 +19,7 @@ from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 _SETUP_SHARE = 0.08
 # Setups force a beacon once they have waited for this many seconds.
 _SETUP_BURST_SECONDS = 8
-# Setups give way to blocks for this many block lengths.
+# Tokens give way to blocks for this many block lengths.
 _MAX_SETUP_DELAY_BLOCKS = 10
 # A series report follows each time that this many tokens have been sent to one address.
 _DOUBTFUL_TOKENS = 4
@@ -49,8 +49,8 @@ class ControlTraffic:
         self._long_readings: set[int] = set()
         self._limits = [NO_LIMITS] * len(series)
         self._bound: set[int] = set()
-        # The limits that each admitted sensor has confirmed.
-        self._admitted: dict[int, Limits] = {}
+        self._admitted: set[int] = set()
+        self._confirmed_limits = [NO_LIMITS] * len(series)
         # The sensors that need a setup, and the second from which each may be granted again.
         self._setups: dict[int, int] = {}
         self._setup_credit_us = 0.0
@@ -97,7 +97,7 @@ class ControlTraffic:
     def repeat_admissions(self, addresses: Iterable[int], second: int) -> None:
         """Send the sensors' tokens again."""
         for address in addresses:
-            self._admitted.pop(address, None)
+            self._admitted.discard(address)
             self._update_setup(address, second)
 
     def mark_unbound(self, address: int) -> None:
@@ -109,9 +109,10 @@ class ControlTraffic:
         """Note whether a sensor is admitted. An answer to a setup shows that it was heard."""
         address, grant = event.slot.address, event.slot.grant
         if not event.is_admitted:
-            self._admitted.pop(address, None)
-        elif grant and grant.terms.kind == GrantKind.SETUP:
-            self._admitted[address] = grant.limits
+            self._admitted.discard(address)
+        if grant and grant.terms.kind == GrantKind.SETUP:
+            self._confirmed_limits[address] = grant.limits
+            self._admitted.update([address] * event.is_admitted)
         self._update_setup(address, second)
 
     def list_addressed(self, second: int, excluded: Container[int]) -> list[int]:
@@ -168,22 +169,24 @@ class ControlTraffic:
             grants.append(Grant(address, end, Terms(kind, 0, tag_bits), size))
         _add_in_rotation(builder, grants)
 
-    def are_setups_starved(self, second: int) -> bool:
-        """Return whether a backlog has kept sensors from their acknowledgements for too long."""
-        oldest = second - _MAX_SETUP_DELAY_BLOCKS * self._grid.block_length
-        return any(ready < oldest for ready in self._setups.values())
-
     def add_setups(
-        self, builder: FrameBuilder, excluded: Container[int], compute_token: Callable[[int], int]
-    ) -> None:
-        """Grant the setups that have been needed longest, within their share of the airtime."""
+        self, builder: FrameBuilder, excluded: Container[int], compute_token: Callable[[int], int],
+        *, is_airtime_scarce: bool,
+    ) -> None:  # fmt: skip
+        """Grant the setups that have been needed longest, within their share of the airtime.
+
+        Limits are urgent. Tokens only enable acknowledgements, so they give way to a backlog.
+        """
+        delay_seconds = is_airtime_scarce * _MAX_SETUP_DELAY_BLOCKS * self._grid.block_length
         second, grants = builder.beacon.second, []
         credit_us = self._get_setup_credit(second)
         for address, ready in self._setups.items():
             if credit_us <= 0:
                 break
-            if ready <= second and address not in excluded:
-                token = None if address in self._admitted else compute_token(address)
+            needs_token = ready + delay_seconds <= second and address not in self._admitted
+            is_due = needs_token or (ready <= second and self._lacks_limits(address))
+            if is_due and address not in excluded:
+                token = compute_token(address) if needs_token else None
                 end, limits = self._grid.get_boundary(address, second), self._limits[address]
                 grants.append(Grant(address, end, Terms(GrantKind.SETUP), 1, 0, token, limits))
                 credit_us -= self._get_setup_airtime(grants[-1], builder.beacon)
@@ -227,8 +230,13 @@ class ControlTraffic:
         grant_bytes = 2 + TOKEN_BITS // 8 * (grant.token is not None)
         return self._airtime.get_cell(grant.size + beacon.copy_count * grant_bytes)
 
+    def _lacks_limits(self, address: int) -> bool:
+        return self._confirmed_limits[address] != self._limits[address]
+
     def _update_setup(self, address: int, second: int) -> None:
-        if address in self._bound and self._admitted.get(address) != self._limits[address]:
+        if address in self._bound and (
+            address not in self._admitted or self._lacks_limits(address)
+        ):
             self._setups.setdefault(address, max(second, self._first_setup_second))
         else:
             self._setups.pop(address, None)

@@ -75,6 +75,11 @@ class Pacer:
         """Whether several consecutive frames could not hold the overdue blocks."""
         return self._overflow_count >= tuning.OVERFLOW_FRAMES
 
+    @property
+    def is_airtime_scarce(self) -> bool:
+        """Whether frames have overflowed lately, or a cold start is about to make them."""
+        return self.airtime_price > 0.5
+
     def is_calm(self, second: int) -> bool:
         """Return whether no frame has overflowed for a while."""
         return not self._overflow_count and second - self._overflow_second >= tuning.CALM_SECONDS

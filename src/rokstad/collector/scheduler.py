@@ -455,8 +455,12 @@ class Scheduler:
         control.add_announcements(builder, excluded, pacer.get_acknowledgement_period(is_waiting))
         builder.add_roll_call(calls, _CALL_SHARE)
         control.add_reports(builder, excluded, self._sizer.get_report_tag_bits())
-        if are_setups_starved := control.are_setups_starved(second):
-            control.add_setups(builder, excluded, self._compute_session_token)
+        control.add_setups(
+            builder,
+            excluded,
+            self._compute_session_token,
+            is_airtime_scarce=pacer.is_airtime_scarce,
+        )
         miss_probability = roster.get_miss_probability(builder.beacon.copy_count)
         context = FrameContext(
             second, self.plan.level > 0, pacer.airtime_price, miss_probability, builder.known_terms
@@ -465,8 +469,6 @@ class Scheduler:
             builder, self.plan, self._demand, self._sizer, context, self._needs_grant,
             self._grid.block_length,
         ).add_blocks(candidates)  # fmt: skip
-        if not (are_setups_starved or any(each.end < second for each in unplaced)):
-            control.add_setups(builder, excluded, self._compute_session_token)
         frame, dropped = builder.finish_frame()
         unplaced += [BlockId(each.end, each.address, 0) for each in dropped if each.terms.span]
         lags = [
