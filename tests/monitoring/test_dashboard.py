@@ -3,6 +3,7 @@
 import itertools
 import re
 import socket
+import time
 from unittest import mock
 from urllib.parse import quote
 
@@ -11,6 +12,7 @@ import pytest
 from playwright.sync_api import expect
 
 from rokstad.client.settings import load_client_settings
+from rokstad.delivery.times import format_time
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from tests.support.browser import (
@@ -23,11 +25,13 @@ from tests.support.browser import (
     sign_in,
 )
 from tests.support.cluster import start_cluster
+from tests.support.drift import DailyField
 from tests.support.preloaded import create_http_client
 from tests.support.receivers import find_program
 
 MARKUP_ID = "<img src=x>/007 #1"
 DURATION = 1300
+ONSET = 600
 # 2026-10-25T00:50:00Z. Summer time ends in Europe ten minutes later.
 START = 1_792_889_400
 WEIRS = [
@@ -36,7 +40,7 @@ WEIRS = [
 ]
 LEVEL = SensorInfo("level", "North dam", "radio/1", "water level", (1, 5, 3), "m")
 THERMOMETERS = [
-    SensorInfo(f"t-{index}", "South dam", "radio/1", "temperature", None, "°C")
+    SensorInfo(f"t-{index}", "South dam", f"radio/{2 + index // 13}", "temperature", None, "°C")
     for index in range(26)
 ]
 SENSORS = assign_addresses([*WEIRS, LEVEL, *THERMOMETERS])
@@ -51,6 +55,10 @@ def cluster(tmp_path_factory):
     series[0, 601], series[0, 300:360] = 25, np.nan
     series[3] = np.linspace(100, 113, DURATION)
     series[2] = (series[3] - 100) / 2
+    # The first thermometer drifts, and those of the last link all change at once.
+    series[4:] = DailyField(len(THERMOMETERS), 1).generate_series(DURATION)
+    series[4, ONSET:] += 0.02 * np.arange(DURATION - ONSET)
+    series[-13:, ONSET:] += np.random.default_rng(1).normal(0, 5, (13, 1))
     path = write_scenario(directory / "scenario", ScenarioSettings(), SENSORS, START, series)
     # The first node has a host name of its own, so the others do not receive its cookies.
     hosts = ["localhost", socket.gethostname().lower(), socket.gethostname().lower()]
@@ -77,13 +85,20 @@ def drag_across_plot(page, start, end):
     page.mouse.up()
 
 
+def get_report(cluster, dam, second):
+    """Return the report of the two hours around `second`."""
+    period = {"start": format_time(second - 3600), "end": format_time(second + 3600)}
+    with cluster.create_client() as client:
+        return client.send_request("GET", "/api/v1/report", {"dam": dam, **period}).text
+
+
 def get_rule(cluster, name):
     rules = send_request(cluster, "GET", "alarms/rules")["rules"]
     return next((rule for rule in rules if rule["name"] == name), None)
 
 
 def get_axis_ranges(page):
-    expect(page.locator(".plot .xtick").first).to_be_visible()
+    expect(page.locator(".plot").first.locator(".xtick").first).to_be_visible()
     return page.evaluate(f"[...{GET_PLOT}.layout.xaxis.range, ...{GET_PLOT}.layout.yaxis.range]")
 
 
@@ -105,25 +120,25 @@ def test_navigation_and_search_keep_ids_as_text(page, cluster):
     page.get_by_role("region", name="Links").get_by_role("link", name="radio/1").click()
     expect(page.locator(".tiles").first).to_contain_text("Time to catch up")
     page.get_by_role("link", name="Nodes").click()
-    expect(page.get_by_role("row", name="node-00")).to_contain_text("radio/1")
+    expect(page.get_by_role("region", name="Collector nodes")).to_contain_text("radio/1")
     page.get_by_label("Search").fill("<IMG")
     page.get_by_label("Search").press("Enter")
     expect(page.locator("h1")).to_have_text(MARKUP_ID)
-    expect(page.locator(".plot .legend")).to_contain_text(MARKUP_ID)
+    expect(page.locator(".plot .legend").first).to_contain_text(MARKUP_ID)
     expect(page.locator("img")).to_have_count(0)
 
 
 def test_plot_keeps_spike_shades_missing_range_and_zooms_to_seconds(page, cluster):
     sign_in(page, cluster, "analyst", route=MARKUP_ROUTE)
-    expect(page.locator(".plot .legend")).to_contain_text("No sample")
+    expect(page.locator(".plot .legend").first).to_contain_text("No sample")
     expect(page.get_by_text("Means over 2 s")).to_be_visible()
     assert page.evaluate(f"Math.max(...{GET_PLOT}.data[0].y)") == pytest.approx(25, abs=0.05)
     shape = page.evaluate(f"{GET_PLOT}.layout.shapes[0]")
     assert (shape["x0"], shape["x1"]) == (START + 300, START + 360)
     drag_across_plot(page, (400, 200), (700, 200))
     expect(page.get_by_text("Every reading")).to_be_visible()
-    page.get_by_label("Compare with neighbours").check()
-    expect(page.locator(".plot .legend")).to_contain_text("weir-2")
+    page.get_by_label("Show neighbours").check()
+    expect(page.locator(".plot .legend").first).to_contain_text("weir-2")
     lines = download_text(page, page.get_by_text("Download CSV")).splitlines()
     assert lines[0].endswith("sensor_id,timestamp,value,state,is_invalid,flag,note")
     assert lines[-1].startswith("weir-2,")
@@ -143,7 +158,7 @@ def test_search_counts_its_matches_and_takes_words_in_any_order(page, cluster):
 
 def test_url_restores_zoom_and_comparison_after_reload_and_back(page, cluster):
     sign_in(page, cluster, "zoomer", route=MARKUP_ROUTE)
-    page.get_by_label("Compare with neighbours").check()
+    page.get_by_label("Show neighbours").check()
     expect(page.locator(".plot .legend").first).to_contain_text("weir-2")
     drag_across_plot(page, (400, 150), (700, 300))
     expect(page.get_by_text("Every reading")).to_be_visible()
@@ -188,7 +203,7 @@ def test_comparison_has_an_axis_per_unit_and_plots_one_sensor_against_another(pa
     for sensor_id in ("level", "weir-1"):
         page.get_by_label("Add a sensor").fill(sensor_id)
         page.get_by_label("Add a sensor").press("Enter")
-        expect(page.locator(".plot .legend")).to_contain_text(sensor_id)
+        expect(page.locator(".plot .legend").first).to_contain_text(sensor_id)
     traces = page.evaluate(f"{GET_PLOT}.data.filter((trace) => !trace.fill)")
     axes = {trace["name"]: trace["yaxis"] for trace in traces}
     assert axes == {"weir-2 (l/s)": "y", "level (m)": "y2", "weir-1 (l/s)": "y"}
@@ -210,6 +225,8 @@ def test_local_time_does_not_fold_the_plot_when_summer_time_ends(page, cluster):
     page.reload()
     expect(page.locator(".tiles").first).to_contain_text("sampled 2026-10-25 02:11:39 UTC+1")
     expect(page.locator(".plot .xaxislayer-above").first).to_contain_text("02:5902:0002:01")
+    page.locator(".plot").first.hover()
+    expect(page.locator(".hoverlayer").first).to_contain_text("2026-10-25 02:")
     times = page.evaluate(f"{GET_PLOT}.data[0].x")
     assert times == list(range(START + 300, START + 900))
     page.get_by_role("button", name="Range…").first.click()
@@ -261,6 +278,8 @@ def test_second_acknowledgement_is_reported_and_its_comment_is_logged(page, clus
     notice.get_by_role("button", name="Close").click()
     expect(row).to_have_count(0)
     expect(page.get_by_role("row", name="Commented by kari")).to_contain_text("<b>weir blocked")
+    report = get_report(cluster, "North dam", START)
+    assert re.search("Acknowledged by admin.*on site.*\nCommented by kari.*&lt;b&gt;weir", report)
 
 
 def test_sensor_page_overrides_one_limit_and_previews_every_change(page, cluster):
@@ -348,6 +367,8 @@ def test_log_has_rule_changes_a_time_filter_and_an_export(page, cluster):
     log = page.get_by_role("region", name="Alarm log")
     expect(log.get_by_role("row", name="high from 120 to 121")).to_contain_text("changed by admin")
     assert "high from 120 to 121" in download_text(page, log.get_by_text("Export CSV"))
+    report = get_report(cluster, "North dam", int(time.time()))
+    assert "high from 120 to 121" in report and "<td>121</td>" in report
     log.get_by_role("button", name="Range…").click()
     page.get_by_label("From (UTC)").fill("2020-01-01T00:00")
     page.get_by_label("Until (UTC)").fill("2020-02-01T00:00")
@@ -355,6 +376,31 @@ def test_log_has_rule_changes_a_time_filter_and_an_export(page, cluster):
     page.reload()
     expect(log).to_contain_text("No events.")
     assert len(download_text(page, log.get_by_text("Export CSV")).splitlines()) == 1
+
+
+def test_drift_is_plotted_apart_from_readings_and_can_be_accepted(page, cluster):
+    sign_in(page, cluster, "eva", "operator", "#sensor/t-0")
+    panel = page.get_by_role("region", name="Expected value")
+    expect(panel).to_contain_text("Drifting since")
+    expect(panel.get_by_role("link", name="t-")).to_have_count(12)
+    expect(panel.locator(".legend")).to_contain_text("Expected (estimate)")
+    expect(page.get_by_role("region", name="Readings")).not_to_contain_text("Expected")
+    traces = panel.locator(".plot").evaluate("(plot) => plot.data")
+    (residual,) = (trace for trace in traces if trace["name"] == "Residual")
+    ramp = 0.02 * np.maximum(np.array(residual["x"]) + 30 - START - ONSET, 0)
+    assert residual["y"] == pytest.approx(ramp, abs=1)
+    panel.get_by_role("button", name="Accept new behaviour").click()
+    page.get_by_label("Comment").fill("new drain")
+    confirm_dialog(page, "Accept", "of t-0")
+    expect(panel).to_contain_text(re.compile("accepted by eva.*new drain"))
+    expect(panel).not_to_contain_text("Drifting")
+    assert re.search(
+        "<h2>Drift.*>t-0<.*Other alarms", get_report(cluster, "South dam", START), re.S
+    )
+    page.goto("/#link/radio%2F3")
+    page.get_by_role("button", name="Accept new behaviour").click()
+    confirm_dialog(page, "Accept", "of radio/3")
+    expect(page.get_by_role("button", name="Accept new behaviour")).to_have_count(0)
 
 
 def test_values_become_stale_without_gateway_and_page_is_outdated_without_node(page, cluster):

@@ -120,6 +120,23 @@ def test_invalid_value_is_marked_and_not_plotted(page, cluster):
     assert min(filter(None, get_line(page)["y"])) == pytest.approx(59, abs=0.05)
 
 
+def test_dialog_does_not_acknowledge_an_occurrence_that_it_did_not_show(page, cluster):
+    def get_repeated_alarm():
+        alarms = send_request(cluster, "GET", "alarms")["alarms"]
+        return next((alarm for alarm in alarms if alarm["occurrence_count"] == 2), None)
+
+    # The page is given the listing as it was before the second occurrence.
+    earlier = cluster.wait_until(get_repeated_alarm) | {"occurrence_count": 1}
+    listing = send_request(cluster, "GET", "alarms") | {"alarms": [earlier]}
+    page.route(re.compile(r"/alarms\?"), lambda route: route.fulfill(json=listing))
+    sign_in(page, cluster, "per", "operator")
+    page.get_by_role("button", name="Acknowledge").click()
+    page.get_by_label("Comment").press("Enter")
+    notice = page.get_by_role("dialog", name="You acknowledged 0 of 1 alarm")
+    expect(notice).to_contain_text("raised again after you opened the dialog. Raised 2 times")
+    assert get_repeated_alarm()["acknowledged_by"] is None
+
+
 def test_operator_flags_a_range_undoes_it_and_edits_the_register(page, cluster):
     sign_in(page, cluster, "kari", "operator", f"#sensor/joint?{MARCH}")
     plot = page.locator(".plot").first

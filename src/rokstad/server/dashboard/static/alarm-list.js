@@ -12,6 +12,7 @@ import {
   createElement,
   createPanel,
 } from "./dom.js";
+import { confirmDriftAcceptance } from "./drift-plot.js";
 import { formatCount, formatLabel } from "./format.js";
 import { confirmAbandonment } from "./register.js";
 import { createTable } from "./table.js";
@@ -81,13 +82,22 @@ function renderShelf({ shelved_by: user, shelved_until: time, shelf_comment: com
     );
 }
 
+// Returns the button that ends an alarm whose condition may never end by itself.
+function renderResolutionButton(alarm) {
+  const createAcceptance = (selectors) =>
+    createButton("Accept new behaviour…", () => confirmDriftAcceptance(selectors));
+  if (alarm.condition === "drift") return createAcceptance({ sensor: [alarm.sensor_id] });
+  if (alarm.condition === "link_change") return createAcceptance({ link: [alarm.link] });
+  return alarm.condition === "backlog_wait" &&
+    createButton("Give up backlog…", () => confirmAbandonment(alarm));
+}
+
 function renderButtons(alarm) {
   return createElement("div.buttons", { key: "buttons" }, [
     alarm.acknowledged_by === null &&
     createButton("Acknowledge", () => openAcknowledgement([alarm])),
     createButton(alarm.shelved_until === null ? "Shelve" : "Unshelve", () => openShelving(alarm)),
-    alarm.is_active && alarm.condition === "backlog_wait" &&
-    createButton("Give up backlog…", () => confirmAbandonment(alarm)),
+    alarm.is_active && renderResolutionButton(alarm),
   ]);
 }
 

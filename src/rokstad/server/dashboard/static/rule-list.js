@@ -55,7 +55,7 @@ export function createRuleList() {
   const filter = createFilter("rules-filter", "Filter rules", showRules);
   const button = isOperator &&
     createButton("New rule", () => openRuleForm({ type: "limit" }, NEW_REVISION));
-  let listing;
+  let listing = { rules: [], revisions: {}, switched_off: [] };
 
   function showRules() {
     table.setRows(

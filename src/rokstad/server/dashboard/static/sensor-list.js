@@ -38,9 +38,9 @@ export function renderValue({ latest, unit, problem }) {
 }
 
 export function renderDrift(sensor) {
-  if (sensor.drift_score === null || sensor.problem !== null) return UNKNOWN;
-  const text = `${sensor.drift_score.toFixed(1)} σ`;
-  return sensor.is_drifting ? [createBadge("Drifting", "advisory"), ` ${text}`] : text;
+  const isKnown = sensor.drift_score !== null && sensor.problem === null;
+  const text = isKnown ? `${sensor.drift_score.toFixed(1)} σ` : UNKNOWN;
+  return sensor.is_drifting ? [createBadge("Drifting", "advisory"), isKnown && ` ${text}`] : text;
 }
 
 export const SENSOR_COLUMNS = [

@@ -30,9 +30,9 @@ async function loadNeighbours(id) {
     : [];
 }
 
-export function createSeriesPlot(id) {
-  const plot = createTimePlot(loadFigure);
-  const comparison = createCheckbox("neighbours", "Compare with neighbours", plot.drawFigure);
+export function createSeriesPlot(id, linkedPlots) {
+  const plot = createTimePlot(loadFigure, linkedPlots);
+  const comparison = createCheckbox("neighbours", "Show neighbours", plot.drawFigure);
   let subject;
 
   async function loadFigure(range) {

@@ -55,9 +55,10 @@ function getFollowingRange(sensors) {
   return [Math.max(end - SPANS.get(getSpanName(sensors)), Math.min(...starts)), end];
 }
 
-// `loadFigure(range)` resolves to { traces, layout, description, csvQuery }.
-// The x axis is time, unless `layout` has its own `xaxis`.
-export function createTimePlot(loadFigure) {
+// `loadFigure(range)` resolves to { traces, layout, description, csvQuery }, or to null if there
+// is nothing to plot. The x axis is time, unless `layout` has its own `xaxis`.
+// Plots that are given the same array `linkedPlots` are redrawn together when the range changes.
+export function createTimePlot(loadFigure, linkedPlots = []) {
   const plot = createElement("div.plot");
   const caption = createCaption();
   const message = createErrorMessage();
@@ -71,15 +72,20 @@ export function createTimePlot(loadFigure) {
   // The names of the axes that show values, whose zoom needs no request.
   let valueAxes = [];
   let requestNumber = 0;
+  linkedPlots.push({ clearValueRanges, drawFigure });
 
   function clearValueRanges() {
     setParameters(Object.fromEntries(valueAxes.map((name) => [name, null])));
   }
 
-  function resetZoom(parameters = {}) {
-    clearValueRanges();
+  function setRange(parameters) {
     setParameters(parameters);
-    drawFigure();
+    for (const linked of linkedPlots) linked.drawFigure();
+  }
+
+  function resetZoom(parameters = {}) {
+    for (const linked of linkedPlots) linked.clearValueRanges();
+    setRange(parameters);
   }
 
   function openRangeForm() {
@@ -97,17 +103,16 @@ export function createTimePlot(loadFigure) {
     if (change["xaxis.autorange"]) return resetZoom({ start: null, end: null });
     if (!("xaxis.range[0]" in change || "xaxis.range[1]" in change)) return;
     const [start, end] = plot.layout.xaxis.range;
-    setParameters({
+    setRange({
       start: convertToTimestamp(Math.floor(start)),
       end: convertToTimestamp(Math.ceil(end)),
     });
-    drawFigure();
   }
 
   function showResult(errorText, description) {
     message.textContent = errorText;
     caption.textContent = description;
-    plot.hidden = download.hidden = errorText !== "";
+    plot.hidden = download.hidden = description === "";
   }
 
   async function drawFigure() {
@@ -119,13 +124,18 @@ export function createTimePlot(loadFigure) {
     }
     try {
       range = fixedRange ?? getFollowingRange(sensors);
-      const { traces, layout, description, csvQuery } = await loadFigure(range);
+      const figure = await loadFigure(range);
       // Plotly adds ".dragcover" during a drag, which a redraw would interrupt.
       if (number !== requestNumber || document.querySelector(".dragcover")) return;
-      showResult("", description);
+      showResult("", figure?.description ?? "");
+      if (figure === null) return;
+      const { traces, layout, csvQuery } = figure;
       download.href = formatUrl("readings", csvQuery);
       valueAxes = Object.keys(layout).filter((name) => /^[xy]axis/.test(name));
-      const timeLayout = { xaxis: createTimeAxis(range, plot.clientWidth), hovermode: "x unified" };
+      const timeLayout = {
+        xaxis: { ...createTimeAxis(range, plot.clientWidth), anchor: "free", position: 0 },
+        hovermode: "x unified",
+      };
       const fullLayout = {
         ...(layout.xaxis ? {} : timeLayout),
         ...readAxisRanges(layout, valueAxes),

@@ -2,6 +2,7 @@ import { createAlarmList } from "../alarm-list.js";
 import { createAlarmLog } from "../alarm-log.js";
 import { createAnnotationList } from "../annotations.js";
 import { createAnchor, createCaption, createElement, createHeading, createTile } from "../dom.js";
+import { createDriftPlot } from "../drift-plot.js";
 import { formatDuration, formatLabel, UNKNOWN } from "../format.js";
 import { patchChildren } from "../patch.js";
 import { createRegister } from "../register.js";
@@ -20,7 +21,7 @@ function createTiles(sensor) {
       formatDuration(latest.age),
       `sampled every ${formatDuration(sensor.interval_seconds)}`,
     ),
-    createTile("Drift", renderDrift(sensor), "from the prediction by its neighbours"),
+    createTile("Drift", renderDrift(sensor), "from its expected value"),
     createTile("Position", coordinates ?? UNKNOWN, "x, y, z in metres"),
     createTile(
       "Coding",
@@ -34,13 +35,17 @@ export function createSensorView(id) {
   const selectors = { sensor: id };
   const caption = createCaption();
   const tiles = createElement("div.tiles");
-  const plot = createSeriesPlot(id);
+  const linkedPlots = [];
+  const plot = createSeriesPlot(id, linkedPlots);
+  const driftPlot = createDriftPlot(id, linkedPlots);
   const alarmList = createAlarmList(10);
   const ruleList = createSensorRuleList(id);
   const log = createAlarmLog(10);
   const notes = createAnnotationList(selectors, plot.getRange);
   const register = createRegister(id);
-  const panels = [plot, alarmList, ruleList, notes, register, log].map(({ element }) => element);
+  const panels = [plot, alarmList, driftPlot, ruleList, notes, register, log].map(({ element }) =>
+    element
+  );
 
   return {
     elements: [createHeading(id, caption), tiles, ...panels],
@@ -63,7 +68,7 @@ export function createSensorView(id) {
       );
       patchChildren(tiles, createTiles(sensor));
 
-      await plot.showSensor({ sensor, limits });
+      await Promise.all([plot.showSensor({ sensor, limits }), driftPlot.showSensor(sensor)]);
     },
   };
 }
