@@ -403,6 +403,17 @@ def test_drift_is_plotted_apart_from_readings_and_can_be_accepted(page, cluster)
     expect(page.get_by_role("button", name="Accept new behaviour")).to_have_count(0)
 
 
+def test_token_of_one_dam_shows_its_limits_and_opens_every_view(page, cluster):
+    limits = {"dams": ["South dam"], "expires_at": "2099-01-01T00:00:00Z"}
+    sign_in(page, cluster, "contractor", "operator", **limits)
+    expect(page.locator("#user")).to_contain_text("South dam only, until 2099-01-01")
+    for route in ("#fleet", "#alarms", "#rules", "#nodes", "#dam/South%20dam", "#sensor/t-1"):
+        page.goto(f"/{route}")
+        refresh_view(page)
+        expect(page.locator("main")).not_to_contain_text(re.compile("North dam|weir"))
+        expect(page.locator(".error:visible")).to_have_count(0)
+
+
 def test_values_become_stale_without_gateway_and_page_is_outdated_without_node(page, cluster):
     sign_in(page, cluster, "observer", route="#sensor/weir-1")
     expect(page.locator(".tiles").first).to_contain_text("Stale")

@@ -58,9 +58,6 @@ function createFigure(sensor, points) {
 function renderStatus(
   { neighbours, reference_time: referenceTime, drifting_since: since, accepted },
 ) {
-  if (neighbours.length === 0) {
-    return "This sensor has no reference yet, so it has no expected value.";
-  }
   return [
     since !== null && [createBadge("Drifting", "advisory"), ` since ${formatTime(since)}. `],
     accepted !== null &&
