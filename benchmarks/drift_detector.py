@@ -46,6 +46,9 @@ def count_alarms(run: DriftRun, drifting: set[int]) -> Counter:
         active_at_end=len(drifting & run.get_active()),
         healthy_reported=len(healthy),
         healthy_alarms=sum(len(run.alarms[index]) for index in healthy),
+        of_these_after_two_days=sum(
+            raised > 48 * HOUR for index in healthy for raised, _ in run.alarms[index]
+        ),
         link_alarms=len(run.alarms.get(LINK, ())),
         readings=len(run.sensors) * run.second,
         cpu_seconds=run.cpu_seconds,
@@ -66,7 +69,12 @@ def measure_sudden(case: str, options: argparse.Namespace, seed: int) -> Result:
     with tempfile.TemporaryDirectory() as name:
         scenario, series = generate_series(Path(name), settings)
     rng, onsets = np.random.default_rng(seed), {}
-    for index in rng.choice(len(series), len(series) // 50, replace=False).tolist():
+    indices = np.arange(len(series))
+    if case.startswith("stuck"):
+        # Temperatures move by 0.2 in half an hour, so a stuck thermometer departs gradually.
+        is_thermometer = np.array([sensor.kind == "temperature" for sensor in scenario.sensors])
+        indices, case = indices[is_thermometer == (case == "stuck-thermometer")], "stuck"
+    for index in rng.choice(indices, len(series) // 50, replace=False).tolist():
         onset = onsets[index] = int(settings.duration * rng.uniform(0.42, 0.52))
         if case == "threshold":
             series[index, onset:] += rng.choice((-1, 1)) * THRESHOLDS[scenario.sensors[index].kind]
@@ -124,7 +132,7 @@ def measure_scenario(case: str, options: argparse.Namespace, seed: int) -> Resul
 
 
 STUDIES = {
-    "sudden": (measure_sudden, ["threshold", *DriftKind], "delay in s"),
+    "sudden": (measure_sudden, ["threshold", *DriftKind, "stuck-thermometer"], "delay in s"),
     "slow": (partial(measure_daily, 0.08), KINDS, "size at the report"),
     "healthy": (partial(measure_daily, 0.0), KINDS, ""),
     "scenario": (measure_scenario, ["operating", "storm", "irregular"], "healthy sensors per run"),

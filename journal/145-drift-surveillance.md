@@ -8,7 +8,7 @@ In 0.1.0 the drift detector read the residuals of the coding predictor, which mu
 |---|---|
 | Checkpoint the models periodically | Not built. About 100 KB per link by estimate, which is over a byte per reading at one write in 5 minutes. |
 | Store the expected values as a series | Not built. State records are held in memory and exchanged at every failover. |
-| Replicate only frozen references and acceptances; derive the rest from stored readings | Chosen. A healthy link writes nothing, and an upgraded cluster has four days of history at once. The price is that a healthy sensor's past series is computed with its present reference. |
+| Replicate only frozen references and acceptances; derive the rest from stored readings | Chosen. A healthy link writes nothing, and an upgraded cluster has a week of history at once. The price is that a healthy sensor's past series is computed with its present reference. |
 
 A reference is a factor model of the sensor and 16 neighbours, not a list of weights. Fixed weights fail once a neighbour is silent or faulty, and a reference must last for weeks.
 

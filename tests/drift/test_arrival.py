@@ -102,7 +102,7 @@ def test_missing_ranges_are_those_not_received():
     missing = run.monitor.find_missing_ranges({0: [(START, blocks[-1].end)]})
     assert missing == [(0, blocks[3].start, blocks[3].end)]
     archive = {0: [(START - 1000 * 86_400, START)]}
-    assert DriftMonitor(SENSORS).find_missing_ranges(archive) == [(0, START - 4 * 86_400, START)]
+    assert DriftMonitor(SENSORS).find_missing_ranges(archive) == [(0, START - 7 * 86_400, START)]
 
 
 def test_slow_ramp_is_reported_although_the_owner_keeps_changing():

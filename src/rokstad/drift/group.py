@@ -23,8 +23,12 @@ SHORT_ROW_SECONDS = 10
 _LONG_ROW_SECONDS = 900
 # The number of short rows kept: 43 minutes.
 _SHORT_ROW_COUNT = 256
-# The number of long rows kept: four days.
-_LONG_ROW_COUNT = 384
+# The number of long rows kept: a week, which shows each sensor's daily cycle precisely.
+_LONG_ROW_COUNT = 672
+# All of this many newest long rows are analysed.
+_DENSE_ROW_COUNT = 200
+# Of the older ones, one in this many is enough to resolve a daily cycle.
+_SPARSE_ROW_STRIDE = 8
 # Stored or backfilled rows are evaluated this many at a time, as if they had just arrived.
 _CATCH_UP_ROWS = 6
 # The number of short rows in which the model absorbs a link-wide change.
@@ -191,6 +195,8 @@ class SensorGroup:
         counts = np.isfinite(table.values[slots]).sum(axis=1)
         is_excluded = _mark_ranges(table, self._long_ranges)[slots]
         is_used = 2 * counts > counts[-GUARD_ROWS:].max(initial=0)
+        ages = end_row - table.rows[slots]
+        is_used &= (ages <= _DENSE_ROW_COUNT) | (table.rows[slots] % _SPARSE_ROW_STRIDE == 0)
         values = np.where(is_excluded, np.nan, table.values[slots])[is_used]
         rows, segments = table.rows[slots][is_used], is_excluded.cumsum(axis=0)[is_used]
         self._analysis = analyze_trends(rows, values, segments, self._steps)

@@ -21,6 +21,8 @@ from rokstad.storage.store import Store
 _REVIEW_ROWS = 6
 # A departure's magnitude is written again once it has grown by this ratio.
 _MAGNITUDE_RATIO = 1.5
+# The reference, which has fewer neighbours, must show this fraction of a slow departure.
+_CONFIRMED_FRACTION = 1 / 3
 # A new owner judges this many stored short rows again. Its predecessor has judged the older ones.
 _REJUDGED_ROWS = 90
 
@@ -140,7 +142,7 @@ class DriftMonitor:
             residuals = group.compute_residuals(reference, candidate.start)
             # The long rows lag, so the newest readings must confirm a slow departure.
             if candidate.change and not (
-                residuals.size and np.median(residuals) / candidate.change > 0.5
+                residuals.size and np.median(residuals) / candidate.change > _CONFIRMED_FRACTION
             ):
                 continue
             magnitude = _compute_rms(residuals)

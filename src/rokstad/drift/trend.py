@@ -27,8 +27,8 @@ from rokstad.drift.wander import WANDER_SUM_ROWS, estimate_wanders
 _MAIN_WINDOW_ROWS = 58
 # The lengths of all tested windows in rows.
 _WINDOW_ROWS = (4, 16, _MAIN_WINDOW_ROWS, 192)
-# The main window's threshold. A random walk crosses it about once in 2,000 days (Rice's formula).
-_TREND_SCORE = 4.3
+# The main window's threshold. A random walk crosses it about once in 1,400 days (Rice's formula).
+_TREND_SCORE = 4.2
 # The squared threshold of another window is higher by this much per unit of log length ratio.
 _WINDOW_PENALTY = 5.0
 # If a sensor has this score, the test is repeated with factors from the unsuspected sensors.
@@ -134,6 +134,8 @@ def _test_windows(
     is_valid = increments.is_valid & is_known
     # The slope is smooth, so it takes more than one degree of freedom from sums of increments.
     unbiasing = np.sqrt(counts / np.maximum(degrees + 1 - WANDER_SUM_ROWS, 1))
+    # In a short history, a weak daily cycle is below the noise edge and adds to the scores.
+    shortfall = max(math.log(_WINDOW_ROWS[-1] / len(rows)), 0.0)
     trends: dict[int, Trend] = {}
     max_scores = np.full(len(steps), np.nan)
     for index, length in enumerate(lengths):
@@ -146,7 +148,8 @@ def _test_windows(
         is_tested = is_valid[-1] & (is_valid[:-length].sum(axis=0) >= _MIN_PRIOR_ROWS)
         scores = np.where(is_tested, np.abs(slopes) * np.sqrt(information) / wanders, np.nan)
         threshold = math.sqrt(
-            _TREND_SCORE**2 + _WINDOW_PENALTY * abs(math.log(_MAIN_WINDOW_ROWS / length))
+            _TREND_SCORE**2
+            + _WINDOW_PENALTY * (abs(math.log(_MAIN_WINDOW_ROWS / length)) + shortfall)
         )
         max_scores = np.fmax(max_scores, scores * (_TREND_SCORE / threshold))
         bulk_score = compute_bulk_scores(scores[None])[0]
