@@ -1,6 +1,7 @@
 """Ages under the product's predictor, and under a fixed chain that gets the same packets.
 
 Usage: python -m journal.experiments.dependency_chain
+It runs at release 0.1.0 (`88a501c`), whose collector it measured.
 """
 
 import numpy as np

@@ -4,6 +4,7 @@ python journal/experiments/link_failover.py SCENARIO SECOND[,SECOND...] LOSS:OUT
 
 LOSS is what the link loses besides time: "none", "state" (the collector), "both" (also the model,
 which is rebuilt), "history" (the model starts cold) or "rates" (the sensors are asked for them).
+It runs at release 0.1.0 (`88a501c`), whose collector it measured.
 """
 
 import multiprocessing

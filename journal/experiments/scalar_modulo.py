@@ -1,6 +1,7 @@
 """Scalar modulo against the hash tree under the product's predictor.
 
 Usage: python journal/experiments/scalar_modulo.py SCENARIO...
+It runs at release 0.1.0 (`88a501c`), whose collector it measured.
 """
 
 import sys
