@@ -34,7 +34,7 @@ Single runs of 2,400 s.
 | A frame is replaced after empty slots | In a burst, the new beacon collided with the old frame's late slots | Silence is required before the beacon |
 | A slot lease of 120 s | 2.6% of the bits of `outages` went into dead air | 40 to 120 s, by the link's size |
 | Calling every sensor at a cold start | The peak lag on `hardware` rose from 37 to 50 s | A sensor that was never heard is absent on less evidence |
-| Rate reviews during a backlog | They read the model at another time than the frontier | Reviews wait for the frontier |
+| Rate reviews during a backlog | They read the model at another time than the frontier | A sensor with a model is reviewed only while it is current |
 
 ## Wrong guesses
 - Entry 110 proposed a failure bitmap. Grants of one to two bytes met the targets without one.
