@@ -168,3 +168,27 @@ def test_a_flash_with_future_timestamps_is_reported_instead_of_discarding_sample
     link.flash.append_symbols(START + DAY, np.array([1]))
     with pytest.raises(RokstadError, match=r"86,39\d s after link time"):
         link.run_seconds(20)
+
+
+def test_samples_between_two_power_losses_without_link_time_are_delivered_as_lost():
+    link = VirtualLink()
+    link.run_seconds(30)
+    sample_counts = []
+    for _ in range(2):
+        link.reboot_sensor(keeps_clock=False)
+        sample_counts.append(len(link.samples))
+        link.run_seconds(15, downlink_delay=np.inf)
+    states, (start, end) = link.collect_states(), sample_counts
+    assert (set(states[start:end]), set(states[:start] + states[end:])) == ({"lost"}, {"ok"})
+
+
+def test_a_flipped_bit_in_the_backlog_is_delivered_as_sixteen_lost_readings():
+    link = VirtualLink()
+    link.run_seconds(60, downlink_delay=np.inf)
+    device, sector = link.flash.device, 169
+    content = bytearray(device.read_bytes(sector, 0, 4096))
+    content[300] ^= 1
+    device.erase_sector(sector)
+    device.program_bytes(sector, 0, bytes(content))
+    states = link.collect_states()
+    assert (set(states[16:32]), set(states[:16] + states[32:])) == ({"lost"}, {"ok"})
