@@ -1,0 +1,260 @@
+#include "flash.h"
+
+#include <string.h>
+
+/* The number of samples that the ring holds. */
+#define CAPACITY INT32_C(259200)
+/* The first sector of the ring. */
+#define RING_SECTOR 169
+/* The size of a cell. */
+#define CELL_BYTES 8
+/* The cells under one checksum. */
+#define GROUP_CELLS 16
+/* The cells of a sector, and the longest gap of link time that is stored as MISSING cells. */
+#define SECTOR_CELLS 496
+
+static uint32_t locate_sector(uint32_t index) {
+    return (RING_SECTOR + index / SECTOR_CELLS % (FLASH_SECTOR_COUNT - RING_SECTOR)) * SECTOR_BYTES;
+}
+
+static uint32_t locate_checksum(uint32_t index) {
+    return locate_sector(index) + index % SECTOR_CELLS / GROUP_CELLS * 4;
+}
+
+static uint32_t locate_cell(uint32_t index) {
+    uint32_t first_address = locate_sector(index) + SECTOR_CELLS / GROUP_CELLS * 4;
+    return first_address + index % SECTOR_CELLS * CELL_BYTES;
+}
+
+static void write_cell(Flash *flash, int64_t symbol) {
+    uint8_t bytes[CELL_BYTES];
+    uint32_t index = flash->next_index++;
+    if (index % SECTOR_CELLS == 0) erase_nor(locate_sector(index));
+    store_little_endian(bytes, (uint64_t)(symbol ^ OVERWRITTEN), CELL_BYTES);
+    program_nor(locate_cell(index), bytes, CELL_BYTES);
+    flash->open_crc = update_crc(flash->open_crc, bytes, CELL_BYTES);
+    if (flash->next_index % GROUP_CELLS == 0) {
+        store_little_endian(bytes, flash->open_crc & CHECKSUM_MASK, 4);
+        program_nor(locate_checksum(index), bytes, 4);
+        flash->open_crc = flash->next_index / GROUP_CELLS;
+    }
+}
+
+static int64_t decode_cell(const uint8_t *bytes) {
+    return (int64_t)load_little_endian(bytes, CELL_BYTES) ^ OVERWRITTEN;
+}
+
+static int64_t read_cell(Flash *flash, uint32_t index) {
+    if (index < flash->cached_start || index >= flash->cached_end) {
+        uint32_t start = index - index % GROUP_CELLS;
+        uint32_t count = (uint32_t)select_min(GROUP_CELLS, flash->next_index - start);
+        uint8_t checksum[4];
+        store_little_endian(checksum, flash->open_crc & CHECKSUM_MASK, 4);
+        if (count == GROUP_CELLS) read_nor(locate_checksum(start), checksum, 4);
+        read_nor(locate_cell(start), flash->cached_cells, count * CELL_BYTES);
+        uint32_t crc = update_crc(start / GROUP_CELLS, flash->cached_cells, count * CELL_BYTES);
+        if ((crc & CHECKSUM_MASK) != load_little_endian(checksum, 4)) {
+            memset(flash->cached_cells, 0, sizeof flash->cached_cells);
+        }
+        flash->cached_start = start;
+        flash->cached_end = start + count;
+    }
+    return decode_cell(flash->cached_cells + index % GROUP_CELLS * CELL_BYTES);
+}
+
+static void commit_head(Flash *flash) {
+    uint8_t record[48], *field = record;
+    field = store_little_endian(field, flash->next_index, 4);
+    field = store_little_endian(field, flash->open_crc, 4);
+    field = store_little_endian(field, flash->clock_id, 8);
+    field = store_little_endian(field, (uint64_t)flash->start, 8);
+    field = store_little_endian(field, flash->first_index, 4);
+    field = store_little_endian(field, (uint64_t)flash->first_second, 8);
+    field = store_little_endian(field, (uint64_t)flash->previous_end, 8);
+    store_little_endian(field, flash->abandoned_count, 4);
+    append_record(&flash->head_journal, record);
+}
+
+static void load_head(Flash *flash, const uint8_t *record) {
+    flash->next_index = (uint32_t)load_little_endian(record, 4);
+    flash->open_crc = (uint32_t)load_little_endian(record + 4, 4);
+    flash->clock_id = load_little_endian(record + 8, 8);
+    flash->start = (int64_t)load_little_endian(record + 16, 8);
+    flash->first_index = (uint32_t)load_little_endian(record + 24, 4);
+    flash->first_second = (int64_t)load_little_endian(record + 28, 8);
+    flash->previous_end = (int64_t)load_little_endian(record + 36, 8);
+    flash->abandoned_count = (uint32_t)load_little_endian(record + 44, 4);
+}
+
+/* Appends the cells of a write that a power loss interrupted. */
+static void complete_write(Flash *flash) {
+    for (uint32_t index = flash->next_index; index % SECTOR_CELLS; index++) {
+        if (is_erased(locate_cell(index), CELL_BYTES)) return;
+        uint8_t bytes[CELL_BYTES] = {0};
+        bool is_complete = !is_erased(locate_checksum(index), 4) &&
+                           !is_erased(locate_cell(index | (GROUP_CELLS - 1)), CELL_BYTES);
+        if (is_complete) read_nor(locate_cell(index), bytes, CELL_BYTES);
+        write_cell(flash, decode_cell(bytes));
+        commit_head(flash);
+    }
+}
+
+size_t mount_flash(Flash *flash, uint32_t new_series_id, uint8_t *settings) {
+    uint8_t record[MAX_RECORD_BYTES];
+    *flash = (Flash){
+        .settings_journal = {.first_sector = 1, .sector_count = 8, .record_size = 105},
+        .run_journal = {.first_sector = 9, .sector_count = 32, .record_size = 24},
+        .head_journal = {.first_sector = 41, .sector_count = 128, .record_size = 48},
+        .series_id = new_series_id,
+        .start = NO_SECOND,
+        .first_second = NO_SECOND,
+        .previous_end = NO_SECOND,
+    };
+    recover_record(&flash->run_journal, record);
+    if (recover_record(&flash->head_journal, record)) load_head(flash, record);
+    complete_write(flash);
+    if (!recover_record(&flash->settings_journal, record)) {
+        write_settings(flash, settings, 0);
+        return 0;
+    }
+    flash->series_id = (uint32_t)load_little_endian(record, 4);
+    memcpy(settings, record + 9, MAX_SETTINGS_BYTES);
+    return record[8];
+}
+
+void write_settings(Flash *flash, const uint8_t *settings, size_t size) {
+    uint8_t record[MAX_RECORD_BYTES] = {0}, *field = record;
+    field = store_little_endian(field, flash->series_id, 4);
+    field = store_little_endian(field, CAPACITY, 4);
+    memcpy(store_little_endian(field, size, 1), settings, size);
+    append_record(&flash->settings_journal, record);
+}
+
+static Run get_open_run(const Flash *flash) {
+    bool has_gap = flash->previous_end != NO_SECOND && !flash->abandoned_count;
+    return (Run){has_gap ? flash->previous_end : flash->start, flash->start, flash->first_index,
+                 flash->next_index - flash->first_index};
+}
+
+/* The second after the open run, on that run's clock. */
+static int64_t get_open_end(const Flash *flash) {
+    return flash->start + (flash->next_index - flash->first_index);
+}
+
+/* Commits the open run, whose `start` is link time, without the seconds of earlier runs. */
+static void commit_link_run(Flash *flash) {
+    if (flash->first_second == NO_SECOND) {
+        flash->first_second = flash->start - flash->abandoned_count;
+    }
+    int64_t overlap = select_max(flash->start, flash->previous_end) - flash->start;
+    flash->first_index = (uint32_t)select_min(flash->first_index + overlap, flash->next_index);
+    flash->start += overlap;
+    flash->clock_id = LINK_CLOCK_ID;
+    commit_head(flash);
+}
+
+static void open_run(Flash *flash, uint64_t clock_id, int64_t start) {
+    Run run = get_open_run(flash);
+    if (flash->clock_id != LINK_CLOCK_ID) {
+        flash->abandoned_count += run.cell_count;
+    } else if (flash->first_second != NO_SECOND) {
+        uint8_t record[24], *field = record;
+        field = store_little_endian(field, (uint64_t)run.gap_start, 8);
+        field = store_little_endian(field, (uint64_t)run.start, 8);
+        field = store_little_endian(field, run.first_index, 4);
+        store_little_endian(field, run.cell_count, 4);
+        append_record(&flash->run_journal, record);
+        flash->previous_end = get_open_end(flash);
+        flash->abandoned_count = 0;
+    }
+    flash->clock_id = clock_id;
+    flash->start = start;
+    flash->first_index = flash->next_index;
+    if (clock_id == LINK_CLOCK_ID) {
+        commit_link_run(flash);
+    } else {
+        commit_head(flash);
+    }
+}
+
+void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol) {
+    int32_t max_gap_seconds = clock_id == LINK_CLOCK_ID ? SECTOR_CELLS : CAPACITY;
+    if (clock_id != flash->clock_id || second > get_open_end(flash) + max_gap_seconds) {
+        open_run(flash, clock_id, second);
+    }
+    while (get_open_end(flash) <= second) {
+        bool is_gap = get_open_end(flash) < second;
+        write_cell(flash, is_gap ? MISSING : symbol);
+        if (!is_gap || flash->next_index % SECTOR_CELLS == 0) commit_head(flash);
+    }
+}
+
+void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second) {
+    if (flash->clock_id == clock_id) {
+        flash->start += link_second - local_second;
+        commit_link_run(flash);
+    } else if (flash->clock_id != LINK_CLOCK_ID) {
+        open_run(flash, LINK_CLOCK_ID, link_second);
+    }
+}
+
+int64_t get_next_second(const Flash *flash) {
+    return flash->clock_id == LINK_CLOCK_ID ? get_open_end(flash) : flash->previous_end;
+}
+
+/* Reads the closed run in `slot`, or the open run for -1. Returns false if there is none. */
+static bool read_run(const Flash *flash, int32_t slot, Run *run) {
+    uint8_t record[24];
+    uint32_t sequence;
+    if (slot < 0) {
+        *run = get_open_run(flash);
+        return flash->clock_id == LINK_CLOCK_ID;
+    }
+    if (!read_record(&flash->run_journal, (uint32_t)slot, record, &sequence)) return false;
+    run->gap_start = (int64_t)load_little_endian(record, 8);
+    run->start = (int64_t)load_little_endian(record + 8, 8);
+    run->first_index = (uint32_t)load_little_endian(record + 16, 4);
+    run->cell_count = (uint32_t)load_little_endian(record + 20, 4);
+    return true;
+}
+
+/* The oldest second of `run` that the ring holds, or INT64_MAX if it holds none. */
+static int64_t get_retained_start(const Flash *flash, const Run *run) {
+    int64_t excess = (int64_t)flash->next_index - CAPACITY - run->first_index;
+    if (excess <= 0) return run->gap_start;
+    return excess < run->cell_count ? run->start + excess : INT64_MAX;
+}
+
+int64_t find_oldest_second(const Flash *flash) {
+    int64_t second = get_next_second(flash);
+    for (int32_t slot = -1; slot < (int32_t)count_slots(&flash->run_journal); slot++) {
+        Run run;
+        if (!read_run(flash, slot, &run)) continue;
+        second = select_min(second, get_retained_start(flash, &run));
+    }
+    return second;
+}
+
+static bool covers_second(const Flash *flash, const Run *run, int64_t second) {
+    return get_retained_start(flash, run) <= second && second < run->start + run->cell_count;
+}
+
+static bool find_run(Flash *flash, int64_t second, Run *run) {
+    if (read_run(flash, -1, run) && covers_second(flash, run, second)) return true;
+    for (int32_t slot = 0; !covers_second(flash, &flash->cached_run, second); slot++) {
+        if (slot == (int32_t)count_slots(&flash->run_journal)) return false;
+        read_run(flash, slot, &flash->cached_run);
+    }
+    *run = flash->cached_run;
+    return true;
+}
+
+int64_t read_symbol(const Block *block, int32_t index) {
+    Flash *flash = block->flash;
+    int64_t second = block->start + index;
+    Run run;
+    if (second < flash->first_second || second >= get_next_second(flash)) return ABSENT;
+    if (!find_run(flash, second, &run)) return OVERWRITTEN;
+    if (second < run.start) return MISSING;
+    return read_cell(flash, run.first_index + (uint32_t)(second - run.start));
+}

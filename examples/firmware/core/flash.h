@@ -1,0 +1,57 @@
+/* The flash layout of docs/flash.md. */
+#ifndef ROKSTAD_FLASH_H
+#define ROKSTAD_FLASH_H
+
+#include "journal.h"
+#include "symbols.h"
+
+/* The sectors that the layout occupies. */
+#define FLASH_SECTOR_COUNT 693
+/* The limit of the link settings. */
+#define MAX_SETTINGS_BYTES 96
+/* The `clock_id` of link time. */
+#define LINK_CLOCK_ID 0
+/* Stands for a second that does not exist yet. */
+#define NO_SECOND INT64_MIN
+
+typedef struct {
+    int64_t gap_start, start;
+    uint32_t first_index, cell_count;
+} Run;
+
+typedef struct {
+    Journal settings_journal, run_journal, head_journal;
+    uint32_t series_id;
+    /* The fields of the head record. */
+    uint32_t next_index, open_crc, first_index, abandoned_count;
+    uint64_t clock_id;
+    int64_t start, first_second, previous_end;
+    /* The closed run and the verified cells that were read last. */
+    Run cached_run;
+    uint32_t cached_start, cached_end;
+    uint8_t cached_cells[128];
+} Flash;
+
+/* The `count` seconds from `start`. */
+typedef struct {
+    Flash *flash;
+    int64_t start;
+    int32_t count;
+} Block;
+
+/* Reads the link settings and returns their size. An erased chip gets the `new_series_id`. */
+size_t mount_flash(Flash *flash, uint32_t new_series_id, uint8_t *settings);
+void write_settings(Flash *flash, const uint8_t *settings, size_t size);
+
+/* Stores `symbol` at `second` of the clock `clock_id`, unless that second is already written. */
+void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol);
+/* Gives link time to the newest samples. The seconds denote the time of the next sample. */
+void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second);
+
+/* The second after the newest sample that has link time, or NO_SECOND. */
+int64_t get_next_second(const Flash *flash);
+/* The second before which the ring has overwritten all. */
+int64_t find_oldest_second(const Flash *flash);
+int64_t read_symbol(const Block *block, int32_t index);
+
+#endif

@@ -1,0 +1,195 @@
+#include "uplink.h"
+
+#include "body.h"
+#include "lane.h"
+
+/* The size of the longest report body. */
+#define MAX_REPORT_BYTES 32
+/* A body has a set bit within this many bytes of its end. */
+#define TAIL_BYTES 10
+
+void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const char *purpose) {
+    start_mac(hash, own->sensor_key, purpose);
+    hash_integer(hash, flash->series_id, 4);
+}
+
+static uint64_t derive_seed(const Provisioning *own, int64_t start) {
+    Blake2s hash;
+    start_mac(&hash, own->sensor_key, "seed/2");
+    hash_integer(&hash, (uint64_t)start, 8);
+    return finish_mac(&hash, 63);
+}
+
+static uint64_t compute_block_tag(const Provisioning *own, const Block *block, const Rate *rate,
+                                  int32_t tagged_size) {
+    Blake2s hash;
+    start_tag(&hash, own, block->flash, "block/2");
+    hash_integer(&hash, (uint64_t)block->start, 8);
+    hash_integer(&hash, rate->epoch, 8);
+    hash_integer(&hash, (uint64_t)rate->counter, 8);
+    hash_integer(&hash, rate->mode == MODE_SYNDROME, 1);
+    hash_integer(&hash, (uint64_t)tagged_size, 4);
+    hash_integer(&hash, rate->tag_bits, 1);
+    hash_integer(&hash, rate->profile, 1);
+    hash_integer(&hash, rate->activity_weight, 1);
+    hash_integer(&hash, (uint64_t)rate->activity_offset, 4);
+    for (int32_t index = 0; index < block->count; index++) {
+        uint8_t bytes[8];
+        store_little_endian(bytes, (uint64_t)read_symbol(block, index), 8);
+        hash_bytes(&hash, bytes, 8);
+    }
+    return finish_mac(&hash, rate->tag_bits);
+}
+
+/* The number of bits of a body of `body_size` bytes, without trailing zeros. */
+static int32_t count_significant_bits(const Provisioning *own, const Block *block,
+                                      int32_t body_size) {
+    uint8_t tail[TAIL_BYTES] = {0};
+    encode_body(block, own->interval_seconds, (Window){tail, body_size - TAIL_BYTES, TAIL_BYTES});
+    int32_t index = 8 * TAIL_BYTES - 1;
+    while (index && !(tail[index / 8] & 0x80 >> index % 8)) index--;
+    return 8 * (body_size - TAIL_BYTES) + index + 1;
+}
+
+static int32_t encode_message(const Provisioning *own, const Block *block, int tag_bits,
+                              uint64_t tag, BitWriter packet) {
+    int32_t body_size = encode_body(block, own->interval_seconds, (Window){0});
+    int32_t header_size = (tag_bits + 9) / 8;
+    bool is_cut = body_size + header_size > packet.size &&
+                  2 + tag_bits + count_significant_bits(own, block, body_size) > 8 * packet.size;
+    write_unsigned(&packet, is_cut, 1);
+    write_unsigned(&packet, tag, tag_bits);
+    if (is_cut) write_unsigned(&packet, (uint64_t)body_size, 15);
+    if (is_cut) pad_writer(&packet);
+    uint8_t body[MAX_PACKET_BYTES] = {0};
+    encode_body(block, own->interval_seconds, (Window){body, 0, packet.size});
+    for (int32_t index = 0; index < packet.size; index++) write_unsigned(&packet, body[index], 8);
+    int32_t size = packet.size;
+    while (!is_cut && size > header_size && !packet.bytes[size - 1]) size--;
+    return size;
+}
+
+int32_t encode_block_packet(const Provisioning *own, const Block *block, const Rate *rate,
+                            int32_t tagged_size, BitWriter packet) {
+    uint64_t tag = compute_block_tag(own, block, rate, tagged_size);
+    write_unsigned(&packet, (uint64_t)rate->counter, 1);
+    if (rate->mode == MODE_MESSAGE) return encode_message(own, block, rate->tag_bits, tag, packet);
+    int32_t size = packet.size;
+    if (rate->activity_weight) {
+        int32_t bit_count = rate->activity_weight * (measure_activity(block) / 4) / 7;
+        bit_count = (int32_t)select_max(bit_count + rate->activity_offset, 8);
+        size = (int32_t)select_min(size, (5 + rate->tag_bits + bit_count) / 8);
+    }
+    write_unsigned(&packet, tag, rate->tag_bits);
+    uint64_t seed = derive_seed(own, block->start);
+    encode_lane(block, rate, seed, 0, 8 * size - packet.position, packet.bytes + size);
+    return size;
+}
+
+int32_t encode_granted_block(const Provisioning *own, const Block *block, const Grant *grant,
+                             BitWriter packet) {
+    const Terms *terms = &grant->terms;
+    Rate rate = {
+        .mode = terms->kind <= GRANT_ADAPTIVE_SYNDROME ? MODE_SYNDROME : MODE_MESSAGE,
+        .tag_bits = terms->tag_bits,
+        .profile = terms->profile,
+        .activity_weight = terms->kind == GRANT_ADAPTIVE_SYNDROME ? 7 : 0,
+        .activity_offset = terms->activity_offset,
+    };
+    if (terms->kind == GRANT_FRAGMENT) {
+        Window window = {packet.bytes, grant->fragment_index, packet.size};
+        int32_t remaining = encode_body(block, own->interval_seconds, window) - window.start;
+        return (int32_t)select_max(select_min(remaining, packet.size), 1);
+    }
+    if (terms->kind == GRANT_INCREMENT) {
+        uint64_t seed = derive_seed(own, block->start);
+        encode_lane(block, &rate, seed, terms->lane, 8 * packet.size, packet.bytes + packet.size);
+        return packet.size;
+    }
+    if (terms->kind == GRANT_INTRODUCTION) write_unsigned(&packet, block->flash->series_id, 32);
+    int32_t prefix_size = pad_writer(&packet);
+    BitWriter rest = {packet.bytes + prefix_size, packet.size - prefix_size, 0};
+    return prefix_size + encode_block_packet(own, block, &rate, rest.size, rest);
+}
+
+static void write_newest_reading(BitWriter *body, const Provisioning *own, Flash *flash,
+                                 int64_t beacon_second) {
+    int64_t end = select_min(get_next_second(flash), beacon_second);
+    Block block = {flash, end - own->interval_seconds, own->interval_seconds};
+    for (int32_t index = block.count; index--;) {
+        int64_t symbol = read_symbol(&block, index);
+        if (MISSING <= symbol && symbol <= OVERWRITTEN) continue;
+        write_golomb(body, beacon_second - 1 - (block.start + index), 0);
+        write_symbol_field(body, symbol);
+        return;
+    }
+}
+
+static void write_series(BitWriter *body, const Flash *flash, int64_t beacon_second) {
+    int64_t oldest_second = find_oldest_second(flash);
+    if (oldest_second > beacon_second) return;
+    write_unsigned(body, flash->series_id, 32);
+    write_symbol_field(body, beacon_second - oldest_second);
+    write_symbol_field(body, oldest_second - flash->first_second);
+}
+
+static void write_rate(BitWriter *body, const Rate *rate) {
+    int width = (int)select_max(count_bits(rate->epoch >> 32), 1);
+    write_unsigned(body, (uint64_t)width - 1, 5);
+    write_unsigned(body, rate->epoch, width + 32);
+    write_golomb(body, rate->counter, 2);
+    write_unary(body, rate->mode, MODE_NONE);
+    if (rate->mode == MODE_NONE) return;
+    write_signed(body, rate->tag_bits - get_default_tag_bits(rate->mode), 0);
+    if (rate->mode == MODE_MESSAGE) return;
+    write_unsigned(body, rate->profile, 5);
+    write_unsigned(body, rate->activity_weight, 3);
+    write_signed(body, rate->activity_offset, 6);
+}
+
+int32_t encode_report(const Provisioning *own, Flash *flash, const Beacon *beacon,
+                      const Rate *rate, const Terms *terms, BitWriter packet) {
+    uint8_t bytes[MAX_REPORT_BYTES] = {0};
+    BitWriter body = {bytes, sizeof bytes, 0};
+    if (terms->kind == GRANT_RATE) {
+        write_rate(&body, rate);
+    } else if (flash->first_second == NO_SECOND) {
+        return 0;
+    } else if (terms->kind == GRANT_SERIES) {
+        write_series(&body, flash, beacon->second);
+    } else {
+        write_newest_reading(&body, own, flash, beacon->second);
+    }
+    int32_t size = (terms->tag_bits + body.position + 7) / 8, body_size = pad_writer(&body);
+    Blake2s hash;
+    start_tag(&hash, own, flash, "report/2");
+    hash_context(&hash, &beacon->session, beacon->second);
+    hash_integer(&hash, terms->kind - 1u, 1);
+    hash_bytes(&hash, bytes, (size_t)body_size);
+    write_unsigned(&packet, finish_mac(&hash, terms->tag_bits), terms->tag_bits);
+    for (int32_t index = 0; index < body_size; index++) write_unsigned(&packet, bytes[index], 8);
+    return body_size && size <= packet.size ? size : 0;
+}
+
+int32_t encode_alert(const Provisioning *own, const Flash *flash, int64_t second, int64_t symbol,
+                     int64_t age, BitWriter packet) {
+    Blake2s hash;
+    start_tag(&hash, own, flash, "alert/2");
+    hash_integer(&hash, (uint64_t)second, 8);
+    hash_integer(&hash, (uint64_t)symbol, 8);
+    write_unsigned(&packet, (uint64_t)own->address, 12);
+    write_unsigned(&packet, (uint64_t)age, 4);
+    write_unsigned(&packet, finish_mac(&hash, 40), 40);
+    write_symbol_field(&packet, symbol);
+    return pad_writer(&packet) <= packet.size ? pad_writer(&packet) : 0;
+}
+
+uint8_t compute_presence(const Provisioning *own, const Flash *flash, int64_t beacon_second,
+                         bool is_admitted) {
+    int64_t next_second = select_max(get_next_second(flash), -(INT64_C(1) << 35));
+    Blake2s hash;
+    start_mac(&hash, own->sensor_key, "next/2");
+    hash_integer(&hash, (uint64_t)beacon_second, 8);
+    hash_integer(&hash, (uint64_t)select_min(next_second, beacon_second), 8);
+    return (uint8_t)(finish_mac(&hash, 7) << 1 | is_admitted);
+}

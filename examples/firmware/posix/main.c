@@ -1,0 +1,95 @@
+/* The sensor as a POSIX process. It samples one line of standard input each second, and exits once
+ * the input has ended and every reading is acknowledged. */
+#include <err.h>
+#include <math.h>
+#include <poll.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "nor_file.h"
+#include "provisioning_file.h"
+#include "udp_radio.h"
+
+/* The period of the main loop. */
+#define POLL_INTERVAL_MS 20
+
+typedef struct {
+    uint64_t clock_id;
+    /* The monotonic time of the next sample, and its second on the clock `clock_id`. */
+    int64_t sample_us, local_second;
+    /* The link time up to which packets have been transmitted. */
+    int64_t transmitted_us;
+    bool has_input;
+} Timer;
+
+/* Gets the next line's value, or NaN if none is ready or valid. Returns false after the last. */
+static bool read_sample(double *value) {
+    static char line[1024];
+    static size_t length;
+    struct pollfd request = {.fd = STDIN_FILENO, .events = POLLIN};
+    *value = NAN;
+    while (poll(&request, 1, 0) > 0) {
+        bool has_ended = read(STDIN_FILENO, line + length, 1) <= 0;
+        if (has_ended && !length) return false;
+        if (has_ended || line[length] == '\n') {
+            char *end;
+            line[length] = '\0';
+            length = 0;
+            double number = strtod(line, &end);
+            if (end > line && !end[strspn(end, " \t\r")]) *value = number;
+            break;
+        }
+        if (++length == sizeof line) errx(2, "standard input: a line exceeds %zu bytes", length);
+    }
+    return true;
+}
+
+static void take_sample(Sensor *sensor, Timer *timer, uint64_t clock_id, int64_t second) {
+    double value;
+    timer->has_input = timer->has_input && read_sample(&value);
+    if (timer->has_input) record_sample(sensor, clock_id, second, value);
+    timer->sample_us += MICROSECONDS;
+    timer->local_second++;
+}
+
+static void advance_link_time(Sensor *sensor, Timer *timer, int64_t now_us, int64_t offset_us) {
+    int64_t link_us = now_us + offset_us;
+    int64_t second = divide_floor(timer->sample_us + offset_us + MICROSECONDS / 2, MICROSECONDS);
+    stamp_samples(&sensor->flash, timer->clock_id, timer->local_second, second);
+    timer->sample_us = second * MICROSECONDS - offset_us;
+    for (; timer->sample_us <= now_us; second++) take_sample(sensor, timer, LINK_CLOCK_ID, second);
+    /* A second's packets leave at its start, and again after a beacon, with their times on air. */
+    int64_t beacon_second = sensor->beacon.second, end_us = second * MICROSECONDS;
+    deliver_beacons(sensor, link_us);
+    if (timer->transmitted_us != end_us || sensor->beacon.second != beacon_second) {
+        transmit_due_packets(sensor, end_us - MICROSECONDS, end_us);
+        timer->transmitted_us = end_us;
+    }
+}
+
+static bool is_acknowledged(const Sensor *sensor) {
+    return sensor->flash.clock_id == LINK_CLOCK_ID &&
+           sensor->settings.acknowledged_until == get_next_second(&sensor->flash);
+}
+
+int main(int argument_count, char **arguments) {
+    static Provisioning own;
+    static Sensor sensor;
+    if (argument_count != 5) errx(2, "arguments: SENSOR_FILE FLASH_FILE GATEWAY_HOST GATEWAY_PORT");
+    read_provisioning(arguments[1], &own);
+    open_nor_file(arguments[2]);
+    open_radio(&own, arguments[3], arguments[4]);
+    boot_sensor(&sensor, &own, (uint32_t)(draw_random_bits() % UINT32_MAX + 1));
+    Timer timer = {draw_random_bits() | 1, read_monotonic_us(), 0, 0, true};
+    while (timer.has_input || !is_acknowledged(&sensor)) {
+        int64_t offset_us, now_us = read_monotonic_us();
+        if (get_link_offset(&offset_us)) {
+            advance_link_time(&sensor, &timer, now_us, offset_us);
+        } else if (timer.sample_us <= now_us) {
+            take_sample(&sensor, &timer, timer.clock_id, timer.local_second);
+        }
+        poll_radio(POLL_INTERVAL_MS);
+    }
+    return 0;
+}

@@ -1,0 +1,54 @@
+/* A NOR chip in a file. Any error ends the process. */
+#include "nor_file.h"
+
+#include <err.h>
+#include <fcntl.h>
+#include <string.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "flash.h"
+
+static int descriptor;
+
+static void write_bytes(uint32_t address, const uint8_t *bytes, size_t size) {
+    if (pwrite(descriptor, bytes, size, address) != (ssize_t)size) err(1, "cannot write the flash");
+}
+
+static void write_erased_sector(uint32_t address) {
+    uint8_t sector[SECTOR_BYTES];
+    memset(sector, 0xFF, sizeof sector);
+    write_bytes(address, sector, sizeof sector);
+}
+
+static void sync_file(void) {
+    if (fsync(descriptor)) err(1, "cannot sync the flash");
+}
+
+void open_nor_file(const char *path) {
+    descriptor = open(path, O_RDWR | O_CREAT, 0600);
+    if (descriptor < 0 || flock(descriptor, LOCK_EX | LOCK_NB)) err(2, "%s", path);
+    off_t size = lseek(descriptor, 0, SEEK_END);
+    if (size && size != FLASH_SECTOR_COUNT * SECTOR_BYTES) errx(2, "%s: not a flash image", path);
+    for (uint32_t sector = 0; !size && sector < FLASH_SECTOR_COUNT; sector++) {
+        write_erased_sector(sector * SECTOR_BYTES);
+    }
+    sync_file();
+}
+
+void read_nor(uint32_t address, uint8_t *bytes, size_t size) {
+    if (pread(descriptor, bytes, size, address) != (ssize_t)size) err(1, "cannot read the flash");
+}
+
+void program_nor(uint32_t address, const uint8_t *bytes, size_t size) {
+    uint8_t stored[SECTOR_BYTES];
+    read_nor(address, stored, size);
+    for (size_t index = 0; index < size; index++) stored[index] &= bytes[index];
+    write_bytes(address, stored, size);
+    sync_file();
+}
+
+void erase_nor(uint32_t address) {
+    write_erased_sector(address);
+    sync_file();
+}

@@ -1,0 +1,138 @@
+"""The C sensor of examples/firmware and the product's sensor, behind one interface."""
+
+import ctypes
+import hashlib
+import random
+import subprocess
+from ctypes import c_double, c_int32, c_int64, c_uint32, c_uint64, c_void_p
+from pathlib import Path
+
+import numpy as np
+
+from rokstad.protocol.beacon import pack_context
+from rokstad.protocol.link import MICROSECONDS, Packet
+from rokstad.protocol.schedule import Airtime
+from rokstad.sensor.device import Sensor
+from rokstad.sensor.flash import DEFAULT_CAPACITY, Flash, count_sectors, create_memory_flash
+from rokstad.sensor.nor import SECTOR_BYTES
+
+ROOT = Path(__file__).parents[2]
+FIRMWARE = ROOT / "examples" / "firmware"
+CORE_SOURCES = sorted(FIRMWARE.glob("core/*.c"))
+SERIES_ID = create_memory_flash(random.Random(1)).series_id
+_WARNINGS = "-Wall", "-Wextra", "-Wconversion", "-pedantic", "-Werror"
+
+
+def run_compiler(directory, *arguments):
+    command = ["cc", "-std=gnu11", "-Os", *_WARNINGS, f"-I{FIRMWARE / 'core'}", *CORE_SOURCES]
+    subprocess.run([*command, *arguments], cwd=directory, check=True)
+
+
+def load_library(directory):
+    harness, path = ROOT / "tests" / "firmware" / "harness.c", directory / "sensor.so"
+    checks = "-fsanitize=undefined", "-fno-sanitize-recover=all"
+    run_compiler(directory, harness, *checks, "-shared", "-fPIC", "-lm", "-o", path)
+    library = ctypes.CDLL(str(path))
+    library.receive_beacon.restype, library.get_flash.restype = ctypes.c_bool, c_void_p
+    library.get_acknowledged_until.restype = library.read_second.restype = c_int64
+    return library
+
+
+class _Provisioning(ctypes.Structure):
+    _fields_ = (("keys", ctypes.c_uint8 * 64), ("error_bound", c_double), ("fields", c_int32 * 11))
+
+
+class CSensor:
+    """Starts with an erased chip. `library` holds one sensor at a time."""
+
+    def __init__(self, library, own):
+        self.library, budget = library, own.budget
+        times_ms = budget.guard_ms, budget.sensor_delay_ms, budget.timestamp_jitter_ms
+        fields = (
+            own.address, own.interval_seconds, *own.rotation,
+            budget.bytes_per_second, budget.packet_overhead_bytes,
+            *(round(1000 * time_ms) for time_ms in times_ms), budget.max_packet_bytes,
+        )  # fmt: skip
+        self._own = _Provisioning(tuple(own.sensor_key + own.beacon_key), own.error_bound, fields)
+        self._sensor = ctypes.byref(ctypes.c_char.in_dll(library, "sensor"))
+        self._flash = c_void_p(library.get_flash())
+        chip_type = ctypes.c_char * (count_sectors(DEFAULT_CAPACITY) * SECTOR_BYTES)
+        self.chip = chip_type.in_dll(library, "chip")
+        ctypes.memset(self.chip, 0xFF, len(self.chip))
+        self._callback = ctypes.CFUNCTYPE(None, c_int64, c_void_p, c_int32)(self._record_packet)
+        library.set_packet_callback(self._callback)
+        self.reboot_sensor()
+
+    def reboot_sensor(self):
+        self.library.boot_sensor(self._sensor, ctypes.byref(self._own), c_uint32(SERIES_ID))
+
+    def record_sample(self, second, value):
+        self.library.record_sample(self._sensor, c_uint64(0), c_int64(second), c_double(value))
+
+    def append_symbols(self, start, symbols, clock_id=0):
+        for second, symbol in enumerate(symbols, start):
+            self.library.append_symbol(self._flash, *map(c_int64, (clock_id, second, symbol)))
+
+    def stamp_samples(self, *arguments):
+        self.library.stamp_samples(self._flash, *map(c_int64, arguments))
+
+    def read_symbols(self, start, end):
+        return [self.library.read_second(c_int64(second)) for second in range(start, end)]
+
+    def encode_body(self, start, count):
+        body = ctypes.create_string_buffer(1 << 16)
+        size = self.library.encode_stored_body(c_int64(start), count, body, len(body))
+        return body.raw[:size]
+
+    def receive_beacon(self, payload, local_us):
+        return self.library.receive_beacon(self._sensor, payload, len(payload), c_int64(local_us))
+
+    def get_packets(self, second):
+        self._packets, start_us = [], second * MICROSECONDS
+        self.library.transmit_due_packets(
+            self._sensor, c_int64(start_us), c_int64(start_us + MICROSECONDS)
+        )
+        return sorted(self._packets, key=lambda packet: packet.time_us)
+
+    def get_acknowledged_until(self):
+        until = self.library.get_acknowledged_until()
+        return None if until == -(1 << 63) else until
+
+    def _record_packet(self, time_us, address, size):
+        self._packets.append(Packet(time_us, ctypes.string_at(address, size)))
+
+
+class PythonSensor:
+    def __init__(self, own):
+        self._own, self._flash = own, create_memory_flash(random.Random(1))
+        self.reboot_sensor()
+
+    def reboot_sensor(self):
+        self._flash = Flash(self._flash.device)
+        self._sensor = Sensor(self._own, self._flash)
+
+    def record_sample(self, second, value):
+        self._sensor.record_samples(second, np.array([value], float))
+
+    def receive_beacon(self, payload, local_us):
+        return self._sensor.receive_beacon(payload, local_us=local_us) is not None
+
+    def get_packets(self, second):
+        ungranted = self._sensor.get_slot_packet(second), self._sensor.get_alert_packet(second)
+        packets = [*self._sensor.get_granted_packets(second), *filter(None, ungranted)]
+        return sorted(packets, key=lambda packet: packet.time_us)
+
+    def get_acknowledged_until(self):
+        return self._sensor.settings.acknowledged_until
+
+
+def compute_token(own, session):
+    message = SERIES_ID.to_bytes(4) + pack_context(0, session)
+    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/2")
+    return int.from_bytes(mac.digest()[:4])
+
+
+def compute_beacon_end(own, beacon, payload):
+    margin_us = round(500 * own.budget.guard_ms + 1000 * own.budget.timestamp_jitter_ms) + 500
+    cell_us = Airtime(own.budget).get_duration(len(payload)) + 2 * margin_us
+    return beacon.second * MICROSECONDS + (beacon.copy_index + 1) * cell_us - margin_us
