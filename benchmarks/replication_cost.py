@@ -15,17 +15,17 @@ from pathlib import Path
 
 import numpy as np
 
-from rokstad.cluster.configuration import Freshness
-from rokstad.cluster.coverage import count_readings
-from rokstad.cluster.data_plane import DataPlane
-from rokstad.cluster.runtime import Runtime
-from rokstad.cluster.timers import TIMER_INTERVAL_SECONDS
 from rokstad.codec.packing import pack_symbols
 from rokstad.collector.link import Step
+from rokstad.configuration.model import Freshness
 from rokstad.gateway.host import GatewayHost
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.rates import Coding, Mode, Rate, RateVersion
 from rokstad.protocol.records import Block, RateRecord, SeriesStart
+from rokstad.replication.coverage import count_readings
+from rokstad.replication.data_plane import DataPlane
+from rokstad.replication.runtime import Runtime
+from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 from rokstad.storage.store import Store
 from tests.support.simulated_cluster.cluster import (
     START_SECOND,

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import msgspec
 
-from rokstad.cluster import sensor_changes
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.register import SensorFields
+from rokstad.configuration import sensor_changes
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.register import SensorFields
 from rokstad.formats.scenario import load_scenario
 from rokstad.processes import interrupt_on_signals
 from rokstad.protocol.inventory import SensorInfo, group_by_link

@@ -10,10 +10,10 @@ from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.model import Acknowledgement
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.state import CHECKPOINT_KEY
-from rokstad.cluster.events import OwnedLink, RecordsCommitted
 from rokstad.errors import UnavailableError
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, StateRecord
+from rokstad.replication.events import OwnedLink, RecordsCommitted
 from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.settings import AlarmSettings
 from rokstad.server.alarms.worker import LinkWorker, WorkerResources
@@ -145,7 +145,7 @@ def test_acknowledgement_survives_a_later_checkpoint_that_lacks_it():
         async def write_state(_link, key, value):
             owned.summary.states[key] = StateRecord(key, (epoch_number, 1), value)
 
-        owned = OwnedLink("link", Epoch(epoch_number, 1), LinkSummary(), is_vouched=True)
+        owned = OwnedLink("link", Epoch(epoch_number, 1), LinkSummary(), has_read_quorum=True)
         await write_state("link", CHECKPOINT_KEY, checkpoint)
         collection = Mock(owned_links={"link": owned}, write_state=write_state)
         worker = LinkWorker(

@@ -13,7 +13,7 @@ from rokstad.alarms.segments import (
     encode_segment_record,
     list_segments,
 )
-from rokstad.cluster.actions import OperatorAction
+from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.records import StateRecord
 from tests.support.alarms import NOW, MonitorHarness

@@ -5,8 +5,8 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Freshness
-from rokstad.cluster.revocations import begin_revocation, confirm_revocations
+from rokstad.configuration.model import Freshness
+from rokstad.configuration.revocations import begin_revocation, confirm_revocations
 from tests.support.configurations import build_configuration
 from tests.support.simulated_cluster.fixtures import run_cluster
 

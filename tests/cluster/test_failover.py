@@ -4,10 +4,10 @@ from itertools import product
 
 import pytest
 
-from rokstad.cluster.configuration_copy import CopyUpdate
-from rokstad.cluster.coverage import count_readings
-from rokstad.cluster.sensor_changes import retire_sensors
+from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.sensor_changes import retire_sensors
 from rokstad.protocol.records import SeriesStart
+from rokstad.replication.coverage import count_readings
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND, ClusterOptions
 from tests.support.simulated_cluster.fixtures import (
     begin_change,

@@ -6,9 +6,9 @@ from typing import get_args
 
 import pytest
 
-from rokstad.cluster import frames, messages
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import StateRecord
+from rokstad.replication import frames, messages
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
 from tests.support.simulated_cluster.node import GATEWAY_NAME
 

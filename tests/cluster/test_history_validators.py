@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from rokstad.cluster.configuration import Configuration
 from rokstad.codec.packing import pack_symbols
+from rokstad.configuration.model import Configuration
 from rokstad.delivery.batches import LOST
 from rokstad.protocol.rates import INITIAL_RATE, Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.protocol.records import Block, LinkSummary, RateRecord, SeriesStart, StateRecord

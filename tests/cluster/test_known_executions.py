@@ -9,9 +9,9 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
-from rokstad.cluster.coverage import count_readings
 from rokstad.protocol.rates import Epoch, RateVersion
 from rokstad.protocol.records import SeriesStart
+from rokstad.replication.coverage import count_readings
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND
 from tests.support.simulated_cluster.fixtures import (
     begin_change,
@@ -37,13 +37,13 @@ def test_rollback_sequence_keeps_readings_rates_and_states(is_disk_empty):
         cluster.nodes["C"].replace_disk(snapshot)
         cluster.start_nodes("BC")
         cluster.run_for(20)
-        assert not cluster.get_owned_link().is_vouched
+        assert not cluster.get_owned_link().has_read_quorum
         read = cluster.clients.start_read(cluster.nodes[cluster.coordinator.owners[LINK]], LINK)
         cluster.run_for(10)
         assert read.result is None
 
         cluster.start_nodes("A")
-        cluster.wait_until(lambda: cluster.get_owned_link().is_vouched)
+        cluster.wait_until(lambda: cluster.get_owned_link().has_read_quorum)
         assert cluster.get_owned_link().summary == committed
 
 
@@ -102,7 +102,7 @@ def test_replica_does_not_recover_from_a_stale_owner():
         assert stale_owner.writer.get_reachable_replicas() == {"A": True, "B": True, "C": False}
         read = cluster.clients.start_read(cluster.nodes["A"], LINK)
         cluster.run_for(10)
-        assert read.result is None and not stale_owner.publisher.owned.is_vouched
+        assert read.result is None and not stale_owner.publisher.owned.has_read_quorum
 
 
 def test_restarted_cluster_recovers_and_serves_without_sensors():
@@ -181,7 +181,7 @@ def test_bare_majority_with_a_wrong_rate_table_collects_every_sensor():
         assert records
         cluster.start_nodes("CDE")
         cluster.wait_until(lambda: count_delivered_readings(cluster) == 6 * 320, 320)
-        assert not cluster.get_owned_link().is_vouched
+        assert not cluster.get_owned_link().has_read_quorum
 
 
 def test_restarted_gateway_does_not_follow_a_resumed_owner():

@@ -7,11 +7,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rokstad.cluster.coverage import find_quorum_coverage
-from rokstad.cluster.epochs import admits_epoch, choose_epoch, merge_epochs
-from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.protocol.ranges import add_range
 from rokstad.protocol.rates import NO_EPOCH, Epoch
+from rokstad.replication.coverage import find_quorum_coverage
+from rokstad.replication.epochs import admits_epoch, choose_epoch, merge_epochs
 
 SUBSETS = [set(subset) for size in range(7) for subset in combinations("ABCDEF", size)]
 

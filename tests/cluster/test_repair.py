@@ -46,7 +46,7 @@ def test_repair_does_not_restore_expired_readings():
     cluster.start_nodes("E")
     cluster.coordinator.owners[LINK] = "E"
     cluster.run_for(40)
-    assert cluster.get_owned_link().is_vouched
+    assert cluster.get_owned_link().has_read_quorum
     assert [count_stored_readings(cluster, name) for name in "ABCDE"] == 5 * [6 * 10]
     cluster.close()
 

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration_protocol import update_outdated_nodes
-from rokstad.cluster.node_changes import drain_node
+from rokstad.configuration.node_changes import drain_node
+from rokstad.configuration.paxos import update_outdated_nodes
 from tests.support.simulated_cluster.cluster import LINK
 from tests.support.simulated_cluster.fixtures import (
     begin_change,

@@ -23,7 +23,7 @@ def test_exhausted_budget_refuses_tests_and_is_inherited():
         assert test_count * 2.0**-32 <= 300 * OVERDRAFT_SECONDS * RISK_PER_READING
     successor = RiskBudget(300, 58, budget.save_if_changed())
     assert not successor.can_test(32)
-    successor.earn_seconds(200)
+    successor.accrue_allowance(200)
     assert successor.can_test(32)
 
 
@@ -36,7 +36,7 @@ def test_chosen_tag_length_is_affordable(sensor_count, block_length, mode):
         tag_bits = budget.get_tag_bits(mode)
         assert tag_bits >= MIN_TAG_BITS and budget.can_test(tag_bits)
         budget.record_test(mode, tag_bits, is_match=False)
-        budget.earn_seconds(1)
+        budget.accrue_allowance(1)
 
 
 def test_single_sensor_has_no_packet_refused():

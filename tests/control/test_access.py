@@ -9,7 +9,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import NodeInfo
+from rokstad.configuration.model import NodeInfo
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin import certificates

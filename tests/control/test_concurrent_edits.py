@@ -9,20 +9,20 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Role, Token
-from rokstad.cluster.configuration_requests import MAX_OUTCOME_COUNT, CommandRequest
-from rokstad.cluster.configuration_validation import validate_successor
-from rokstad.cluster.node_changes import add_nodes
-from rokstad.cluster.node_commands import CancelDrain, ChangeSettings, DrainNode
-from rokstad.cluster.replica_set import ReplicaSet
-from rokstad.cluster.sensor_commands import AddSensors, RotateLinkKey
-from rokstad.cluster.token_commands import CreateToken, RevokeToken
+from rokstad.configuration.model import Role, Token
+from rokstad.configuration.node_changes import add_nodes
+from rokstad.configuration.node_commands import CancelDrain, ChangeSettings, DrainNode
+from rokstad.configuration.replica_set import ReplicaSet
+from rokstad.configuration.requests import MAX_OUTCOME_COUNT, CommandRequest
+from rokstad.configuration.sensor_commands import AddSensors, RotateLinkKey
+from rokstad.configuration.token_commands import CreateToken, RevokeToken
+from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.net.transport import PeerKind
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator
 from rokstad.server.admin.session import ClusterSession
 from rokstad.server.control.configuration_writer import EXECUTE_COMMAND, MAX_CONFIGURATION_BYTES
-from rokstad.server.transport import PeerKind
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration, build_nodes, converge_placement
 

@@ -6,9 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.configuration_copy import AcceptorState, CopyUpdate
-from rokstad.cluster.sensor_changes import retire_sensors
+from rokstad.configuration.local_copy import AcceptorState, CopyUpdate
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.sensor_changes import retire_sensors
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.directory import ClusterDirectory

@@ -1,8 +1,8 @@
 from collections import Counter
 
-from rokstad.cluster.election import elect_owners, rebalance_owners
-from rokstad.cluster.node_changes import add_nodes
-from rokstad.cluster.placement import LinkGroup, group_links
+from rokstad.configuration.election import elect_owners, rebalance_owners
+from rokstad.configuration.node_changes import add_nodes
+from rokstad.configuration.placement import LinkGroup, group_links
 from tests.support.configurations import build_configuration, build_nodes, converge_placement
 
 CONFIGURATION = build_configuration(10)

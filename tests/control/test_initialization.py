@@ -1,7 +1,7 @@
 import pytest
 
 from rokstad.client.settings import load_client_settings
-from rokstad.cluster.configuration import Role, hash_token
+from rokstad.configuration.model import Role, hash_token
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster

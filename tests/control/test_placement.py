@@ -5,10 +5,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rokstad.cluster import node_changes
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.placement import group_links
-from rokstad.cluster.replica_moves import MAX_CHANGES_PER_NODE, advance_placements
+from rokstad.configuration import node_changes
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.placement import group_links
+from rokstad.configuration.replica_moves import MAX_CHANGES_PER_NODE, advance_placements
 from rokstad.errors import InvalidInputError
 from tests.support.configurations import build_configuration, build_nodes, converge_placement
 

@@ -3,9 +3,8 @@
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.cluster.events import ChangeReady
-from rokstad.cluster.replica_moves import complete_changes
-from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.configuration.replica_moves import complete_changes
+from rokstad.configuration.replica_set import ChangeReady, ReplicaSet
 from tests.control.test_election import CONFIGURATION
 
 

@@ -9,16 +9,16 @@ import msgspec
 
 from rokstad.alarms.channels import EmailChannel
 from rokstad.alarms.digest import Digest, Entry
-from rokstad.cluster.configuration_requests import CommandRequest
-from rokstad.cluster.events import ChangeReady
-from rokstad.cluster.node_commands import ChangeSettings
-from rokstad.cluster.sensor_commands import AddSensors
+from rokstad.configuration.node_commands import ChangeSettings
+from rokstad.configuration.replica_set import ChangeReady
+from rokstad.configuration.requests import CommandRequest
+from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery import messages
 from rokstad.delivery.grids import CalendarGrid
 from rokstad.delivery.selection import Selection
+from rokstad.net.connection import Frame, FrameKind
 from rokstad.server.alarms import directory, mailer
 from rokstad.server.alarms.service import AlarmService
-from rokstad.server.connection import Frame, FrameKind
 from rokstad.server.control.configuration_store import load_node_configuration
 from rokstad.server.control.configuration_writer import (
     EXECUTE_COMMAND,

@@ -1,8 +1,8 @@
 import pytest
 
-from rokstad.cluster import sensor_changes
-from rokstad.cluster.configuration_validation import validate_successor
-from rokstad.cluster.register import Author, SensorFields
+from rokstad.configuration import sensor_changes
+from rokstad.configuration.register import Author, SensorFields
+from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, Change, FieldChange, SensorInfo
 from rokstad.protocol.link import RadioBudget

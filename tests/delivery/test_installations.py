@@ -84,7 +84,7 @@ def test_stream_waits_for_the_backlog_until_it_is_delivered(old_end):
 
 
 @pytest.mark.parametrize(("old_end", "lost_start"), [(None, 9), (7, 7)])
-def test_abandoned_backlog_is_lost_once_the_summary_is_vouched(old_end, lost_start):
+def test_abandoned_backlog_is_lost_once_the_owner_has_a_read_quorum(old_end, lost_start):
     harness = DeliveryHarness([OLD, NEW])
     if old_end:
         commit_series(harness, OLD, 0, old_end)
@@ -92,7 +92,7 @@ def test_abandoned_backlog_is_lost_once_the_summary_is_vouched(old_end, lost_sta
     stream = open_stream(harness)
     harness.drain_stream(stream)
     stream = change_inventory(harness, stream, replace(OLD, is_abandoned=True), NEW)
-    assert harness.drain_stream(stream, is_vouched=False) == []
+    assert harness.drain_stream(stream, has_read_quorum=False) == []
     expected = expand_states((lost_start, 10, "lost"), (10, 12, "ok"))
     assert list_states(harness.drain_stream(stream)) == expected
     assert list_states(harness.read_rows(7)) == expected

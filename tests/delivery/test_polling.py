@@ -5,14 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from rokstad.cluster.events import OwnedLink, OwnershipStarted, RecordsCommitted
-from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import SeriesStart
+from rokstad.replication.events import OwnedLink, OwnershipStarted, RecordsCommitted
 from rokstad.server.delivery.service import DeliveryService
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 

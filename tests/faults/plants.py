@@ -3,13 +3,13 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.disk import DiskQueue
-from rokstad.cluster.replica_set import ReplicaSet
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.rate_table import RateTable
 from rokstad.collector.receiver import Receiver
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.stream import OrderedStream
+from rokstad.replication.disk import DiskQueue
 from rokstad.storage import database
 
 
@@ -77,22 +77,22 @@ def accept_stale_version() -> None:
     RateTable.adopt_rate, Receiver._match_rate = adopt_and_retain, match_either_rate
 
 
-class Plant(NamedTuple):
+class InjectedDefect(NamedTuple):
     install: Callable[[], None]
     expected_checker: str
     required_faults: tuple[str, ...] = ()
 
 
 PLANTS = {
-    "ack-before-fsync": Plant(confirm_before_fsync, "durability", ("cut_cluster_power",)),
-    "skipped-fsync": Plant(skip_fsync, "durability", ("cut_cluster_power",)),
-    "minority-quorum": Plant(
+    "ack-before-fsync": InjectedDefect(confirm_before_fsync, "durability", ("cut_cluster_power",)),
+    "skipped-fsync": InjectedDefect(skip_fsync, "durability", ("cut_cluster_power",)),
+    "minority-quorum": InjectedDefect(
         accept_minority_quorum, "durability", ("restart_cluster_with_full_disks",)
     ),
-    "early-replica-change": Plant(
+    "early-replica-change": InjectedDefect(
         settle_changes_early, "query_completeness", ("roll_back_replica_set_change",)
     ),
-    "skipped-tag-check": Plant(skip_tag_check, "error_bound"),
-    "swapped-delivery": Plant(swap_delivered_readings, "order"),
-    "stale-version": Plant(accept_stale_version, "rate_versions"),
+    "skipped-tag-check": InjectedDefect(skip_tag_check, "error_bound"),
+    "swapped-delivery": InjectedDefect(swap_delivered_readings, "order"),
+    "stale-version": InjectedDefect(accept_stale_version, "rate_versions"),
 }

@@ -4,13 +4,13 @@ import random
 
 import pytest
 
-from rokstad.cluster import messages
-from rokstad.cluster.frames import GATEWAY_REQUEST_DECODER, Outbox, decode_frame
-from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.gateway.host import GatewayHost
 from rokstad.gateway.link import MAX_BUFFERED_TICKS
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.rates import Epoch
+from rokstad.replication import messages
+from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, Outbox, decode_frame
 
 OLD_EPOCH, NEW_EPOCH, BEACON = Epoch(5, 9), Epoch(6, 1), Packet(0, b"beacon")
 

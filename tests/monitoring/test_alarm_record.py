@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from rokstad.alarms.event_log import PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
-from rokstad.cluster.actions import get_queued_actions
+from rokstad.configuration.actions import get_queued_actions
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.server.backup import create_backup
 from tests.monitoring.test_administration import invoke_command, send_request

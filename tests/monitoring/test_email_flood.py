@@ -14,13 +14,13 @@ from rokstad.alarms.digest import MAX_ENTRY_COUNT, create_digest, format_digest,
 from rokstad.alarms.rate_limit import BURST_EMAIL_COUNT, EmailRateLimit
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.state import LinkAlarmState
+from rokstad.net.credentials import Credentials
+from rokstad.net.transport import Transport
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.server.alarms import mailer
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
-from rokstad.server.settings import Credentials
-from rokstad.server.transport import Transport
 from tests.support.alarms import MonitorHarness, create_sensors
 from tests.support.cluster import wait_until
 from tests.support.receivers import HOST, start_smtp_server, start_webhook_server

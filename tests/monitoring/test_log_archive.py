@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import pytest
 
 from rokstad.alarms.model import ActionEvent
-from rokstad.cluster.actions import OperatorAction
-from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.configuration.actions import OperatorAction
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.errors import UnavailableError
 from rokstad.protocol.records import StateRecord
 from rokstad.server.alarms.archive import LogArchive

@@ -9,7 +9,7 @@ import httpx
 import pytest
 from fastapi import APIRouter
 
-from rokstad.cluster.configuration import Role, Token
+from rokstad.configuration.model import Role, Token
 from rokstad.delivery.cursor import Cursor, encode_cursor
 from rokstad.delivery.selection import Selection
 from rokstad.errors import InvalidInputError

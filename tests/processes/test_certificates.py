@@ -8,10 +8,10 @@ import pytest
 
 from rokstad.cli.cluster_keys import renew_certificates, rotate_authorities
 from rokstad.errors import UnavailableError
+from rokstad.net.credentials import Credentials
 from rokstad.server.admin.administrator import Administrator
 from rokstad.server.admin.certificates import extract_certificate
 from rokstad.server.admin.directory import ClusterDirectory, RotationStep
-from rokstad.server.settings import Credentials
 from tests.support.cluster import start_cluster
 from tests.support.consumer import BackgroundConsumer
 

@@ -7,10 +7,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Role, Token
-from rokstad.cluster.node_commands import ChangeSettings
-from rokstad.cluster.sensor_commands import AddSensors
-from rokstad.cluster.token_commands import CreateToken, RevokeToken
+from rokstad.configuration.model import Role, Token
+from rokstad.configuration.node_commands import ChangeSettings
+from rokstad.configuration.sensor_commands import AddSensors
+from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator

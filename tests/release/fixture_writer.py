@@ -14,8 +14,8 @@ from pathlib import Path
 
 import numpy as np
 
-from rokstad.cluster.configuration import Role, Token, hash_token
-from rokstad.cluster.token_commands import CreateToken
+from rokstad.configuration.model import Role, Token, hash_token
+from rokstad.configuration.token_commands import CreateToken
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses

@@ -15,11 +15,11 @@ from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.table import AlarmTable
 from rokstad.alarms.views import create_alarm_view, create_event_view
-from rokstad.cluster.configuration import hash_token
-from rokstad.cluster.configuration_copy import AcceptorState
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, reconstruct_values
 from rokstad.collector import risk
+from rokstad.configuration.local_copy import AcceptorState
+from rokstad.configuration.model import hash_token
 from rokstad.delivery.cursor import decode_cursor
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.drift.state import decode_state

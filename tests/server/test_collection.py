@@ -1,4 +1,4 @@
-"""`CollectionService` on three nodes in one process, with TLS sockets and stores on disk."""
+"""`DataPlaneService` on three nodes in one process, with TLS sockets and stores on disk."""
 
 import asyncio
 import contextlib
@@ -6,15 +6,15 @@ import threading
 
 import pytest
 
-from rokstad.cluster.configuration import Freshness
+from rokstad.configuration.model import Freshness
 from rokstad.errors import UnavailableError
+from rokstad.net.transport import Transport
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.settings import load_settings, read_radio_key
-from rokstad.server.transport import Transport
 from rokstad.storage.errors import DiskFullError
 from rokstad.storage.store import Store
 
@@ -69,11 +69,13 @@ async def run_services(directory):
                 configuration_freshness=Freshness.RECOVERED,
             )
             contexts.append(context)
-            services.append(CollectionService(context))
+            services.append(DataPlaneService(context))
             await context.transport.listen("127.0.0.1", configuration.nodes[name].transport_port)
             tasks.append(asyncio.create_task(services[-1].run()))
         elect_owner(contexts, contexts[0].name)
-        await wait_until(lambda: any(each.is_vouched for each in services[0].owned_links.values()))
+        await wait_until(
+            lambda: any(each.has_read_quorum for each in services[0].owned_links.values())
+        )
         yield contexts, services
         assert not any(task.done() for task in tasks)
     finally:

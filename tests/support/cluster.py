@@ -22,8 +22,9 @@ import httpx
 
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
-from rokstad.cluster.configuration import Configuration, format_url
+from rokstad.configuration.model import Configuration, format_url
 from rokstad.errors import UnavailableError
+from rokstad.net.credentials import Credentials
 from rokstad.processes import start_process, stop_processes
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster
@@ -33,7 +34,7 @@ from rokstad.server.control.configuration_encoding import decode_compressed
 from rokstad.server.control.configuration_store import load_node_configuration
 from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
 from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX
-from rokstad.server.settings import Credentials, load_settings
+from rokstad.server.settings import load_settings
 
 _Result = TypeVar("_Result")
 

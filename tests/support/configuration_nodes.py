@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from unittest.mock import AsyncMock, patch
 
+from rokstad.net.transport import Transport
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
@@ -14,7 +15,6 @@ from rokstad.server.control.configuration_replica import ConfigurationReplica
 from rokstad.server.control.configuration_store import NodeConfigurationStore
 from rokstad.server.control.configuration_writer import ConfigurationWriter
 from rokstad.server.settings import load_settings
-from rokstad.server.transport import Transport
 
 
 @dataclass

@@ -4,10 +4,10 @@ import random
 
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration, NodeInfo
-from rokstad.cluster.node_changes import add_nodes, reconcile_nodes
-from rokstad.cluster.placement import get_default_replica_count, group_links
-from rokstad.cluster.sensor_changes import add_sensors
+from rokstad.configuration.model import Configuration, NodeInfo
+from rokstad.configuration.node_changes import add_nodes, reconcile_nodes
+from rokstad.configuration.placement import get_default_replica_count, group_links
+from rokstad.configuration.sensor_changes import add_sensors
 from rokstad.protocol.inventory import SensorInfo
 
 

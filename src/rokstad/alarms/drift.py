@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS, Condition
-from rokstad.cluster.actions import OperatorAction
+from rokstad.configuration.actions import OperatorAction
 from rokstad.drift.state import Departure
 from rokstad.protocol.inventory import SensorInfo
 

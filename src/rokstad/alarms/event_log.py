@@ -8,7 +8,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from rokstad.alarms.model import ActionEvent, AlarmEvent, LogEntry
-from rokstad.cluster.actions import OperatorAction
+from rokstad.configuration.actions import OperatorAction
 
 # The entries of one state record.
 PAGE_EVENT_COUNT = 64

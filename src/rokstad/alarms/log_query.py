@@ -18,7 +18,7 @@ from rokstad.alarms.views import (
     create_action_view,
     create_event_view,
 )
-from rokstad.cluster.actions import OperatorAction
+from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError

@@ -10,7 +10,7 @@ import msgspec
 
 from rokstad.alarms.rules import Severity
 from rokstad.arrays import FloatArray
-from rokstad.cluster.actions import OperatorAction
+from rokstad.configuration.actions import OperatorAction
 from rokstad.protocol.inventory import SensorInfo
 
 Condition = Literal[

@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from rokstad.alarms.rules import LIMIT_LABELS, MAX_TIMEOUT_SECONDS, MAX_WINDOW_SECONDS, Rule
-from rokstad.cluster.actions import OperatorAction
+from rokstad.configuration.actions import OperatorAction
 from rokstad.errors import (
     ConflictError,
     InvalidFieldError,

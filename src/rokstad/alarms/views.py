@@ -10,7 +10,7 @@ import msgspec
 
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition, EventType
 from rokstad.alarms.rules import LIMIT_LABELS, Severity
-from rokstad.cluster.actions import OperatorAction
+from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.views import JsonFloat, convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
 

@@ -15,7 +15,7 @@ from rokstad.cli.cluster_options import (
     ZonesOption,
     split_list,
 )
-from rokstad.cluster.configuration import NodeInfo
+from rokstad.configuration.model import NodeInfo
 
 NodeArgument = Annotated[str, typer.Argument(metavar="NODE", help="A name such as node-03.")]
 BasePortOption = Annotated[
@@ -60,7 +60,7 @@ def drain_node(
     force: ForceOption = False,
 ) -> None:
     """Move a node's replicas and etcd member to other nodes, and wait until they have moved."""
-    from rokstad.cluster.node_commands import CancelDrain
+    from rokstad.configuration.node_commands import CancelDrain
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
@@ -106,8 +106,8 @@ def replace_node(
     force: ForceOption = False,
 ) -> None:
     """Add a node in the same zone, wait until it runs, and remove the old one."""
-    from rokstad.cluster.node_changes import get_node
-    from rokstad.cluster.node_commands import ChangeSettings
+    from rokstad.configuration.node_changes import get_node
+    from rokstad.configuration.node_commands import ChangeSettings
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:

@@ -10,13 +10,13 @@ from msgspec import UNSET
 
 from rokstad.cli.cluster_options import DirectoryArgument
 from rokstad.cli.options import AttributeOption, ReasonOption, SensorsArgument, parse_attributes
-from rokstad.cluster.register import Author, SensorFields
+from rokstad.configuration.register import Author, SensorFields
 from rokstad.delivery.times import format_time, parse_time
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, ChangeAction, SensorInfo
 
 if TYPE_CHECKING:
-    from rokstad.cluster.configuration_requests import AnyCommand
+    from rokstad.configuration.requests import AnyCommand
 
 _BoundOption = Annotated[float | None, typer.Option(help="In the sensor's unit.")]
 _IntervalOption = Annotated[
@@ -55,7 +55,7 @@ def add_sensors(
     reason: ReasonOption = "",
 ) -> None:
     """Add sensors, on existing or new links."""
-    from rokstad.cluster.sensor_commands import AddSensors
+    from rokstad.configuration.sensor_commands import AddSensors
 
     added = read_checked_inventory(sensors)
     commit_command(directory, AddSensors(tuple(added), _create_author(reason)))
@@ -140,7 +140,7 @@ def _end_installations(
     fields: SensorFields | None,
     abandons_backlog: bool = False,
 ) -> None:
-    from rokstad.cluster.sensor_commands import EndInstallations
+    from rokstad.configuration.sensor_commands import EndInstallations
     from rokstad.server.admin.administrator import Administrator
     from rokstad.server.admin.calls import EndRequest
 

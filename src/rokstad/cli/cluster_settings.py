@@ -52,7 +52,7 @@ def change_settings(
     replicas: Annotated[int | None, typer.Option(help="Copies of each link.")] = None,
 ) -> None:
     """Change the settings of a running cluster."""
-    from rokstad.cluster.node_commands import ChangeSettings
+    from rokstad.configuration.node_commands import ChangeSettings
 
     if no_retention and retention_days is not None:
         raise InvalidInputError("--no-retention excludes --retention-days")

@@ -42,12 +42,12 @@ def provision_link(
     ] = None,
 ) -> None:
     """Write the settings and keys of a link's gateway and of each of its sensors."""
-    from rokstad.cluster.configuration import Configuration
+    from rokstad.configuration.model import Configuration
     from rokstad.devices.device_files import GATEWAY_FILE, write_device_files
+    from rokstad.net.transport import PeerKind
     from rokstad.processes import run_until_signal
     from rokstad.server.admin.session import ClusterSession
     from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
-    from rokstad.server.transport import PeerKind
 
     async def fetch_configuration() -> Configuration:
         async with aclosing(ClusterSession(cluster, PeerKind.ADMIN)) as session:

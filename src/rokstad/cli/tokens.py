@@ -102,6 +102,6 @@ def _list_token_cells(token: dict[str, Any]) -> list[str]:
 
 
 def _describe_revocation(revocation: dict[str, Any]) -> str:
-    from rokstad.cluster.revocations import describe_revocation
+    from rokstad.configuration.revocations import describe_revocation
 
     return describe_revocation("token", revocation["name"], revocation["unconfirmed_nodes"])

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import httpx
 
 from rokstad.errors import InvalidInputError, UnavailableError
-from rokstad.server.tls import ReloadingContext
+from rokstad.net.tls import ReloadingContext
 
 _Item = TypeVar("_Item")
 

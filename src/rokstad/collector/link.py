@@ -137,7 +137,7 @@ class LinkCollector:
             self._receive_second(self.second - 1, is_last=self.second == second)
         beacons: list[Packet] = []
         if can_transmit:
-            self._risk.earn_seconds(1)
+            self._risk.accrue_allowance(1)
             beacons = self._plan_beacons()
         self._save_state()
         records, self._records = self._records, []

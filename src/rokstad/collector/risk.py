@@ -44,7 +44,7 @@ class RiskBudget:
         self._saved_balance = self.balance
         self._required_bits: dict[Mode, float] = {}
 
-    def earn_seconds(self, seconds: int) -> None:
+    def accrue_allowance(self, seconds: int) -> None:
         """Add the link's share for `seconds` of link time."""
         self.balance = min(self.balance + seconds * self._income, _SAVINGS_SECONDS * self._income)
         self._required_bits.clear()

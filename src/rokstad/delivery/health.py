@@ -6,8 +6,8 @@ from typing import Literal
 
 import msgspec
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.revocations import describe_revocation
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.revocations import describe_revocation
 from rokstad.delivery.views import ClusterView
 
 Component = Literal[

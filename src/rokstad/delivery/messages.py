@@ -71,7 +71,7 @@ class SurveyRequest(_Message):
     addresses: dict[str, list[int]]
     start: int = MIN_SECOND
     end: int = MAX_SECOND
-    # Whether an owner may answer although no recovered majority vouches for it.
+    # Whether an owner may answer without a read quorum.
     is_partial: bool = False
 
 

@@ -5,8 +5,8 @@ from dataclasses import fields
 
 import numpy as np
 
-from rokstad.cluster.configuration import Configuration
 from rokstad.collector.status import LinkStatus, RadioHealth
+from rokstad.configuration.model import Configuration
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.messages import GapReport, LatestReport, NodeReport, SensorReport

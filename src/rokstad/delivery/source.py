@@ -83,14 +83,14 @@ class LinkSource:
         return self.get_series(address).plan_span(start, end)
 
     def plan_poll(
-        self, poll: LinkPoll, max_rows: int, *, is_vouched: bool = True
+        self, poll: LinkPoll, max_rows: int, *, has_read_quorum: bool = True
     ) -> tuple[LinkDelta, list[SpanPlan], int]:
         """Return the cached part of the answer, the spans to read for the rest, and the row count.
 
         The most delayed sensors come first. The row count exceeds `max_rows` by less than an hour
         of one sensor, plus a row for each position that is LATEST, since all those are resolved.
 
-        Unless the summary `is_vouched`, it may lack acknowledged blocks. Then no installation is
+        Without a read quorum, the summary may lack acknowledged blocks. Then no installation is
         complete, and an abandoned one has no lost seconds.
         """
         positions = unpack_symbols([poll.positions])[: len(self.sensors)]
@@ -101,7 +101,11 @@ class LinkSource:
                 continue
             if address in poll.superseded or self.sensors[address].is_abandoned:
                 ends[address] = max(end, ends[address])
-            if address in poll.superseded and is_vouched and positions[address] >= ends[address]:
+            if (
+                address in poll.superseded
+                and has_read_quorum
+                and positions[address] >= ends[address]
+            ):
                 delta.completed.append(address)
         addresses = np.flatnonzero(positions < ends)
         pending = zip(positions[addresses].tolist(), addresses.tolist(), strict=True)
@@ -114,7 +118,9 @@ class LinkSource:
             if blocks := self._find_cached_blocks(address, start):
                 delta.blocks += blocks
                 stop = blocks[-1].end
-            elif plan := self._plan_read(delta, (address, start, end), is_vouched=is_vouched):
+            elif plan := self._plan_read(
+                delta, (address, start, end), has_read_quorum=has_read_quorum
+            ):
                 plans.append(plan)
                 start, stop = plan.start, plan.end
             else:
@@ -124,7 +130,7 @@ class LinkSource:
         delta.has_more |= bool(delta.completed)
         return delta, plans, row_count
 
-    def _plan_read(self, delta: LinkDelta, span: Span, *, is_vouched: bool) -> SpanPlan | None:
+    def _plan_read(self, delta: LinkDelta, span: Span, *, has_read_quorum: bool) -> SpanPlan | None:
         """Return the readable prefix of `span`, or record in `delta` why it has none."""
         address, start, end = span
         series = self.get_series(address)
@@ -137,7 +143,7 @@ class LinkSource:
             start, min(end, (start // _CATCH_UP_SECONDS + 1) * _CATCH_UP_SECONDS)
         )
         blocking = (
-            plan.uncovered if series.sensor.is_abandoned and not is_vouched else plan.undecoded
+            plan.uncovered if series.sensor.is_abandoned and not has_read_quorum else plan.undecoded
         )
         if not blocking:
             return plan

@@ -129,7 +129,7 @@ class LinkView:
     """A link's placement and state.
 
     `is_available`: its owner answered and has a majority of replicas. `is_recovered`: a recovered
-    majority also vouches for where its series end. `age` is that of its most delayed sensor.
+    majority also confirms where its series end. `age` is that of its most delayed sensor.
     `health` is null until the gateway has contacted the owner.
     """
 

@@ -13,7 +13,7 @@ from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.link import MAX_MAX_AGE, LinkConfig, RadioBudget
 from rokstad.protocol.radio_limits import validate_budget
 from rokstad.sensor.provisioning import Provisioning, provision_sensors
-from rokstad.server.private_files import write_private_file
+from rokstad.storage.private_files import write_private_file
 
 # The name of the gateway's file.
 GATEWAY_FILE = "gateway.toml"

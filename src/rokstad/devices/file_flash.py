@@ -23,8 +23,8 @@ from rokstad.sensor.nor import (
     NorDevice,
     clear_bits,
 )
-from rokstad.server.private_files import write_private_file
 from rokstad.storage.files import sync_descriptor
+from rokstad.storage.private_files import write_private_file
 
 # The version of the label and of the layout in `sensor.flash`.
 FORMAT_VERSION = 2

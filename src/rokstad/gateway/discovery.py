@@ -1,10 +1,10 @@
 """How a gateway finds its link's epoch and owner. It stores nothing and does not use etcd."""
 
-from rokstad.cluster.epochs import merge_epochs
-from rokstad.cluster.messages import OwnerReport
-from rokstad.cluster.replica_set import ReplicaSet
-from rokstad.cluster.timers import Clock
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.protocol.rates import NO_EPOCH
+from rokstad.replication.epochs import merge_epochs
+from rokstad.replication.messages import OwnerReport
+from rokstad.replication.timers import Clock
 
 # A recovering replica may report an old promise, so a recovered quorum is worth a short wait.
 _RECOVERY_TIMEOUT_SECONDS = 2.0

@@ -3,10 +3,10 @@
 import random
 from collections.abc import Mapping, Sequence
 
-from rokstad.cluster.frames import GATEWAY_REPLY_DECODER, Outbox, decode_frame
-from rokstad.cluster.timers import Clock
 from rokstad.gateway.link import Gateway
 from rokstad.protocol.link import Packet, RadioBudget
+from rokstad.replication.frames import GATEWAY_REPLY_DECODER, Outbox, decode_frame
+from rokstad.replication.timers import Clock
 
 
 class GatewayHost:

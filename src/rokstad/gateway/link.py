@@ -5,12 +5,12 @@ from collections import deque
 from collections.abc import Sequence
 from itertools import islice
 
-from rokstad.cluster import messages
-from rokstad.cluster.frames import Outbox
-from rokstad.cluster.timers import Clock, RetryTimer
 from rokstad.gateway.discovery import OwnerDiscovery
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.rates import Epoch
+from rokstad.replication import messages
+from rokstad.replication.frames import Outbox
+from rokstad.replication.timers import Clock, RetryTimer
 
 # Older ticks are dropped. Their readings are unacknowledged, so the owner requests them again.
 MAX_BUFFERED_TICKS = 900

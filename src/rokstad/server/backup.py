@@ -7,7 +7,7 @@ from pathlib import Path
 
 import structlog
 
-from rokstad.cluster.configuration import Configuration
+from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError
 from rokstad.server.control.configuration_store import (
     ConfigurationStore,

@@ -5,12 +5,12 @@ import time
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
-from rokstad.cluster.events import OwnedLink
 from rokstad.gateway.link_time import ClockQuery, ClockReport
+from rokstad.net.calls import Call
+from rokstad.net.transport import PeerKind
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.server.calls import Call
+from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
-from rokstad.server.transport import PeerKind
 
 # A gateway's request for a node's clocks.
 READ_CLOCKS = Call("clocks/1/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY,))

@@ -5,9 +5,9 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
-from rokstad.cluster.configuration import Configuration, Freshness, Token, hash_token
+from rokstad.configuration.model import Configuration, Freshness, Token, hash_token
+from rokstad.net.transport import Transport
 from rokstad.server.settings import NodeSettings
-from rokstad.server.transport import Transport
 
 if TYPE_CHECKING:
     from rokstad.delivery.health import Component

@@ -13,7 +13,7 @@ from functools import partial
 
 import structlog
 
-from rokstad.cluster.disk import DiskOperation, WriteOperation
+from rokstad.replication.disk import DiskOperation, WriteOperation
 from rokstad.storage.store import Store
 
 _SLOW_WRITE_SECONDS = 5.0

@@ -5,7 +5,7 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from rokstad.cluster.configuration import Configuration
+from rokstad.configuration.model import Configuration
 from rokstad.server.context import NodeContext
 
 

@@ -3,8 +3,8 @@
 from weakref import WeakKeyDictionary
 
 from rokstad.alarms.findings import Finding
-from rokstad.cluster.events import OwnedLink
 from rokstad.collector.link import LinkCollector
+from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
 
 # A new collector has this many times `max_age` to find a duplicate again before its alarm clears.

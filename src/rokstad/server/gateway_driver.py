@@ -6,12 +6,12 @@ import random
 import time
 from collections.abc import Callable, Mapping
 
-from rokstad.cluster.messages import CHANNEL
-from rokstad.cluster.timers import TIMER_INTERVAL_SECONDS
 from rokstad.errors import UnavailableError
 from rokstad.gateway.host import GatewayHost
 from rokstad.processes import run_concurrently, wait_for_event
 from rokstad.protocol.link import Packet, RadioBudget
+from rokstad.replication.messages import CHANNEL
+from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 from rokstad.server.admin.session import ClusterSession
 
 _ADDRESS_REFRESH_SECONDS = 60.0

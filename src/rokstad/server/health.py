@@ -5,11 +5,11 @@ from collections.abc import Callable
 from importlib.metadata import version
 
 from rokstad.delivery.health import Component, NodeHealth
+from rokstad.net.calls import Call
 from rokstad.server.alarms.service import AlarmService
-from rokstad.server.calls import Call
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
 from rokstad.server.control.etcd_binary import find_etcd
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.mqtt.service import MqttService
 from rokstad.storage.archiver import RESERVED_BYTES
 
@@ -22,7 +22,7 @@ class HealthReporter:
     def __init__(
         self,
         context: NodeContext,
-        collection: CollectionService,
+        collection: DataPlaneService,
         alarms: AlarmService,
         mqtt: MqttService,
     ) -> None:

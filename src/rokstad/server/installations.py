@@ -8,14 +8,14 @@ from functools import partial
 import structlog
 
 from rokstad.alarms.findings import Finding
-from rokstad.cluster import sensor_changes
-from rokstad.cluster.events import OwnedLink
-from rokstad.cluster.register import Author
+from rokstad.configuration import sensor_changes
+from rokstad.configuration.register import Author
 from rokstad.delivery.messages import EndReport, SurveyRequest
 from rokstad.delivery.selection import Selection, get_installed_range, group_addresses
 from rokstad.delivery.times import MAX_SECOND, format_time
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.replication.events import OwnedLink
 from rokstad.server.admin.calls import RESOLVE_END, EndRequest
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
@@ -51,7 +51,7 @@ class InstallationService:
     def list_overdue_backlogs(self, owned: OwnedLink) -> list[Finding] | None:
         """Return the ended installations of a link whose last readings are overdue."""
         served = self._delivery.served.links.get(owned.link)
-        if served is None or not served.is_vouched:
+        if served is None or not served.has_read_quorum:
             return None
         due_second = served.estimate_second() - 2 * self._context.configuration.max_age
         return [

@@ -8,10 +8,10 @@ from datetime import UTC, datetime, timedelta
 import msgspec
 import structlog
 
+from rokstad.net.calls import Call
+from rokstad.net.transport import PeerKind
 from rokstad.server.admin.certificates import get_expiry_time
-from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
-from rokstad.server.transport import PeerKind
 
 _CHECK_SECONDS = 2.0
 _EXPIRY_WARNING = timedelta(days=90)

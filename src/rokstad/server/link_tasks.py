@@ -4,10 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable, Coroutine
 
-from rokstad.cluster.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.errors import UnavailableError
-from rokstad.server.collection import CollectionService
+from rokstad.replication.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 
 # A bare majority may never recover and confirm the state, so the wait for that is bounded.
 _VOUCH_TIMEOUT_SECONDS = 3.0
@@ -16,16 +16,16 @@ _POLL_SECONDS = 0.05
 
 
 async def wait_for_current_state(context: NodeContext, owned: OwnedLink) -> None:
-    """Wait until the configuration is current, and briefly until `owned` is vouched for."""
+    """Wait until the configuration is current, and briefly until `owned` has a read quorum."""
     while not context.is_configuration_current:  # noqa: ASYNC110
         await asyncio.sleep(_POLL_SECONDS)
     deadline = time.monotonic() + _VOUCH_TIMEOUT_SECONDS
-    while not owned.is_vouched and time.monotonic() < deadline:  # noqa: ASYNC110
+    while not owned.has_read_quorum and time.monotonic() < deadline:  # noqa: ASYNC110
         await asyncio.sleep(_POLL_SECONDS)
 
 
 async def write_owned_state(
-    collection: CollectionService, owned: OwnedLink, key: str, value: bytes
+    collection: DataPlaneService, owned: OwnedLink, key: str, value: bytes
 ) -> None:
     """Write a state record under the epoch of `owned`, never under a later one of this node."""
     if collection.owned_links.get(owned.link) is not owned:
@@ -38,7 +38,7 @@ class LinkTasks:
 
     def __init__(
         self,
-        collection: CollectionService,
+        collection: DataPlaneService,
         run_link: Callable[[OwnedLink], Coroutine[None, None, None]],
     ) -> None:
         self._collection, self._run_link = collection, run_link

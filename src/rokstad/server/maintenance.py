@@ -9,8 +9,8 @@ import structlog
 
 from rokstad.errors import UnavailableError
 from rokstad.processes import run_concurrently
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.retention import (
     PREVIEW_RETENTION,
     RetentionPreview,
@@ -28,7 +28,7 @@ _logger = structlog.get_logger()
 class MaintenanceService:
     """Runs the `Archiver` in its own thread, and stops the node if its database has failed."""
 
-    def __init__(self, context: NodeContext, collection: CollectionService) -> None:
+    def __init__(self, context: NodeContext, collection: DataPlaneService) -> None:
         self.archiver = Archiver(context.store)
         self._context = context
         self._collection = collection
@@ -83,7 +83,9 @@ class MaintenanceService:
     async def _advance_horizon(self, link: str) -> None:
         retention_days = self._context.configuration.retention_days
         owned = self._collection.owned_links.get(link)
-        if not (retention_days and owned and owned.is_vouched and self._context.may_delete_data()):
+        if not (
+            retention_days and owned and owned.has_read_quorum and self._context.may_delete_data()
+        ):
             return
         horizon = plan_horizon(owned.summary, retention_days, time.time())
         if horizon is None:

@@ -19,8 +19,8 @@ from rokstad.delivery.messages import LinkReport, NodeReport
 from rokstad.server.alarms.service import AlarmService
 from rokstad.server.api.dam_scope import CallerScope
 from rokstad.server.backup import read_backup_time
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
 from rokstad.server.health import HealthReporter, count_checksum_failures
 from rokstad.server.key_service import KeyService
@@ -30,7 +30,7 @@ _CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # (metric name after "link_", field of `LinkReport` or `LinkStatus`, description)
 _REPORT_GAUGES = (
     ("epoch", "epoch", "The owner's epoch number."),
-    ("recovered", "is_recovered", "1 if a recovered majority vouches for the link."),
+    ("recovered", "is_recovered", "1 if the link has a read quorum."),
     ("age_seconds", "age", "Age of the newest reading of the most delayed sensor."),
     ("gateway_idle_seconds", "gateway_idle_seconds", "Time since the gateway's last tick."),
     ("drifting_sensors", "drifting_count", "Sensors that disagree with their prediction."),
@@ -56,7 +56,7 @@ class _Snapshot(Collector):
 
 def create_metrics_router(
     context: NodeContext,
-    collection: CollectionService,
+    collection: DataPlaneService,
     alarms: AlarmService,
     mqtt: MqttService,
     keys: KeyService,
@@ -107,7 +107,7 @@ def _create_family(
 
 
 def _collect_node(
-    context: NodeContext, collection: CollectionService, report: NodeReport, expiry_time: float
+    context: NodeContext, collection: DataPlaneService, report: NodeReport, expiry_time: float
 ) -> Iterator[Metric]:
     configuration = context.configuration
     disk = shutil.disk_usage(context.settings.data_directory)

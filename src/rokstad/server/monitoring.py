@@ -10,9 +10,9 @@ from rokstad.server.api.integrations import create_channel_router, create_mqtt_r
 from rokstad.server.api.report import create_report_router
 from rokstad.server.api.tokens import create_token_router
 from rokstad.server.clocks import ClockVoter
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.dashboard.routes import create_lookup_router, create_page_router
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift.service import DriftService
 from rokstad.server.duplicate_devices import DuplicateDevices
@@ -24,7 +24,7 @@ from rokstad.server.mqtt.service import MqttService
 
 
 def create_monitoring(
-    context: NodeContext, collection: CollectionService, delivery: DeliveryService
+    context: NodeContext, collection: DataPlaneService, delivery: DeliveryService
 ) -> tuple[list[Service], list[APIRouter]]:
     """Return the services for the node to run, and the routers for its API."""
     alarms = AlarmService(context, collection, delivery)

@@ -10,18 +10,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 import structlog
 
+from rokstad.net.transport import NodeRemovedError
 from rokstad.processes import run_concurrently
 from rokstad.server.api.service import ApiService
 from rokstad.server.backup import STORE_DIRECTORY
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.control.etcd_binary import find_etcd
 from rokstad.server.control.plane import ControlPlane
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.maintenance import MaintenanceService
 from rokstad.server.monitoring import create_monitoring
 from rokstad.server.settings import NodeSettings
-from rokstad.server.transport import NodeRemovedError
 from rokstad.storage.store import Store
 
 _THREAD_COUNT = 16
@@ -37,7 +37,7 @@ _logger = structlog.get_logger()
 
 def create_services(context: NodeContext) -> list[Service]:
     """Return the services that run beside the control plane."""
-    collection = CollectionService(context)
+    collection = DataPlaneService(context)
     delivery = DeliveryService(context, collection)
     monitoring, routers = create_monitoring(context, collection, delivery)
     return [

@@ -7,9 +7,9 @@ from functools import partial
 import msgspec
 import structlog
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.events import ChangeReady
-from rokstad.cluster.replica_moves import advance_placements, complete_changes
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.replica_moves import advance_placements, complete_changes
+from rokstad.configuration.replica_set import ChangeReady
 from rokstad.errors import UnavailableError
 from rokstad.server.context import NodeContext
 

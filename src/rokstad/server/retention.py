@@ -5,9 +5,9 @@ from collections.abc import Iterable
 import msgspec
 
 from rokstad.delivery.times import convert_to_datetime
+from rokstad.net.calls import Call
+from rokstad.net.transport import PeerKind
 from rokstad.protocol.records import LinkSummary
-from rokstad.server.calls import Call
-from rokstad.server.transport import PeerKind
 from rokstad.storage.policy import compute_horizon, plan_horizon
 
 

@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from rokstad.arrays import FloatArray
-from rokstad.cluster.configuration import Configuration, NodeInfo
-from rokstad.cluster.events import OwnedLink
-from rokstad.cluster.replica_set import ReplicaSet, get_majority_size
+from rokstad.configuration.model import Configuration, NodeInfo
+from rokstad.configuration.replica_set import ReplicaSet, get_majority_size
 from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.replication.events import OwnedLink
 from rokstad.sensor.flash import DEFAULT_CAPACITY
 from tests.support.simulated_cluster.clients import Clients
 from tests.support.simulated_cluster.coordinator import Coordinator
@@ -134,8 +134,8 @@ class SimulatedCluster:
     def _find_divergence(self, link: str) -> str | None:
         replica_set = self.coordinator.configuration.placements[link]
         owned = self.get_owned_link(link)
-        if owned is None or not owned.is_vouched:
-            return f"{link} has no vouched owner"
+        if owned is None or not owned.has_read_quorum:
+            return f"{link} has no owner with a read quorum"
         if replica_set.is_changing:
             return f"{link} has an incomplete change: {replica_set}"
         if self.clients.delivered_counts[link] != self.history.samples[link].size:

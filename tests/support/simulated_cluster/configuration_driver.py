@@ -5,14 +5,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.configuration_copy import (
+from rokstad.configuration.local_copy import (
     AcceptorState,
     ConfigurationCopy,
     CopyReport,
     CopyUpdate,
 )
-from rokstad.cluster.configuration_protocol import QUERY_TIMEOUT_SECONDS, Operation, Round
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.paxos import QUERY_TIMEOUT_SECONDS, Operation, Round
 from rokstad.errors import UnavailableError
 from tests.support.simulated_cluster.history import History
 from tests.support.simulated_cluster.network import Network

@@ -5,12 +5,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from rokstad.cluster import configuration_protocol as protocol
-from rokstad.cluster import events
-from rokstad.cluster.configuration import Configuration, Freshness
-from rokstad.cluster.configuration_copy import CopyUpdate
-from rokstad.cluster.replica_moves import complete_changes
-from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.configuration import paxos as protocol
+from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.model import Configuration, Freshness
+from rokstad.configuration.replica_moves import complete_changes
+from rokstad.configuration.replica_set import ChangeReady, ReplicaSet
+from rokstad.replication import events
 from rokstad.server.context import ConfigurationEdit
 from tests.support.simulated_cluster.node import SimulatedNode
 from tests.support.simulated_cluster.scheduler import Scheduler
@@ -112,7 +112,7 @@ class Coordinator:
     def _receive_event(self, name: str, event: events.Event) -> None:
         if name in self.disconnected:
             return
-        if isinstance(event, events.ChangeReady):
+        if isinstance(event, ChangeReady):
             self.submit_edit(name, partial(complete_changes, {event}))
         elif self.owners[event.link] == name:
             others = [other for other in self._list_candidates(event.link) if other != name]

@@ -6,8 +6,8 @@ from itertools import permutations, product
 
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Freshness
-from rokstad.cluster.replica_set import ReplicaSet
+from rokstad.configuration.model import Freshness
+from rokstad.configuration.replica_set import ReplicaSet
 from tests.support.simulated_cluster.cluster import SimulatedCluster
 from tests.support.simulated_cluster.node import (
     NORMAL_DISK_DELAY_SECONDS,

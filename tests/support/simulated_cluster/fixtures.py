@@ -4,10 +4,10 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Any
 
-from rokstad.cluster.coverage import count_readings
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.protocol.records import Block, LinkSummary
+from rokstad.replication.coverage import count_readings
 from rokstad.storage.summary import copy_summary
 from tests.support.simulated_cluster.cluster import (
     LINK,

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from rokstad.arrays import FloatArray
-from rokstad.cluster.configuration import Configuration
+from rokstad.configuration.model import Configuration
 from rokstad.protocol.rates import Rate
 from rokstad.protocol.records import Block, LinkSummary, Record
 

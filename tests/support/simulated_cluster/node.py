@@ -5,18 +5,19 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
-from rokstad.cluster import events
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.configuration_copy import CopyUpdate
-from rokstad.cluster.coverage import list_sensor_ranges
-from rokstad.cluster.data_plane import DataPlane
-from rokstad.cluster.disk import DiskOperation, WriteOperation
-from rokstad.cluster.owner import Owner
-from rokstad.cluster.runtime import Runtime
 from rokstad.collector.link import LinkCollector
+from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.replica_set import ChangeReady
 from rokstad.delivery.source import LinkSource
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.records import Block, Record
+from rokstad.replication import events
+from rokstad.replication.coverage import list_sensor_ranges
+from rokstad.replication.data_plane import DataPlane
+from rokstad.replication.disk import DiskOperation, WriteOperation
+from rokstad.replication.owner import Owner
+from rokstad.replication.runtime import Runtime
 from rokstad.storage.batches import unpack_records
 from rokstad.storage.coverage import Coverage
 from rokstad.storage.errors import DiskFullError
@@ -199,5 +200,5 @@ class SimulatedNode(Process):
                 self.sources[event.link].scan_summary()
             case events.RecordsCommitted():
                 self.sources[event.link].note_records(event.records)
-            case events.ChangeReady() | events.ResignationRequested():
+            case ChangeReady() | events.ResignationRequested():
                 self.send_control_event(self.name, event)

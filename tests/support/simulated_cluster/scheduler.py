@@ -6,7 +6,7 @@ import random
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 
-from rokstad.cluster.timers import TIMER_INTERVAL_SECONDS
+from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 
 Action = Callable[[], object]
 

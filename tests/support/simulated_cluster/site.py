@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from functools import partial
 
-from rokstad.cluster.configuration import Configuration
+from rokstad.configuration.model import Configuration
 from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
 from rokstad.gateway.host import GatewayHost
 from rokstad.protocol.beacon import Beacon, decode_beacon

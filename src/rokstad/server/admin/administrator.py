@@ -9,12 +9,14 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from rokstad.cluster import node_changes
-from rokstad.cluster.configuration import Configuration, NodeInfo
-from rokstad.cluster.configuration_requests import AnyCommand
-from rokstad.cluster.node_commands import AddNodes, DrainNode, RemoveNode
-from rokstad.cluster.sensor_commands import RotateLinkKey
+from rokstad.configuration import node_changes
+from rokstad.configuration.model import Configuration, NodeInfo
+from rokstad.configuration.node_commands import AddNodes, DrainNode, RemoveNode
+from rokstad.configuration.requests import AnyCommand
+from rokstad.configuration.sensor_commands import RotateLinkKey
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.net.credentials import Credentials
+from rokstad.net.transport import PeerKind
 from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server.admin.calls import RESOLVE_END, EndRequest
 from rokstad.server.admin.creation import list_hosts
@@ -22,8 +24,7 @@ from rokstad.server.admin.directory import ClusterDirectory, plan_nodes
 from rokstad.server.admin.session import ClusterSession
 from rokstad.server.key_service import KEY_STATUS, KeyStatus
 from rokstad.server.retention import PREVIEW_RETENTION, RetentionPreview
-from rokstad.server.settings import SENSOR_DIRECTORY, Credentials, read_radio_key
-from rokstad.server.transport import PeerKind
+from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
 
 _POLL_SECONDS = 0.5
 

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from rokstad.server.calls import Call
-from rokstad.server.transport import PeerKind
+from rokstad.net.calls import Call
+from rokstad.net.transport import PeerKind
 
 
 class EndRequest(msgspec.Struct, array_like=True):

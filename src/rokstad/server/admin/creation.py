@@ -6,10 +6,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.node_changes import MAX_NODES, add_nodes, validate_replica_count
-from rokstad.cluster.placement import choose_etcd_nodes, get_default_replica_count
-from rokstad.cluster.sensor_changes import add_sensors
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.node_changes import MAX_NODES, add_nodes, validate_replica_count
+from rokstad.configuration.placement import choose_etcd_nodes, get_default_replica_count
+from rokstad.configuration.sensor_changes import add_sensors
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MAX_MAX_AGE, MIN_MAX_AGE

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import (
+from rokstad.configuration.model import (
     PORTS_PER_NODE,
     Configuration,
     NodeInfo,
@@ -24,6 +24,8 @@ from rokstad.cluster.configuration import (
     hash_token,
 )
 from rokstad.errors import InvalidInputError
+from rokstad.net.credentials import AUTHORITY_FILE, CLIENT_AUTHORITY_FILE, IDENTITY_FILE
+from rokstad.net.transport import NODE_DOMAIN, PeerKind, format_node_host
 from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server import settings
 from rokstad.server.admin.certificates import (
@@ -35,8 +37,7 @@ from rokstad.server.admin.certificates import (
 from rokstad.server.admin.issued_certificates import IssuedCertificates
 from rokstad.server.control.configuration_encoding import encode_compressed
 from rokstad.server.control.configuration_store import ConfigurationStore
-from rokstad.server.private_files import write_private_file
-from rokstad.server.transport import NODE_DOMAIN, PeerKind, format_node_host
+from rokstad.storage.private_files import write_private_file
 
 LOOPBACK_HOST = "127.0.0.1"
 # Every node certificate is also valid for these, so that an SSH tunnel reaches the API.
@@ -138,7 +139,7 @@ class ClusterDirectory:
         path = self.path / "client.toml"
         client: dict[str, object] = {"urls": []}
         if token is not None:
-            client |= {"token": token, "ca_file": str(self.path / settings.AUTHORITY_FILE)}
+            client |= {"token": token, "ca_file": str(self.path / AUTHORITY_FILE)}
         elif path.exists():
             client |= tomllib.loads(path.read_text())
         client["urls"] = [node.api_url for node in configuration.nodes.values()]
@@ -155,7 +156,7 @@ class ClusterDirectory:
 
     def retire_node(self, name: str) -> None:
         """Delete a removed node's settings and keys, but not its data."""
-        for file_name in (settings.SETTINGS_FILE, settings.IDENTITY_FILE, settings.RADIO_KEY_FILE):
+        for file_name in (settings.SETTINGS_FILE, IDENTITY_FILE, settings.RADIO_KEY_FILE):
             (self.path / name / file_name).unlink(missing_ok=True)
 
     def renew_certificates(self, nodes: Sequence[NodeInfo]) -> None:
@@ -164,7 +165,7 @@ class ClusterDirectory:
             self._issue_node_identity(node)
         authority = self._get_authority_path(_CLIENT_AUTHORITY).read_bytes()
         for kind in _CLIENT_KINDS:
-            path = self.path / kind / settings.IDENTITY_FILE
+            path = self.path / kind / IDENTITY_FILE
             write_private_file(path, issue_identity(authority, kind.value))
         self._write_trust(nodes)
 
@@ -206,12 +207,12 @@ class ClusterDirectory:
         identity = issue_identity(authority, node.name, hosts)
         self._record_current_identity(node.name)
         self._issued.record_identity(node.name, identity)
-        write_private_file(self.path / node.name / settings.IDENTITY_FILE, identity)
+        write_private_file(self.path / node.name / IDENTITY_FILE, identity)
 
     def _record_current_identity(self, name: str) -> None:
         """Release 0.1.0 recorded none. The file may have been moved to its host, or be damaged."""
         with contextlib.suppress(FileNotFoundError, ValueError):
-            identity = (self.path / name / settings.IDENTITY_FILE).read_bytes()
+            identity = (self.path / name / IDENTITY_FILE).read_bytes()
             self._issued.record_identity(name, identity)
 
     def _read_authorities(self, purpose: str) -> list[bytes]:
@@ -223,8 +224,8 @@ class ClusterDirectory:
         """The cluster's own processes get no constraints, so that they accept added hosts."""
         names = [node.name for node in nodes]
         for purpose, file_name, directories in (
-            (_NODE_AUTHORITY, settings.AUTHORITY_FILE, [*_CLIENT_KINDS, *names]),
-            (_CLIENT_AUTHORITY, settings.CLIENT_AUTHORITY_FILE, names),
+            (_NODE_AUTHORITY, AUTHORITY_FILE, [*_CLIENT_KINDS, *names]),
+            (_CLIENT_AUTHORITY, CLIENT_AUTHORITY_FILE, names),
         ):
             bundle = b"".join(map(extract_certificate, self._read_authorities(purpose)))
             for directory in directories:
@@ -241,4 +242,4 @@ class ClusterDirectory:
             constrain_authority(authority, hosts, excluded_hosts)
             for authority in self._read_authorities(_NODE_AUTHORITY)
         )
-        write_private_file(self.path / settings.AUTHORITY_FILE, bundle)
+        write_private_file(self.path / AUTHORITY_FILE, bundle)

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from rokstad.server.admin.certificates import extract_certificate, get_serial_number
-from rokstad.server.private_files import write_private_file
+from rokstad.storage.private_files import write_private_file
 
 
 class IssuedCertificates:

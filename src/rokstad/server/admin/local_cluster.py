@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 from typing import Self
 
-from rokstad.cluster.configuration import PORTS_PER_NODE
+from rokstad.configuration.model import PORTS_PER_NODE
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.processes import start_process, stop_processes
 from rokstad.server.control.etcd_binary import find_etcd

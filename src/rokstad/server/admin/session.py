@@ -10,11 +10,13 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration, Inventory
-from rokstad.cluster.configuration_protocol import TRANSFER_TIMEOUT_SECONDS
-from rokstad.cluster.configuration_requests import AnyCommand, CommandRequest
+from rokstad.configuration.model import Configuration, Inventory
+from rokstad.configuration.paxos import TRANSFER_TIMEOUT_SECONDS
+from rokstad.configuration.requests import AnyCommand, CommandRequest
 from rokstad.errors import UnavailableError
-from rokstad.server.calls import Call
+from rokstad.net.calls import Call
+from rokstad.net.credentials import Credentials
+from rokstad.net.transport import PeerKind, Transport
 from rokstad.server.control.configuration_encoding import (
     decode_inventory,
 )
@@ -23,8 +25,7 @@ from rokstad.server.control.configuration_replica import (
     GET_INVENTORY,
 )
 from rokstad.server.control.configuration_writer import EXECUTE_COMMAND
-from rokstad.server.settings import Credentials, read_addresses
-from rokstad.server.transport import PeerKind, Transport
+from rokstad.server.settings import read_addresses
 
 _RETRY_SECONDS = 0.25
 

@@ -16,8 +16,8 @@ from rokstad.alarms.segments import (
     list_segments,
 )
 from rokstad.errors import UnavailableError
+from rokstad.net.calls import Call
 from rokstad.processes import wait_for_event
-from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.storage.blobs import BlobStore, compute_digest
 

@@ -10,10 +10,10 @@ import structlog
 from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.model import LogEntry
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState, encode_page
-from rokstad.cluster.events import OwnedLink
 from rokstad.errors import UnavailableError
+from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.archive import LogArchive
-from rokstad.server.collection import CollectionService
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.link_tasks import write_owned_state
 
 # Without events, a checkpoint only bounds the readings that a successor evaluates again.
@@ -33,7 +33,7 @@ class StateCommitter:
 
     def __init__(
         self,
-        collection: CollectionService,
+        collection: DataPlaneService,
         owned: OwnedLink,
         state: LinkAlarmState,
         on_commit: Callable[[Sequence[LogEntry]], None],
@@ -82,8 +82,8 @@ class StateCommitter:
         saved, owned = self.acknowledgements, self._owned
         saved.merge_records(owned.summary.states.values())
         saved.add_alarms(self._state.table.get_alarms())
-        # Unless a recovered majority vouches, the keys of other epochs may have newer values.
-        obsolete_keys = set(saved.merged_keys) if owned.is_vouched else set()
+        # Without a read quorum, the keys of other epochs may have newer values.
+        obsolete_keys = set(saved.merged_keys) if owned.has_read_quorum else set()
         await self._write_state(saved.key, saved.encode_value())
         for key in sorted(obsolete_keys):
             await self._write_state(key, b"")

@@ -16,12 +16,12 @@ from rokstad.alarms.channels import EmailChannel
 from rokstad.alarms.digest import Digest, merge_digests
 from rokstad.alarms.rate_limit import EmailRateLimit
 from rokstad.errors import UnavailableError
+from rokstad.net.transport import Transport
 from rokstad.server.alarms.senders import (
     SEND_TIMEOUT_SECONDS,
     NotificationError,
     NotificationSender,
 )
-from rokstad.server.transport import Transport
 
 # The digests that reach the relay within this time share one email.
 WINDOW_SECONDS = 1.0

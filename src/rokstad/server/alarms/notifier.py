@@ -18,10 +18,10 @@ from rokstad.alarms.model import Alarm, AlarmEvent
 from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.alarms.views import create_event_view
+from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.alarms.mailer import EmailResult, Mailer
 from rokstad.server.alarms.senders import NotificationError, NotificationSender
-from rokstad.server.outbound import compute_retry_delay
 
 # The events of one webhook request.
 _MAX_WEBHOOK_EVENT_COUNT = 500

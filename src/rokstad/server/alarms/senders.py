@@ -16,7 +16,7 @@ from rokstad.alarms.digest import Digest
 from rokstad.alarms.messages import create_email, create_webhook_request
 from rokstad.alarms.views import EventView
 from rokstad.errors import UnavailableError
-from rokstad.server.outbound import get_tls_context
+from rokstad.net.outbound import get_tls_context
 
 SEND_TIMEOUT_SECONDS = 10
 _MAX_CONNECTIONS_PER_CHANNEL = 4

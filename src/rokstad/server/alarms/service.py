@@ -10,10 +10,10 @@ from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
 from rokstad.alarms.model import Acknowledgement, Condition, Shelf
 from rokstad.alarms.views import AlarmList, create_alarm_view, list_dams
-from rokstad.cluster.actions import OperatorAction
-from rokstad.cluster.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
+from rokstad.configuration.actions import OperatorAction
 from rokstad.errors import UnavailableError
 from rokstad.processes import run_concurrently
+from rokstad.replication.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.server.alarms.archive import LogArchive
 from rokstad.server.alarms.directory import (
     CHANNEL,
@@ -29,8 +29,8 @@ from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.alarms.watchdog import LinkWatchdog
 from rokstad.server.alarms.worker import ConditionSource, LinkWorker, WorkerResources
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.link_tasks import LinkTasks
 
@@ -41,7 +41,7 @@ class AlarmService:
     """Evaluates the alarms of the links that this node owns."""
 
     def __init__(
-        self, context: NodeContext, collection: CollectionService, delivery: DeliveryService
+        self, context: NodeContext, collection: DataPlaneService, delivery: DeliveryService
     ) -> None:
         self.settings = AlarmSettingsHandle(context)
         self.sender = NotificationSender()

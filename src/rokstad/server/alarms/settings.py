@@ -13,8 +13,8 @@ from rokstad.alarms.exemptions import list_exemptions, make_exemptions_explicit
 from rokstad.alarms.rule_edits import RuleEdit, list_rule_actions
 from rokstad.alarms.rule_effects import check_rule_change
 from rokstad.alarms.rules import DEFAULT_RULES, Rule
-from rokstad.cluster.actions import record_actions
-from rokstad.cluster.configuration import Configuration, Inventory
+from rokstad.configuration.actions import record_actions
+from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.context import NodeContext

@@ -14,14 +14,14 @@ import structlog
 
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Trigger
 from rokstad.alarms.state import LinkAlarmState
-from rokstad.cluster.actions import get_queued_actions, remove_logged_actions
+from rokstad.configuration.actions import get_queued_actions, remove_logged_actions
 from rokstad.errors import UnavailableError
+from rokstad.net.calls import Call
 from rokstad.server.alarms.directory import AlarmDirectory
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
-from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 
 # The pause between surveys, and the time for which a node's answer is waited for.

@@ -21,21 +21,21 @@ from rokstad.alarms.rules import Rule, find_matched_scopes
 from rokstad.alarms.segments import Segment, list_segments
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.views import create_event_view
-from rokstad.cluster.actions import get_queued_actions, list_later_actions
-from rokstad.cluster.events import LinkEvent, OwnedLink, RecordsCommitted
+from rokstad.configuration.actions import get_queued_actions, list_later_actions
 from rokstad.errors import UnavailableError
 from rokstad.processes import wait_for_event
 from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, Record, StateRecord
+from rokstad.replication.events import LinkEvent, OwnedLink, RecordsCommitted
 from rokstad.server.alarms.archive import LogArchive
 from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.link_tasks import wait_for_current_state
 from rokstad.storage.coverage import SensorRange
 from rokstad.storage.summary import get_horizon
@@ -58,7 +58,7 @@ class WorkerResources:
     """What the workers of a node share."""
 
     context: NodeContext
-    collection: CollectionService
+    collection: DataPlaneService
     settings: AlarmSettingsHandle
     sender: NotificationSender
     mailer: Mailer

@@ -7,7 +7,7 @@ from fastapi import Depends, HTTPException, Request, status
 from fastapi.responses import JSONResponse, RedirectResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from rokstad.cluster.configuration import Role, Token
+from rokstad.configuration.model import Role, Token
 from rokstad.errors import UnavailableError
 from rokstad.server.api.session_cookies import SessionCookies
 from rokstad.server.context import NodeContext

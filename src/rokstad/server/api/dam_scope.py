@@ -10,7 +10,7 @@ from typing import Annotated
 from fastapi import Depends, HTTPException, Request, status
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Token
+from rokstad.configuration.model import Token
 from rokstad.delivery.selection import Catalog, Selection, group_addresses
 from rokstad.errors import InvalidInputError
 from rokstad.server.api.authentication import PUBLIC_PATHS

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from rokstad.alarms.channels import MAX_CHANNEL_COUNT, Channel
 from rokstad.delivery.selection import Selection
 from rokstad.errors import InvalidInputError
+from rokstad.net.outbound import get_tls_context
 from rokstad.server.alarms.senders import NotificationError
 from rokstad.server.alarms.service import AlarmService
 from rokstad.server.alarms.settings import AlarmSettings, find_channel, remove_channel
@@ -16,7 +17,6 @@ from rokstad.server.api.responses import encode_json_response
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.documents import DocumentHandle
 from rokstad.server.mqtt.settings import BrokerSettings, FeedSettings
-from rokstad.server.outbound import get_tls_context
 
 _CHANNEL_BODY = JsonBody[Channel](Channel)
 _BROKER_BODY = JsonBody[BrokerSettings](BrokerSettings)

@@ -14,12 +14,12 @@ from rokstad.delivery.messages import NodeReport, SurveyRequest
 from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import UnavailableError
+from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api.admission import Admission, Reservations
 from rokstad.server.api.dam_scope import CallerScope, DamScope
 from rokstad.server.api.parameters import GapParameters, LatestParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
-from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.service import DeliveryService

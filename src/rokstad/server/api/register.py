@@ -7,8 +7,8 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
 
-from rokstad.cluster.register import Author, EditableFields, SensorFields
-from rokstad.cluster.sensor_changes import edit_sensors
+from rokstad.configuration.register import Author, EditableFields, SensorFields
+from rokstad.configuration.sensor_changes import edit_sensors
 from rokstad.delivery.register_views import InstallationList, build_installation_list
 from rokstad.server import installations
 from rokstad.server.api.admission import Admission, Reservations

@@ -9,14 +9,14 @@ import structlog
 from fastapi import APIRouter, Request, Response, status
 
 from rokstad.alarms.rules import Name
-from rokstad.cluster.configuration import (
+from rokstad.configuration.model import (
     Revocation,
     Role,
     Token,
     generate_token_secret,
     hash_token,
 )
-from rokstad.cluster.token_commands import CreateToken, RevokeToken
+from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime, parse_time
 from rokstad.errors import InvalidInputError

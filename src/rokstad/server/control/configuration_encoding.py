@@ -11,12 +11,12 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration, Inventory
-from rokstad.cluster.configuration_copy import CopyUpdate
+from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
+from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.sensor_columns import SensorColumns
-from rokstad.server.calls import Call
 
 _Request = TypeVar("_Request")
 _Reply = TypeVar("_Reply")

@@ -8,18 +8,18 @@ from typing import TypeVar, cast
 import structlog
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration, Freshness
-from rokstad.cluster.configuration_copy import ConfigurationCopy, CopyReport, CopyUpdate
-from rokstad.cluster.configuration_protocol import Operation, Reports, Round, synchronize_copy
+from rokstad.configuration.local_copy import ConfigurationCopy, CopyReport, CopyUpdate
+from rokstad.configuration.model import Configuration, Freshness
+from rokstad.configuration.paxos import Operation, Reports, Round, synchronize_copy
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
-from rokstad.server.calls import Call
+from rokstad.net.calls import Call
+from rokstad.net.transport import PeerKind, Transport, get_peer_kind
 from rokstad.server.control.configuration_encoding import (
     CompressedCall,
     decode_inventory,
     remove_inventories,
 )
 from rokstad.server.control.configuration_store import NodeConfigurationStore
-from rokstad.server.transport import PeerKind, Transport, get_peer_kind
 
 GET_CONFIGURATION = CompressedCall(
     "configuration.get", type(None), Configuration, senders=(PeerKind.GATEWAY, PeerKind.ADMIN)

@@ -7,9 +7,9 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.configuration_copy import AcceptorState, ConfigurationCopy
-from rokstad.cluster.placement import place_new_links
+from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.placement import place_new_links
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.server.control.configuration_encoding import (
     compute_digest,
@@ -18,8 +18,8 @@ from rokstad.server.control.configuration_encoding import (
     encode_compressed,
     encode_configuration,
 )
-from rokstad.server.private_files import write_private_file
 from rokstad.server.settings import CONFIGURATION_DIRECTORY, NodeSettings
+from rokstad.storage.private_files import write_private_file
 
 # An inventory that nothing refers to may belong to a change that is still being committed.
 _UNUSED_INVENTORY_SECONDS = 3600

@@ -9,16 +9,17 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.configuration_copy import CopyUpdate
-from rokstad.cluster.configuration_protocol import (
+from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.paxos import (
     TRANSFER_TIMEOUT_SECONDS,
     commit_change,
     prepare_change,
 )
-from rokstad.cluster.configuration_requests import CommandRequest
-from rokstad.cluster.configuration_validation import validate_successor
+from rokstad.configuration.requests import CommandRequest
+from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
+from rokstad.net.transport import PeerKind, Transport
 from rokstad.server.context import ConfigurationEdit
 from rokstad.server.control.configuration_encoding import (
     CompressedCall,
@@ -33,7 +34,6 @@ from rokstad.server.control.configuration_replica import (
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_keys import LOCK_KEY, VERSION_KEY
 from rokstad.server.control.etcd_lock import hold_lock
-from rokstad.server.transport import PeerKind, Transport
 
 EXECUTE_COMMAND = CompressedCall(
     "configuration.execute", CommandRequest, Configuration, senders=(PeerKind.ADMIN,)

@@ -7,14 +7,14 @@ from functools import partial
 
 import structlog
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.configuration_protocol import (
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.node_changes import reconcile_nodes
+from rokstad.configuration.paxos import (
     find_holders,
     find_settled_changes,
     update_outdated_nodes,
 )
-from rokstad.cluster.node_changes import reconcile_nodes
-from rokstad.cluster.revocations import confirm_revocations
+from rokstad.configuration.revocations import confirm_revocations
 from rokstad.errors import RokstadError
 from rokstad.processes import run_concurrently
 from rokstad.server.context import ConfigurationEdit, NodeContext

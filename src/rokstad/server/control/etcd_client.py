@@ -11,7 +11,7 @@ from itertools import cycle, islice
 import httpx
 import msgspec
 
-from rokstad.cluster.configuration import NodeInfo, format_url
+from rokstad.configuration.model import NodeInfo, format_url
 from rokstad.errors import UnavailableError
 
 _READ_HEDGE_SECONDS, _WRITE_HEDGE_SECONDS = 0.5, 1.5

@@ -8,12 +8,12 @@ from collections.abc import Callable, Mapping, Sequence
 
 import structlog
 
-from rokstad.cluster.configuration import NodeInfo, format_url
+from rokstad.configuration.model import NodeInfo, format_url
 from rokstad.processes import start_process, stop_processes
 from rokstad.server.admin.certificates import build_revocation_list
 from rokstad.server.control.etcd_binary import build_etcd_environment, find_etcd
-from rokstad.server.private_files import write_private_file
 from rokstad.server.settings import NodeSettings
+from rokstad.storage.private_files import write_private_file
 
 _logger = structlog.get_logger()
 

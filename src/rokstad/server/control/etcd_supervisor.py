@@ -20,9 +20,9 @@ from collections import Counter, deque
 import msgspec
 import structlog
 
-from rokstad.cluster.configuration import NodeInfo
+from rokstad.configuration.model import NodeInfo
 from rokstad.errors import UnavailableError
-from rokstad.server.calls import Call
+from rokstad.net.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_process import EtcdProcess, get_peer_url

@@ -7,12 +7,12 @@ from collections.abc import Mapping
 
 import structlog
 
-from rokstad.cluster.configuration import Inventory
-from rokstad.cluster.election import elect_owners, rebalance_owners
-from rokstad.cluster.placement import LinkGroup, group_links
+from rokstad.configuration.election import elect_owners, rebalance_owners
+from rokstad.configuration.model import Inventory
+from rokstad.configuration.placement import LinkGroup, group_links
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.net.calls import Call
 from rokstad.processes import run_concurrently, wait_for_event
-from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.control.configuration_encoding import decode_compressed, encode_compressed
 from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry

@@ -5,9 +5,10 @@ import contextlib
 import time
 from typing import TYPE_CHECKING
 
-from rokstad.cluster.configuration import NodeInfo
-from rokstad.cluster.configuration_copy import CopyUpdate
+from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.model import NodeInfo
 from rokstad.errors import RokstadError
+from rokstad.net.transport import NodeRemovedError, Transport
 from rokstad.processes import run_concurrently
 from rokstad.server.context import NodeContext
 from rokstad.server.control.configuration_replica import ConfigurationReplica
@@ -19,7 +20,6 @@ from rokstad.server.control.etcd_supervisor import EtcdSupervisor
 from rokstad.server.control.lease import Lease
 from rokstad.server.control.membership import Membership
 from rokstad.server.settings import NodeSettings, read_radio_key
-from rokstad.server.transport import NodeRemovedError, Transport
 
 if TYPE_CHECKING:
     from rokstad.storage.store import Store

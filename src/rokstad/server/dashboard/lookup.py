@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from itertools import chain
 from typing import Literal
 
-from rokstad.cluster.configuration import Inventory
+from rokstad.configuration.model import Inventory
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 
 # The number of matches that a search returns by default.

@@ -10,8 +10,8 @@ import msgspec
 
 from rokstad.delivery import messages
 from rokstad.errors import UnavailableError
+from rokstad.net.calls import Call
 from rokstad.protocol.ranges import Range
-from rokstad.server.calls import Call
 from rokstad.server.context import NodeContext
 
 _Reply = TypeVar("_Reply")

@@ -7,18 +7,18 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from rokstad.cluster.events import (
+from rokstad.delivery.latest import LatestSamples
+from rokstad.delivery.source import LinkSource
+from rokstad.delivery.times import MIN_SECOND
+from rokstad.replication.events import (
     LinkEvent,
     OwnedLink,
     OwnershipEnded,
     OwnershipStarted,
     RecordsCommitted,
 )
-from rokstad.delivery.latest import LatestSamples
-from rokstad.delivery.source import LinkSource
-from rokstad.delivery.times import MIN_SECOND
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
 _SILENCE_FACTOR = 10
@@ -47,9 +47,9 @@ class ServedLink:
     _sampled_at: float = field(default_factory=time.monotonic)
 
     @property
-    def is_vouched(self) -> bool:
+    def has_read_quorum(self) -> bool:
         """Whether the summary is known to have everything that was acknowledged until recently."""
-        return self.owned.is_vouched and self.has_quorum
+        return self.owned.has_read_quorum and self.has_quorum
 
     def sample_idle_seconds(self) -> float:
         """Return the time since a call first saw the current link time."""
@@ -66,7 +66,7 @@ class ServedLink:
 
     def compute_silence_threshold(self, max_age: int) -> int:
         """Return the second before which a series must end for its sensor to count as silent."""
-        if not self.is_vouched:
+        if not self.has_read_quorum:
             return MIN_SECOND
         second = self.source.get_link_end() if self.owned.second is None else self.owned.second
         return second + int(self.sample_idle_seconds()) - _SILENCE_FACTOR * max_age
@@ -75,7 +75,7 @@ class ServedLink:
 class ServedLinks:
     """The served links by name, and the polls that are waiting for their next records."""
 
-    def __init__(self, context: NodeContext, collection: CollectionService) -> None:
+    def __init__(self, context: NodeContext, collection: DataPlaneService) -> None:
         self._context = context
         self._collection = collection
         self.links: dict[str, ServedLink] = {}

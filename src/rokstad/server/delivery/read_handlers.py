@@ -56,7 +56,7 @@ class ReadHandlers:
         for link in links:
             served = self._served.links[link]
             deltas[link], plans, row_count = served.source.plan_poll(
-                request.links[link], remaining_rows, is_vouched=served.is_vouched
+                request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
             )
             remaining_rows -= row_count
             if plans:
@@ -71,6 +71,6 @@ class ReadHandlers:
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
         plans = [served.source.plan_span(span) for span in request.spans]
-        if not served.owned.is_vouched and any(plan.uncovered for plan in plans):
+        if not served.owned.has_read_quorum and any(plan.uncovered for plan in plans):
             raise UnavailableError("a majority of its replicas has not recovered")
         return await self._query_workers.run_function(reader.read_page, self._store, request, plans)

@@ -20,8 +20,8 @@ from rokstad.delivery.selection import Catalog, group_addresses
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.views import Checkpoint
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.owned import ServedLinks
 from rokstad.server.delivery.polling import OwnerPoller
@@ -52,7 +52,7 @@ class AnnotationLog(Document, frozen=True):
 class DeliveryService:
     """Answers other nodes for the links owned here, and local consumers for all links."""
 
-    def __init__(self, context: NodeContext, collection: CollectionService) -> None:
+    def __init__(self, context: NodeContext, collection: DataPlaneService) -> None:
         # Separate pools, so that no number of queries delays a stream.
         self.stream_workers = WorkerPool("stream", 1)
         self.query_workers = WorkerPool("query", 2)

@@ -6,7 +6,6 @@ from collections.abc import AsyncIterator, Iterable
 
 from msgspec.structs import replace
 
-from rokstad.cluster.events import OwnedLink
 from rokstad.delivery import reader
 from rokstad.delivery.messages import (
     EndReport,
@@ -20,8 +19,9 @@ from rokstad.delivery.messages import (
 from rokstad.delivery.overview import compute_delay
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import Range
-from rokstad.server.collection import CollectionService
+from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.owned import ServedLink, ServedLinks
 from rokstad.server.delivery.workers import WorkerPool
@@ -40,7 +40,7 @@ class SurveyHandlers:
     def __init__(
         self,
         context: NodeContext,
-        collection: CollectionService,
+        collection: DataPlaneService,
         served: ServedLinks,
         workers: WorkerPool,
     ) -> None:
@@ -157,7 +157,7 @@ class SurveyHandlers:
         delays = (_measure_delay(owned, address, now) for address in addresses)
         return LinkReport(
             epoch=owned.epoch.number,
-            is_recovered=owned.is_vouched,
+            is_recovered=owned.has_read_quorum,
             status=owned.collector.get_status() if owned.collector else None,
             gateway_idle_seconds=served.sample_idle_seconds(),
             age=max((delay for delay in delays if delay is not None), default=None),

@@ -5,7 +5,7 @@ import msgspec
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.drift.series import SensorDrift
 from rokstad.drift.views import DepartureView
-from rokstad.server.calls import Call
+from rokstad.net.calls import Call
 
 
 class AcceptRequest(msgspec.Struct, array_like=True):

@@ -8,16 +8,16 @@ from functools import partial
 from rokstad.alarms.drift import DRIFT_CONDITIONS
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import Condition
-from rokstad.cluster.events import LinkEvent, OwnedLink, RecordsCommitted
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.drift.series import SensorDrift
 from rokstad.drift.state import Acceptance, Departure
 from rokstad.drift.views import DepartureView
 from rokstad.errors import UnavailableError
+from rokstad.replication.events import LinkEvent, OwnedLink, RecordsCommitted
 from rokstad.server.alarms.service import AlarmService
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift import calls
 from rokstad.server.drift.worker import DriftWorker
@@ -30,7 +30,7 @@ class DriftService:
     def __init__(
         self,
         context: NodeContext,
-        collection: CollectionService,
+        collection: DataPlaneService,
         delivery: DeliveryService,
         alarms: AlarmService,
     ) -> None:

@@ -6,15 +6,15 @@ from collections.abc import Collection
 import structlog
 
 from rokstad.alarms.drift import list_acceptance_actions, list_drift_findings
-from rokstad.cluster.events import OwnedLink, RecordsCommitted
 from rokstad.drift.monitor import DriftMonitor
 from rokstad.drift.state import STATE_KEY, Acceptance, Departure, decode_state, encode_state
 from rokstad.errors import UnavailableError
 from rokstad.processes import wait_for_event
 from rokstad.protocol.records import Record
+from rokstad.replication.events import OwnedLink, RecordsCommitted
 from rokstad.server.alarms.service import AlarmService
-from rokstad.server.collection import CollectionService
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.link_tasks import write_owned_state
 from rokstad.storage.summary import copy_summary
 
@@ -40,7 +40,7 @@ class DriftWorker:
     def __init__(
         self,
         context: NodeContext,
-        collection: CollectionService,
+        collection: DataPlaneService,
         alarms: AlarmService,
         owned: OwnedLink,
     ) -> None:

@@ -14,15 +14,16 @@ import msgspec
 import numpy as np
 import structlog
 
-from rokstad.cluster.events import OwnedLink
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor, encode_cursor
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.selection import Selection, group_addresses
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import RokstadError, UnavailableError
+from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.records import LinkSummary
-from rokstad.server.collection import CollectionService
+from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
+from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.documents import DocumentHandle
@@ -30,7 +31,6 @@ from rokstad.server.link_tasks import LinkTasks, write_owned_state
 from rokstad.server.mqtt.connection import BrokerConnection
 from rokstad.server.mqtt.messages import FEED_SCHEMA
 from rokstad.server.mqtt.settings import BrokerSettings, FeedSettings
-from rokstad.server.outbound import compute_retry_delay
 
 _STATE_KEY = "mqtt/cursor"
 # A new owner repeats at most this much of the feed.
@@ -59,7 +59,7 @@ class MqttService:
     """Runs one connection per owned link. `statuses` is keyed by link."""
 
     def __init__(
-        self, context: NodeContext, collection: CollectionService, delivery: DeliveryService
+        self, context: NodeContext, collection: DataPlaneService, delivery: DeliveryService
     ) -> None:
         self.settings = DocumentHandle(context, "mqtt", FeedSettings)
         self.statuses: dict[str, FeedStatus] = {}

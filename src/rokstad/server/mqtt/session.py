@@ -14,8 +14,8 @@ from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
 from rokstad.errors import UnavailableError
+from rokstad.net.outbound import get_tls_context
 from rokstad.server.mqtt.settings import BrokerSettings
-from rokstad.server.outbound import get_tls_context
 
 # The time that the broker has for each acknowledgement.
 _TIMEOUT_SECONDS = 10

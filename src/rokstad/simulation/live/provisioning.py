@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from pathlib import Path
 
-from rokstad.cluster.configuration import Configuration
+from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError
 from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import LinkConfig

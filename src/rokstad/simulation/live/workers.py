@@ -15,15 +15,15 @@ from typing import cast
 
 import pyarrow.parquet as pq
 
-from rokstad.cluster.configuration import Configuration
-from rokstad.cluster.placement import group_links
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.placement import group_links
 from rokstad.errors import RokstadError
 from rokstad.formats.scenario import Scenario, load_scenario
+from rokstad.net.transport import PeerKind
 from rokstad.processes import request_parent_death_signal, run_until_signal
 from rokstad.protocol.link import LinkConfig
 from rokstad.server.admin.session import ClusterSession
 from rokstad.server.logs import configure_logging
-from rokstad.server.transport import PeerKind
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.conflicts import validate_stored_readings
 from rokstad.simulation.live.driver import FieldDriver

@@ -1,1 +1,0 @@
-"""Membership, placement, ownership, replication and repair."""

@@ -1,0 +1,1 @@
+"""The replicated configuration: nodes, sensors, tokens, placement and their changes."""

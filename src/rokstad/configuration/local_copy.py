@@ -1,0 +1,82 @@
+"""A node's copy of the configuration and its Paxos acceptor state.
+
+Every field only grows, so one idempotent request, `CopyUpdate`, serves as prepare, accept, commit
+and repair. The sender decides from the `CopyReport` whether the node counts as a vote.
+"""
+
+from dataclasses import dataclass, field
+
+import msgspec
+
+from rokstad.configuration.model import Configuration, Freshness
+
+# A number and a random nonce.
+Ballot = tuple[int, int]
+NO_BALLOT: Ballot = (0, 0)
+
+
+class AcceptorState(msgspec.Struct, frozen=True):
+    """The highest ballot that a node has seen, and its newest proposal, on which it never acts."""
+
+    promised: Ballot = NO_BALLOT
+    proposal_ballot: Ballot = NO_BALLOT
+    proposal: Configuration | None = None
+
+    @property
+    def proposal_rank(self) -> tuple[int, Ballot]:
+        """A key that orders proposals by generation and then by ballot."""
+        return self.proposal.generation if self.proposal else 0, self.proposal_ballot
+
+
+class CopyUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
+    """State to merge and sync. `configuration` must have been chosen by a quorum."""
+
+    acceptor: AcceptorState | None = None
+    configuration: Configuration | None = None
+    returns_content: bool = False
+
+
+class CopyReport(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A copy after an update. `is_synced` tells whether all of it is on disk."""
+
+    version: tuple[int, int]
+    promised: Ballot
+    proposal_rank: tuple[int, Ballot]
+    freshness: Freshness
+    is_synced: bool
+    content: CopyUpdate | None = None
+
+
+@dataclass
+class ConfigurationCopy:
+    """The state of node `name`. Its driver syncs `configuration` and `acceptor` to disk."""
+
+    name: str
+    configuration: Configuration
+    acceptor: AcceptorState = field(default_factory=AcceptorState)
+    freshness: Freshness = Freshness.UNCHECKED
+    # Whether the process started from the administrator's copy, because its own was lost or older.
+    is_provisioned: bool = False
+
+    def get_pending_proposal(self) -> Configuration | None:
+        """Return the proposal for a later generation, which a quorum may have chosen."""
+        is_pending = self.acceptor.proposal_rank[0] > self.configuration.generation
+        return self.acceptor.proposal if is_pending else None
+
+    def merge_update(self, update: CopyUpdate) -> None:
+        if update.configuration and update.configuration.version > self.configuration.version:
+            self.configuration = update.configuration
+        if update.acceptor:
+            newest = max(self.acceptor, update.acceptor, key=lambda state: state.proposal_rank)
+            promised = max(self.acceptor.promised, update.acceptor.promised)
+            self.acceptor = msgspec.structs.replace(newest, promised=promised)
+
+    def create_report(self, update: CopyUpdate, *, is_synced: bool) -> CopyReport:
+        return CopyReport(
+            self.configuration.version,
+            self.acceptor.promised,
+            self.acceptor.proposal_rank,
+            self.freshness,
+            is_synced,
+            CopyUpdate(self.acceptor, self.configuration) if update.returns_content else None,
+        )

@@ -1,0 +1,180 @@
+"""Pure edits of a configuration's nodes."""
+
+from collections.abc import Collection, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from rokstad.configuration.model import (
+    PORTS_PER_NODE,
+    Configuration,
+    NodeInfo,
+    NodeState,
+    format_node_name,
+)
+from rokstad.configuration.placement import (
+    LinkGroup,
+    choose_etcd_nodes,
+    distribute_links,
+    get_default_replica_count,
+    group_links,
+    transfer_links,
+)
+from rokstad.configuration.replica_moves import advance_placements
+from rokstad.errors import InvalidInputError
+
+MAX_NODES = 100
+MAX_REPLICAS = 7
+_DRAINED_STATES = ("draining", "removing")
+
+
+def add_nodes(configuration: Configuration, added: Sequence[NodeInfo]) -> Configuration:
+    """Return the configuration with `added`, whose ports must be free on their hosts."""
+    nodes = dict(configuration.nodes)
+    if len(nodes) + len(added) > MAX_NODES:
+        raise InvalidInputError(
+            f"a cluster has at most {MAX_NODES} nodes, got {len(nodes) + len(added)}"
+        )
+    for index, node in enumerate(added, configuration.next_node_index):
+        if node.name != format_node_name(index):
+            raise InvalidInputError(
+                f"the next node must be named {format_node_name(index)}, got {node.name!r}"
+            )
+        if not 1 <= node.api_port <= 65536 - PORTS_PER_NODE:
+            raise InvalidInputError(
+                f"the first port of {node.name} must be in [1, {65536 - PORTS_PER_NODE}], "
+                f"got {node.api_port}"
+            )
+        for other in nodes.values():
+            if other.host == node.host and abs(other.api_port - node.api_port) < PORTS_PER_NODE:
+                raise InvalidInputError(
+                    f"the ports from {node.api_port} on {node.host} overlap those of {other.name}"
+                )
+        nodes[node.name] = node
+    return replace(
+        configuration, nodes=nodes, next_node_index=configuration.next_node_index + len(added)
+    )
+
+
+def get_node(configuration: Configuration, name: str) -> NodeInfo:
+    if name not in configuration.nodes:
+        raise InvalidInputError(f"node must be one of {sorted(configuration.nodes)}, got {name!r}")
+    return configuration.nodes[name]
+
+
+def drain_node(
+    configuration: Configuration, name: str, *, is_removal: bool = False
+) -> Configuration:
+    """Mark a node so that its replicas and its etcd member move to other nodes."""
+    if get_node(configuration, name).state in ("joining", "removing"):
+        return configuration
+    drained = _set_state(configuration, name, "removing" if is_removal else "draining")
+    remaining_count = sum(node.state not in _DRAINED_STATES for node in drained.nodes.values())
+    if remaining_count < configuration.replica_count:
+        raise InvalidInputError(
+            f"without {name}, {remaining_count} nodes would remain for "
+            f"{configuration.replica_count} replicas; first add a node or lower --replicas"
+        )
+    return drained
+
+
+def cancel_drain(configuration: Configuration, name: str) -> Configuration:
+    if get_node(configuration, name).state not in _DRAINED_STATES:
+        return configuration
+    return _set_state(configuration, name, "active")
+
+
+def count_assignments(configuration: Configuration, name: str) -> int:
+    """Return how many links and etcd members must still move before a node can be removed."""
+    link_count = sum(
+        name in replicas.nodes or name in configuration.placement_targets.get(link, ())
+        for link, replicas in configuration.placements.items()
+    )
+    count = link_count + get_node(configuration, name).has_etcd
+    return max(count, int(name in configuration.placement_nodes))
+
+
+def remove_node(configuration: Configuration, name: str) -> Configuration:
+    if count_assignments(configuration, name):
+        raise InvalidInputError(f"{name} still has replicas or an etcd member; drain it first")
+    nodes = {other: node for other, node in configuration.nodes.items() if other != name}
+    return replace(configuration, nodes=nodes)
+
+
+def set_replica_count(configuration: Configuration, replica_count: int) -> Configuration:
+    usable_count = len(configuration.placement_nodes)
+    validate_replica_count(replica_count, len(configuration.nodes))
+    if replica_count > usable_count:
+        unusable = sorted(configuration.nodes.keys() - set(configuration.placement_nodes))
+        raise InvalidInputError(
+            f"--replicas must be in [1, {usable_count}] while {', '.join(unusable)} are dead, "
+            f"joining or draining, got {replica_count}"
+        )
+    resized = replace(configuration, replica_count=replica_count)
+    return distribute_links(resized, group_links(resized.links), resized.placement_nodes)
+
+
+def validate_replica_count(replica_count: int, node_count: int) -> None:
+    if not 1 <= replica_count <= min(node_count, MAX_REPLICAS):
+        raise InvalidInputError(
+            f"--replicas must be in [1, {min(node_count, MAX_REPLICAS)}] with {node_count} nodes, "
+            f"got {replica_count}"
+        )
+
+
+def reconcile_nodes(
+    configuration: Configuration,
+    groups: Sequence[LinkGroup],
+    live_nodes: frozenset[str],
+    expired_nodes: Collection[str],
+    owners: Mapping[str, str],
+    *,
+    has_recent_join: bool = False,
+) -> Configuration:
+    """Return the coordinator's next step. `expired_nodes` have been dead long enough to rebuild.
+
+    Each number of nodes has other copysets. After a recent join, the links therefore wait for the
+    nodes that are still joining.
+    """
+    # One node at a time, so that the majorities of consecutive generations intersect.
+    for name, node in configuration.nodes.items():
+        if node.state == "joining" and name in live_nodes:
+            return _activate_node(configuration, node)
+    usable = live_nodes | set(configuration.placement_nodes).difference(expired_nodes)
+    eligible = {
+        name: node
+        for name, node in configuration.nodes.items()
+        if node.state == "active" and name in usable
+    }
+    if len(eligible) >= configuration.replica_count:
+        placed = set(configuration.placement_nodes)
+        is_growing = has_recent_join and configuration.voters != configuration.nodes.keys()
+        if eligible.keys() != placed and not (is_growing and eligible.keys() > placed):
+            configuration = distribute_links(configuration, groups, eligible)
+        configuration = _move_etcd_member(configuration, eligible, live_nodes)
+    return advance_placements(configuration, live_nodes, owners)
+
+
+def _activate_node(configuration: Configuration, node: NodeInfo) -> Configuration:
+    if node.predecessor in configuration.placement_nodes:
+        configuration = transfer_links(configuration, node.predecessor, node.name)
+        configuration = _set_state(configuration, node.predecessor, "removing")
+    return _set_state(configuration, node.name, "active")
+
+
+def _move_etcd_member(
+    configuration: Configuration, eligible: dict[str, NodeInfo], live_nodes: frozenset[str]
+) -> Configuration:
+    """Add or else remove one etcd member, if the current ones are not the best choice."""
+    candidates = [node for name, node in eligible.items() if node.has_etcd or name in live_nodes]
+    chosen = choose_etcd_nodes(candidates, get_default_replica_count(len(eligible)))
+    current = {node.name for node in configuration.etcd_nodes}
+    if not chosen or chosen == current:
+        return configuration
+    name = min(chosen - current or current - chosen)
+    node = replace(configuration.nodes[name], has_etcd=name in chosen)
+    return replace(configuration, nodes=configuration.nodes | {name: node})
+
+
+def _set_state(configuration: Configuration, name: str, state: NodeState) -> Configuration:
+    node = replace(configuration.nodes[name], state=state)
+    return replace(configuration, nodes=configuration.nodes | {name: node})

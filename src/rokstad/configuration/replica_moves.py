@@ -1,0 +1,67 @@
+"""Moves replica sets toward their targets, one member at a time."""
+
+from collections import Counter
+from collections.abc import Mapping
+from zlib import crc32
+
+from msgspec.structs import replace
+
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.placement import has_reached_target
+from rokstad.configuration.replica_set import ChangeReady, ReplicaSet
+
+# A link has no owner from the start of a change until its replicas have exchanged summaries.
+# On a busy node, all the changes that begin together wait for one another.
+MAX_CHANGES_PER_NODE = 6
+
+
+def advance_placements(
+    configuration: Configuration, live_nodes: frozenset[str], owners: Mapping[str, str]
+) -> Configuration:
+    """Begin the next change of links that are not at their targets; abort those of dead nodes."""
+    placements, change_counts = dict(configuration.placements), Counter[str]()
+    for link, replicas in placements.items():
+        if replicas.is_changing and _can_complete_change(replicas, live_nodes):
+            change_counts.update(live_nodes.intersection(replicas.nodes))
+        elif replicas.is_changing:
+            placements[link] = replicas.abort_change()
+    targets = {
+        link: target
+        for link, target in configuration.placement_targets.items()
+        if not has_reached_target(placements[link], target)
+    }
+    for link, target in targets.items():
+        replicas = placements[link]
+        if replicas.is_changing:
+            continue
+        missing = [node for node in target if node not in replicas.members]
+        surplus = [node for node in replicas.members if node not in target]
+        # The last newcomer cannot become the next owner, so the order differs between links.
+        joining = min(
+            missing,
+            key=lambda n: (n not in live_nodes, crc32(f"{n}/{link}".encode())),
+            default=None,
+        )
+        # The owner leaves last, so that the link changes owner only once.
+        leaving = min(surplus, key=lambda n: (n in live_nodes, n == owners.get(link)), default=None)
+        changed = replicas.begin_change(joining=joining, leaving=leaving)
+        is_busy = any(change_counts[node] >= MAX_CHANGES_PER_NODE for node in changed.nodes)
+        if _can_complete_change(changed, live_nodes) and not is_busy:
+            placements[link] = changed
+            change_counts.update(live_nodes.intersection(changed.nodes))
+    return replace(configuration, placements=placements, placement_targets=targets)
+
+
+def complete_changes(changes: set[ChangeReady], configuration: Configuration) -> Configuration:
+    """Complete those of `changes` whose replica set is still the configured one."""
+    completed = {
+        change.link: change.replica_set.complete_change()
+        for change in changes
+        if configuration.placements.get(change.link) == change.replica_set
+    }
+    return replace(configuration, placements=configuration.placements | completed)
+
+
+def _can_complete_change(replicas: ReplicaSet, live_nodes: frozenset[str]) -> bool:
+    is_newcomer_dead = replicas.joining is not None and replicas.joining not in live_nodes
+    return replicas.is_quorum(live_nodes) and not is_newcomer_dead

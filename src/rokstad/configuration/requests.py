@@ -1,0 +1,54 @@
+"""Gives each command one outcome, however often and to whichever nodes it is sent."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec.structs import replace
+
+from rokstad.configuration.model import Configuration, RequestOutcome
+from rokstad.configuration.node_commands import NodeCommand
+from rokstad.configuration.sensor_commands import SensorCommand
+from rokstad.configuration.token_commands import TokenCommand
+from rokstad.errors import UnavailableError
+
+AnyCommand = NodeCommand | SensorCommand | TokenCommand
+
+# A sender repeats a request for seconds, in which far fewer commands are committed.
+MAX_OUTCOME_COUNT = 64
+# Keeps the recorded refusals small, since every change sends them to every node.
+_MAX_REFUSAL_LENGTH = 500
+
+
+class CommandRequest(msgspec.Struct, frozen=True):
+    """`observed_generation` is one that the sender saw before its first attempt."""
+
+    request_id: Annotated[bytes, msgspec.Meta(max_length=16)]
+    observed_generation: int
+    command: AnyCommand
+    # Whether to give up any newer configuration that unreachable nodes hold.
+    is_forced: bool = False
+    # Whether an earlier attempt may still be queued, so that a refusal must be recorded too.
+    is_retry: bool = False
+
+    def find_outcome(self, configuration: Configuration) -> RequestOutcome | None:
+        """Return the recorded outcome, or None if the request certainly has none."""
+        outcomes = configuration.request_outcomes
+        for outcome in outcomes:
+            if outcome.request_id == self.request_id:
+                return outcome
+        if len(outcomes) >= MAX_OUTCOME_COUNT and outcomes[0].generation > self.observed_generation:
+            raise UnavailableError(
+                f"{MAX_OUTCOME_COUNT} later commands were committed, so the outcome of this one is "
+                "unknown; check with `rokstad cluster show`"
+            )
+        return None
+
+    def record_outcome(
+        self, configuration: Configuration, refusal: str | None = None
+    ) -> Configuration:
+        """Add the outcome to a configuration that is about to become the next generation."""
+        outcome = RequestOutcome(
+            self.request_id, configuration.generation + 1, refusal and refusal[:_MAX_REFUSAL_LENGTH]
+        )
+        outcomes = (*configuration.request_outcomes, outcome)[-MAX_OUTCOME_COUNT:]
+        return replace(configuration, request_outcomes=outcomes)

@@ -1,0 +1,214 @@
+"""Pure edits of the installations in a configuration. `second` is Unix seconds of link time."""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.placement import place_new_links
+from rokstad.configuration.register import Author, SensorFields, compare_fields, log_change
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import (
+    MAX_LINK_ADDRESSES,
+    ChangeAction,
+    SensorInfo,
+    assign_addresses,
+    group_by_link,
+)
+from rokstad.storage.coverage import MAX_SECOND
+
+
+def add_sensors(
+    configuration: Configuration, sensors: Sequence[SensorInfo], author: Author | None = None
+) -> Configuration:
+    """Install sensors at new addresses. A retired id continues its series where it ended."""
+    installations = index_installations(configuration, {sensor.sensor_id for sensor in sensors})
+    added = []
+    for sensor in sensors:
+        valid_from = None
+        if chain := installations[sensor.sensor_id]:
+            valid_from = chain[-1].valid_until
+            if valid_from is None:
+                raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
+        sensor = _begin_installation(sensor, valid_from, is_provisional=valid_from is not None)
+        added.append(log_change(sensor, "added", author))
+    return _append_installations(configuration, added)
+
+
+def retire_sensors(
+    configuration: Configuration,
+    sensor_ids: Collection[str],
+    second: int,
+    author: Author | None = None,
+) -> Configuration:
+    """Collect no reading of the sensors from `second` on. Their stored readings stay."""
+    retired = []
+    for sensor in find_installed(configuration, sensor_ids):
+        if sensor.valid_from is not None and second < sensor.valid_from:
+            raise InvalidInputError(
+                f"--at must not precede the installation of {sensor.sensor_id!r} at Unix "
+                f"second {sensor.valid_from}, got {second}"
+            )
+        retired.append(log_change(replace(sensor, valid_until=second), "retired", author))
+    return _update_installations(configuration, retired)
+
+
+def reinstall_sensors(
+    configuration: Configuration,
+    sensor_ids: Collection[str],
+    second: int,
+    fields: SensorFields | None = None,
+    *,
+    action: ChangeAction = "replaced",
+    author: Author | None = None,
+    is_provisional: bool = False,
+) -> Configuration:
+    """Continue the sensors' series from `second` with new addresses and keys, and with `fields`."""
+    added = []
+    for old in find_installed(configuration, sensor_ids):
+        new = fields.apply_to(old) if fields else old
+        _validate_link(configuration, new.link)
+        new = _begin_installation(new, second, is_provisional=is_provisional)
+        added.append(log_change(new, action, author, compare_fields(old, new)))
+    return _append_installations(retire_sensors(configuration, sensor_ids, second), added)
+
+
+def redate_installation(
+    configuration: Configuration, link: str, address: int, second: int, author: Author
+) -> Configuration:
+    """Fix a provisional start, at `second` if that is earlier. The predecessors end by then."""
+    sensor = configuration.links[link][address]
+    if not sensor.is_start_provisional or sensor.valid_from is None:
+        return configuration
+    updated = [replace(sensor, is_start_provisional=False)]
+    if second < sensor.valid_from:
+        updated[0] = log_change(replace(updated[0], valid_from=second), "redated", author)
+        chain = index_installations(configuration, [sensor.sensor_id])[sensor.sensor_id]
+        for earlier in chain[: chain.index(sensor)]:
+            valid_from, valid_until = (
+                None if bound is None else min(bound, second)
+                for bound in (earlier.valid_from, earlier.valid_until)
+            )
+            updated.append(replace(earlier, valid_from=valid_from, valid_until=valid_until))
+    return _update_installations(configuration, updated)
+
+
+def abandon_backlogs(
+    configuration: Configuration, installations: Iterable[SensorInfo], author: Author | None
+) -> Configuration:
+    """Make the seconds lost that the ended `installations` have not delivered."""
+    current = (configuration.links[sensor.link][sensor.address] for sensor in installations)
+    return _update_installations(
+        configuration,
+        [
+            log_change(replace(sensor, is_abandoned=True), "abandoned", author)
+            for sensor in current
+            if not sensor.is_abandoned
+        ],
+    )
+
+
+def edit_sensors(
+    configuration: Configuration, sensor_ids: Collection[str], fields: SensorFields, author: Author
+) -> Configuration:
+    """Correct each sensor's newest installation, and the unit and description of all of them."""
+    shared_fields = SensorFields(unit=fields.unit, description=fields.description)
+    updated = []
+    for sensor_id, chain in index_installations(configuration, sensor_ids).items():
+        if not chain:
+            raise InvalidInputError(f"sensor {sensor_id!r} is not in the inventory")
+        for old in chain:
+            new = (fields if old is chain[-1] else shared_fields).apply_to(old)
+            if changes := compare_fields(old, new):
+                updated.append(log_change(new, "edited", author, changes))
+    return _update_installations(configuration, updated)
+
+
+def rotate_link_key(
+    configuration: Configuration, link: str, radio_key_index: int = 0
+) -> Configuration:
+    """Replace the beacon key and all sensor keys of a link."""
+    _validate_link(configuration, link)
+    versions = configuration.link_key_versions
+    return replace(
+        configuration,
+        link_key_versions=versions | {link: versions.get(link, 0) + 1},
+        radio_key_indices=configuration.radio_key_indices | {link: radio_key_index},
+    )
+
+
+def find_installed(configuration: Configuration, sensor_ids: Collection[str]) -> list[SensorInfo]:
+    """Return the installation that has no end, for each of `sensor_ids`."""
+    installations = index_installations(configuration, sensor_ids)
+    for sensor_id, chain in installations.items():
+        if not chain or chain[-1].valid_until is not None:
+            raise InvalidInputError(f"sensor_id {sensor_id!r} is unknown or already retired")
+    return [chain[-1] for chain in installations.values()]
+
+
+def index_installations(
+    configuration: Configuration, sensor_ids: Iterable[str]
+) -> dict[str, list[SensorInfo]]:
+    """Return the installations of each of `sensor_ids` in time order, or none for an unknown id."""
+    installations: dict[str, list[SensorInfo]] = {sensor_id: [] for sensor_id in sensor_ids}
+    for link in sorted(configuration.links):
+        for sensor in configuration.links[link]:
+            if sensor.sensor_id in installations:
+                installations[sensor.sensor_id].append(sensor)
+    for chain in installations.values():
+        chain.sort(key=_get_time_order)
+    return installations
+
+
+def _get_time_order(sensor: SensorInfo) -> tuple[int, int]:
+    return (
+        -MAX_SECOND if sensor.valid_from is None else sensor.valid_from,
+        MAX_SECOND if sensor.valid_until is None else sensor.valid_until,
+    )
+
+
+def _validate_link(configuration: Configuration, link: str) -> None:
+    if link not in configuration.links:
+        raise InvalidInputError(f"link {link!r} is not in the inventory")
+
+
+def _begin_installation(
+    sensor: SensorInfo, valid_from: int | None, *, is_provisional: bool
+) -> SensorInfo:
+    return replace(
+        sensor,
+        valid_from=valid_from,
+        valid_until=None,
+        is_abandoned=False,
+        is_start_provisional=is_provisional,
+        changes=(),
+    )
+
+
+def _append_installations(
+    configuration: Configuration, sensors: Sequence[SensorInfo]
+) -> Configuration:
+    links = dict(configuration.links)
+    last_sensors = [members[-1] for members in links.values()]
+    for link, members in group_by_link(assign_addresses(sensors, last_sensors)).items():
+        links[link] = (*links.get(link, ()), *members)
+        if len(links[link]) > MAX_LINK_ADDRESSES:
+            raise InvalidInputError(
+                f"link {link!r} has at most {MAX_LINK_ADDRESSES} addresses, including those of "
+                f"retired sensors, got {len(links[link])}"
+            )
+    return place_new_links(replace(configuration, links=links))
+
+
+def _update_installations(
+    configuration: Configuration, sensors: Sequence[SensorInfo]
+) -> Configuration:
+    if not sensors:
+        return configuration
+    links = dict(configuration.links)
+    for link, updated in group_by_link(sensors).items():
+        members = list(links[link])
+        for sensor in updated:
+            members[sensor.address] = sensor
+        links[link] = tuple(members)
+    return replace(configuration, links=links)

@@ -1,0 +1,57 @@
+"""The commands that change the inventory. `second` is Unix seconds of link time."""
+
+from rokstad.configuration import sensor_changes
+from rokstad.configuration.command import Command
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.register import Author, SensorFields
+from rokstad.protocol.inventory import ChangeAction, SensorInfo
+
+
+class AddSensors(Command, frozen=True):
+    sensors: tuple[SensorInfo, ...]
+    author: Author | None = None
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        return sensor_changes.add_sensors(configuration, self.sensors, self.author)
+
+
+class EndInstallations(Command, frozen=True):
+    """Retires sensors, or for another `action` continues them in installations with `fields`."""
+
+    action: ChangeAction
+    sensor_ids: tuple[str, ...]
+    second: int
+    author: Author
+    fields: SensorFields | None = None
+    is_provisional: bool = False
+    abandons_backlog: bool = False
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        ended = sensor_changes.find_installed(configuration, self.sensor_ids)
+        if self.action == "retired":
+            configuration = sensor_changes.retire_sensors(
+                configuration, self.sensor_ids, self.second, self.author
+            )
+        else:
+            configuration = sensor_changes.reinstall_sensors(
+                configuration,
+                self.sensor_ids,
+                self.second,
+                self.fields,
+                action=self.action,
+                author=self.author,
+                is_provisional=self.is_provisional,
+            )
+        abandoned = ended if self.abandons_backlog else []
+        return sensor_changes.abandon_backlogs(configuration, abandoned, self.author)
+
+
+class RotateLinkKey(Command, frozen=True):
+    link: str
+    radio_key_index: int = 0
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        return sensor_changes.rotate_link_key(configuration, self.link, self.radio_key_index)
+
+
+SensorCommand = AddSensors | EndInstallations | RotateLinkKey

@@ -1,0 +1,69 @@
+"""The commands that create and revoke API tokens. Each is logged with its user and time."""
+
+from msgspec.structs import replace
+
+from rokstad.configuration.command import Command
+from rokstad.configuration.model import Configuration, Role, Token, TokenEvent
+from rokstad.configuration.revocations import begin_revocation
+from rokstad.errors import InvalidInputError
+
+# Expired tokens count until they are revoked.
+MAX_TOKEN_COUNT = 1000
+# The log is part of the configuration, which every change sends to every node.
+MAX_TOKEN_EVENT_COUNT = 5000
+
+
+class CreateToken(Command, frozen=True):
+    """Adds a token, which replaces an expired one of the same name."""
+
+    secret_hash: str
+    token: Token
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        token = self.token
+        for other in configuration.tokens.values():
+            if other.name == token.name and not other.is_expired(token.created_at):
+                raise InvalidInputError(
+                    f"a token with the name {token.name!r} exists; revoke it first"
+                )
+        tokens = _remove_token(configuration, token.name) | {self.secret_hash: token}
+        if len(tokens) > MAX_TOKEN_COUNT:
+            raise InvalidInputError(
+                f"at most {MAX_TOKEN_COUNT} tokens are allowed, including expired ones"
+            )
+        event = TokenEvent("created", token, token.created_by, token.created_at)
+        return _record_event(replace(configuration, tokens=tokens), event)
+
+
+class RevokeToken(Command, frozen=True):
+    """`user` is the name of the caller's token, and `wall_time` is in Unix seconds."""
+
+    name: str
+    user: str = ""
+    wall_time: int = 0
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        name = self.name
+        token = next((each for each in configuration.tokens.values() if each.name == name), None)
+        if token is None:
+            raise InvalidInputError(f"no token has the name {name[:80]!r}")
+        tokens = _remove_token(configuration, name)
+        if not any(each.role is Role.ADMIN and each.expires_at is None for each in tokens.values()):
+            raise InvalidInputError(
+                f"{name!r} is the last admin token that does not expire; create another one first"
+            )
+        event = TokenEvent("revoked", token, self.user, self.wall_time)
+        revoked = _record_event(replace(configuration, tokens=tokens), event)
+        return begin_revocation(revoked, "token", name)
+
+
+TokenCommand = CreateToken | RevokeToken
+
+
+def _remove_token(configuration: Configuration, name: str) -> dict[str, Token]:
+    return {key: token for key, token in configuration.tokens.items() if token.name != name}
+
+
+def _record_event(configuration: Configuration, event: TokenEvent) -> Configuration:
+    events = (*configuration.token_events, event)[-MAX_TOKEN_EVENT_COUNT:]
+    return replace(configuration, token_events=events)

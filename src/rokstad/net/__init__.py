@@ -1,0 +1,1 @@
+"""Mutual TLS, framed connections and typed requests."""

@@ -1,0 +1,314 @@
+"""Messages and requests on named channels, over mutual TLS.
+
+A peer is named by its certificate. A node has its own name. Gateways and administrators do not
+listen, and each of their connections is a peer named "gateway/N" or "admin/N".
+
+Messages and requests to a node use separate connections, so a large response never delays a
+message. Messages may be lost, and are in order unless a connection was replaced between them.
+"""
+
+import asyncio
+import contextlib
+import enum
+import itertools
+import ssl
+import time
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Mapping
+
+import structlog
+
+from rokstad.configuration.model import NodeInfo
+from rokstad.errors import DECODE_ERRORS, InvalidInputError, RokstadError, UnavailableError
+from rokstad.net.connection import MAX_PAYLOAD_BYTES, Connection, Frame, FrameKind
+from rokstad.net.credentials import Credentials
+
+MessageHandler = Callable[[str, bytes], None]
+RequestHandler = Callable[[str, bytes], Awaitable[bytes]]
+
+# A node is authenticated as "<node name>.<this domain>", whatever its address.
+NODE_DOMAIN = "node.rokstad.internal"
+# The version of the wire format, negotiated by ALPN.
+_PROTOCOL = "rokstad/2"
+_CONNECT_TIMEOUT_SECONDS = 3.0
+_RECONNECT_DELAY_SECONDS = 0.2
+
+_logger = structlog.get_logger()
+
+
+class NodeRemovedError(RokstadError):
+    """The configuration no longer lists a node."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(f"{name} was removed from the cluster")
+
+
+class PeerKind(enum.StrEnum):
+    NODE = "node"
+    GATEWAY = "gateway"
+    ADMIN = "admin"
+
+
+def format_node_host(name: str) -> str:
+    """Return the host name by which a certificate identifies a node."""
+    return f"{name}.{NODE_DOMAIN}"
+
+
+def get_peer_kind(peer: str) -> PeerKind:
+    prefix, separator, _ = peer.partition("/")
+    return PeerKind(prefix) if separator else PeerKind.NODE
+
+
+class Transport:
+    """One process's connections. Not thread-safe. Handlers receive `(peer, payload)`."""
+
+    def __init__(self, name: str, credentials: Credentials, nodes: Mapping[str, NodeInfo]) -> None:
+        self.name = name
+        # The monotonic start time of the latest connection attempt that each node's host refused.
+        self.refusal_times: dict[str, float] = {}
+        # The names whose certificates are refused, also on open connections.
+        self.removed_nodes: Collection[str] = ()
+        # Whether another node has refused this one as removed.
+        self.is_removed = False
+        self._credentials = credentials
+        self._nodes = nodes
+        self._client_context = credentials.create_context(is_server=False, protocol=_PROTOCOL)
+        self._message_handlers: dict[str, MessageHandler] = {}
+        self._request_handlers: dict[str, RequestHandler] = {}
+        self._senders: dict[tuple[FrameKind, str], Collection[PeerKind]] = {}
+        self._disconnect_listeners: list[Callable[[str], None]] = []
+        self._routes: dict[tuple[str, FrameKind], Connection] = {}
+        self._connections: set[Connection] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._identifiers = itertools.count(1)
+        self._server: asyncio.Server | None = None
+
+    def register_message_handler(
+        self,
+        channel: str,
+        handler: MessageHandler,
+        *,
+        senders: Collection[PeerKind] = (PeerKind.NODE,),
+    ) -> None:
+        """If `handler` raises one of `DECODE_ERRORS`, it is logged and the message is dropped."""
+        self._message_handlers[channel] = handler
+        self._senders[FrameKind.MESSAGE, channel] = senders
+
+    def register_request_handler(
+        self,
+        channel: str,
+        handler: RequestHandler,
+        *,
+        senders: Collection[PeerKind] = (PeerKind.NODE,),
+    ) -> None:
+        """Each request runs in its own task."""
+        self._request_handlers[channel] = handler
+        self._senders[FrameKind.REQUEST, channel] = senders
+
+    def add_disconnect_listener(self, listener: Callable[[str], None]) -> None:
+        """Call `listener(peer)` when the connection for messages to `peer` closes or fails."""
+        self._disconnect_listeners.append(listener)
+
+    def set_nodes(self, nodes: Mapping[str, NodeInfo]) -> None:
+        """Replace the addresses used by new connections."""
+        self._nodes = nodes
+
+    async def listen(self, host: str, port: int) -> None:
+        self._server = await asyncio.get_running_loop().create_server(
+            lambda: self._create_connection(""),
+            host,
+            port,
+            ssl=self._credentials.create_context(is_server=True, protocol=_PROTOCOL),
+            ssl_handshake_timeout=10,
+            backlog=1024,
+        )
+
+    def close(self) -> None:
+        self._nodes = {}
+        self._disconnect_listeners.clear()
+        if self._server:
+            self._server.close()
+        for task in self._tasks:
+            task.cancel()
+        self.close_connections()
+
+    def close_connections(self) -> None:
+        """Make every peer connect, and so authenticate, again."""
+        for connection in [*self._connections, *self._routes.values()]:
+            connection.close()
+
+    def send_message(self, peer: str, channel: str, payload: bytes) -> bool:
+        """Send without blocking, also to this node. Return False if it was dropped at once."""
+        _validate_size(channel, payload)
+        if peer == self.name:
+            asyncio.get_running_loop().call_soon(self._message_handlers[channel], peer, payload)
+            return True
+        connection = self._get_connection(peer, FrameKind.MESSAGE)
+        frame = Frame(FrameKind.MESSAGE, channel, 0, payload)
+        return connection is not None and connection.send_frame(frame)
+
+    async def send_request(
+        self, peer: str, channel: str, payload: bytes, *, timeout_seconds: float = 5.0
+    ) -> bytes:
+        """Return the response of a node, which may be this one.
+
+        Raises the handler's `InvalidInputError`, and `UnavailableError` on any other failure.
+        A request that failed may still have been executed.
+        """
+        _validate_size(channel, payload)
+        request = Frame(FrameKind.REQUEST, channel, next(self._identifiers), payload)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                response = await self._exchange_frames(peer, request)
+        except TimeoutError:
+            raise UnavailableError(f"{peer} did not respond in {timeout_seconds:g} s") from None
+        if response is None:
+            raise UnavailableError(f"{peer} is unreachable")
+        if response.kind is FrameKind.RESPONSE:
+            return response.payload
+        self.is_removed |= response.kind is FrameKind.REMOVED
+        error_type = InvalidInputError if response.kind is FrameKind.INVALID else UnavailableError
+        raise error_type(response.payload.decode(errors="replace"))
+
+    async def gather_responses(
+        self,
+        peers: Iterable[str],
+        channel: str,
+        payload: bytes,
+        *,
+        timeout_seconds: float = 1.0,
+        is_sufficient: Callable[[Mapping[str, bytes]], bool] = lambda _: False,
+    ) -> dict[str, bytes]:
+        """Send a request to each peer, and return the successful responses.
+
+        Returns early once `is_sufficient(responses)`; the other requests then continue.
+        """
+        responses: dict[str, bytes] = {}
+
+        async def collect_response(peer: str) -> None:
+            with contextlib.suppress(RokstadError):
+                responses[peer] = await self.send_request(
+                    peer, channel, payload, timeout_seconds=timeout_seconds
+                )
+
+        pending = {self._start_task(collect_response(peer)) for peer in peers}
+        while pending and not is_sufficient(responses):
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        return dict(responses)
+
+    async def _exchange_frames(self, peer: str, request: Frame) -> Frame | None:
+        if peer == self.name:
+            return await self._execute_request(peer, request)
+        connection = self._get_connection(peer, FrameKind.REQUEST)
+        if connection is None or not connection.send_frame(request):
+            return None
+        connection.responses[request.request_id] = asyncio.get_running_loop().create_future()
+        try:
+            return await connection.responses[request.request_id]
+        finally:
+            del connection.responses[request.request_id]
+
+    def _create_connection(self, peer: str) -> Connection:
+        return Connection(
+            peer,
+            on_open=self._handle_open,
+            on_frame=self._handle_frame,
+            on_close=self._handle_close,
+        )
+
+    def _get_connection(self, peer: str, kind: FrameKind) -> Connection | None:
+        connection = self._routes.get((peer, kind))
+        if connection is None and peer in self._nodes:
+            connection = self._routes[peer, kind] = self._create_connection(peer)
+            self._start_task(self._connect_node(connection, self._nodes[peer]))
+        return connection
+
+    async def _connect_node(self, connection: Connection, node: NodeInfo) -> None:
+        started = time.monotonic()
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+                await asyncio.get_running_loop().create_connection(
+                    lambda: connection,
+                    node.host,
+                    node.transport_port,
+                    ssl=self._client_context,
+                    server_hostname=format_node_host(node.name),
+                )
+        except OSError as error:
+            if isinstance(error, ConnectionRefusedError):
+                self.refusal_times[node.name] = started
+            elif isinstance(error, ssl.SSLError):
+                _logger.warning("tls_handshake_failed", peer=node.name, error=str(error))
+            connection.close()
+
+    def _handle_open(self, connection: Connection, stream: asyncio.Transport) -> None:
+        if stream.get_extra_info("ssl_object").selected_alpn_protocol() != _PROTOCOL:
+            _logger.warning("unsupported_protocol", expected=_PROTOCOL)
+            connection.close()
+            return
+        self._connections.add(connection)
+        if not connection.peer:
+            subject = dict(name[0] for name in stream.get_extra_info("peercert")["subject"])
+            connection.peer = subject["commonName"]
+            if connection.peer in (PeerKind.GATEWAY, PeerKind.ADMIN):
+                connection.peer += f"/{next(self._identifiers)}"
+                self._routes[connection.peer, FrameKind.MESSAGE] = connection
+
+    def _handle_close(self, connection: Connection) -> None:
+        self._connections.discard(connection)
+        loop = asyncio.get_running_loop()
+        for kind in (FrameKind.MESSAGE, FrameKind.REQUEST):
+            if self._routes.get((connection.peer, kind)) is connection:
+                # The closed connection refuses frames until then, which paces reconnection.
+                loop.call_later(_RECONNECT_DELAY_SECONDS, self._routes.pop, (connection.peer, kind))
+                for listener in self._disconnect_listeners if kind is FrameKind.MESSAGE else ():
+                    loop.call_soon(listener, connection.peer)
+
+    def _handle_frame(self, connection: Connection, frame: Frame) -> None:
+        if frame.kind is FrameKind.MESSAGE:
+            try:
+                self._authorize_frame(connection.peer, frame)
+                self._message_handlers[frame.channel](connection.peer, frame.payload)
+            except (RokstadError, *DECODE_ERRORS) as error:
+                _logger.warning("message_refused", peer=connection.peer, error=str(error))
+        elif frame.kind is FrameKind.REQUEST:
+            self._start_task(self._answer_request(connection, frame))
+        elif (response := connection.responses.get(frame.request_id)) and not response.done():
+            response.set_result(frame)
+
+    def _authorize_frame(self, peer: str, frame: Frame) -> None:
+        if peer in self.removed_nodes:
+            raise NodeRemovedError(peer)
+        if (frame.kind, frame.channel) not in self._senders:
+            raise UnavailableError(f"channel {frame.channel!r} has no handler")
+        if get_peer_kind(peer) not in self._senders[frame.kind, frame.channel]:
+            raise InvalidInputError(f"channel {frame.channel!r} is not open to {peer}")
+
+    async def _answer_request(self, connection: Connection, request: Frame) -> None:
+        connection.send_frame(await self._execute_request(connection.peer, request))
+
+    async def _execute_request(self, peer: str, request: Frame) -> Frame:
+        try:
+            self._authorize_frame(peer, request)
+            payload = await self._request_handlers[request.channel](peer, request.payload)
+            _validate_size(request.channel, payload)
+            kind = FrameKind.RESPONSE
+        except NodeRemovedError as error:
+            kind, payload = FrameKind.REMOVED, str(error).encode()
+        except (InvalidInputError, *DECODE_ERRORS) as error:
+            kind, payload = FrameKind.INVALID, str(error).encode()
+        except (RokstadError, OSError) as error:
+            kind, payload = FrameKind.UNAVAILABLE, f"{self.name}: {error}".encode()
+        return Frame(kind, "", request.request_id, payload)
+
+    def _start_task(self, coroutine: Coroutine[object, object, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+def _validate_size(channel: str, payload: bytes) -> None:
+    if len(payload) > MAX_PAYLOAD_BYTES:
+        raise InvalidInputError(
+            f"payload on {channel!r} must be at most {MAX_PAYLOAD_BYTES} bytes, got {len(payload)}"
+        )

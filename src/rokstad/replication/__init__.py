@@ -1,0 +1,1 @@
+"""The data plane: ownership of links, quorum writes and repair."""

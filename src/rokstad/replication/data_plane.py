@@ -1,0 +1,161 @@
+"""All replication and collection logic of one node, without I/O.
+
+A driver passes in frames, the time, the configuration and completed disk operations. After any of
+these it calls `drain_output` and performs the result. docs/replication.md explains the protocol.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+from rokstad.collector.link import LinkCollector
+from rokstad.configuration.model import Configuration, Freshness
+from rokstad.protocol.link import RadioBudget
+from rokstad.replication import messages
+from rokstad.replication.collector_driver import CollectorInputs
+from rokstad.replication.disk import DiskOperation
+from rokstad.replication.events import Event, ReplicaStatus
+from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, NODE_DECODER, decode_frame
+from rokstad.replication.owner import Owner
+from rokstad.replication.runtime import LinkContext, Runtime
+from rokstad.replication.shard import Shard
+from rokstad.replication.side_information import SideInformation
+from rokstad.replication.transfers import TransferScheduler
+
+
+@dataclass(slots=True)
+class Output:
+    """(peer, frame) pairs to send, operations to execute and pass back, and events to handle."""
+
+    frames: list[tuple[str, bytes]]
+    disk_operations: list[DiskOperation]
+    events: list[Event]
+
+
+class DataPlane:
+    """The shards of a node."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        configuration: Configuration,
+        radio_key: bytes,
+        create_collector: Callable[..., LinkCollector] = LinkCollector,
+    ) -> None:
+        self._runtime = runtime
+        self._radio_key = radio_key
+        self._create_collector = create_collector
+        self._incarnation = runtime.rng.getrandbits(63)
+        self._shards: dict[str, Shard] = {}
+        self._transfers = TransferScheduler()
+        self._side_information = SideInformation(runtime, configuration)
+        self.apply_configuration(configuration, {}, Freshness.UNCHECKED)
+
+    def get_owner(self, link: str) -> Owner | None:
+        """Return the local owner of `link` if a quorum has synced its epoch."""
+        shard = self._shards.get(link)
+        return shard.get_owner() if shard else None
+
+    def get_replica_statuses(self) -> dict[str, ReplicaStatus]:
+        return {link: shard.get_status() for link, shard in self._shards.items()}
+
+    def apply_configuration(
+        self, configuration: Configuration, owners: Mapping[str, str], freshness: Freshness
+    ) -> None:
+        """Follow `configuration` and the elected owner of each link."""
+        runtime = self._runtime
+        runtime.configuration_freshness = freshness
+        self._placements = configuration.placements
+        self._side_information.apply_configuration(configuration, dict(owners))
+        # The data of a link that is not configured stays on disk: the configuration may be old.
+        for link in [link for link in self._shards if link not in self._placements]:
+            self._shards.pop(link).release_roles()
+        stored_links = set(runtime.store.get_links())
+        for link, replica_set in self._placements.items():
+            if link not in self._shards:
+                if runtime.name not in replica_set.nodes and link not in stored_links:
+                    continue
+                self._shards[link] = Shard(LinkContext(runtime, link, replica_set), self._transfers)
+            inputs = None
+            if owners.get(link) == runtime.name:
+                config = configuration.build_link_config(link, self._radio_key, RadioBudget())
+                neighbours = self._side_information.get_neighbours(link)
+                inputs = CollectorInputs(
+                    config, neighbours, self._side_information, self._create_collector
+                )
+            self._shards[link].assign_roles(replica_set, inputs)
+
+    def advance_time(self, now: float) -> None:
+        """Run the timers. `now` is the machine's monotonic time in seconds."""
+        self._runtime.clock.advance_time(now)
+        self._side_information.advance_time()
+        for link, shard in list(self._shards.items()):
+            shard.advance_time()
+            if shard.is_finished:
+                del self._shards[link]
+
+    def receive_node_frame(self, node: str, frame: bytes) -> None:
+        entries = decode_frame(frame, NODE_DECODER)
+        if entries is None:
+            self._runtime.counters["malformed_frames"] += 1
+        for entry in entries or ():
+            self._route_node_message(node, *entry)
+
+    def receive_gateway_frame(self, peer: str, frame: bytes) -> None:
+        entries = decode_frame(frame, GATEWAY_REQUEST_DECODER)
+        if entries is None:
+            self._runtime.counters["malformed_frames"] += 1
+        for link, _, request in entries or ():
+            shard = self._shards.get(link)
+            if not (shard and shard.receive_gateway_request(peer, request)):
+                self._send_owner_report(peer, link, request.session)
+
+    def finish_disk_operation(self, operation: DiskOperation) -> None:
+        if operation.errors:
+            self._runtime.counters["disk_errors"] += 1
+        self._runtime.disk.finish_operation(operation)
+
+    def report_damage(self, link: str) -> None:
+        """Account for blocks of `link` that the store has lost."""
+        if shard := self._shards.get(link):
+            shard.report_damage()
+
+    def start_disk_operations(self) -> list[DiskOperation]:
+        """Return the disk operations of the next `drain_output`, which then omits them."""
+        runtime = self._runtime
+        while runtime.loopback:
+            self._route_node_message(runtime.name, *runtime.loopback.popleft())
+        return runtime.disk.start_operations()
+
+    def drain_output(self) -> Output:
+        runtime, operations = self._runtime, self.start_disk_operations()
+        events, runtime.events = runtime.events, []
+        return Output(runtime.outbox.drain_frames(), operations, events)
+
+    def _route_node_message(
+        self, node: str, link: str, fingerprint: int, message: messages.NodeMessage
+    ) -> None:
+        # On a `Struct`, a failing `isinstance` goes through the metaclass and is much slower.
+        if type(message) is messages.SideBlocks:
+            self._side_information.receive_side_blocks(link, message.blocks)
+        elif type(message) is messages.BlockReply and message.is_history:
+            if self._side_information.receive_history(link, node, message):
+                for owner in filter(None, map(Shard.get_owner, self._shards.values())):
+                    owner.driver.process_ticks()
+        elif shard := self._shards.get(link):
+            shard.receive_node_message(node, fingerprint, message)
+
+    def _send_owner_report(self, peer: str, link: str, session: int) -> None:
+        if link not in self._placements:
+            self._runtime.counters["unknown_link_requests"] += 1
+            return
+        replica = self._shards[link].replica if link in self._shards else None
+        owner = self.get_owner(link)
+        report = messages.OwnerReport(
+            session,
+            self._placements[link],
+            promised=replica.promise.epoch if replica else None,
+            is_recovered=replica is not None and replica.is_recovered,
+            owned_epoch=owner.epoch if owner else None,
+            incarnation=self._incarnation,
+        )
+        self._runtime.outbox.add_message(peer, link, report)

@@ -1,0 +1,80 @@
+"""What the data plane tells the rest of a node."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Literal
+
+from rokstad.configuration.replica_set import ChangeReady
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.rates import Epoch
+from rokstad.protocol.records import LinkSummary, Record
+
+if TYPE_CHECKING:
+    from rokstad.collector.link import LinkCollector
+
+ResignationReason = Literal["no_quorum", "local_replica_behind", "gateway_unreachable"]
+
+
+@dataclass(eq=False, slots=True)
+class OwnedLink:
+    """A link under one epoch of this node. The data plane updates it in place."""
+
+    link: str
+    epoch: Epoch
+    # The records that are on a majority of replicas. Its blocks are also in the local store.
+    summary: LinkSummary
+    # Whether a recovered majority confirms that `summary` has all that earlier owners
+    # acknowledged. Otherwise a range that it does not cover may exist elsewhere.
+    has_read_quorum: bool = False
+    # Link time and the collector are None until the gateway's first tick.
+    second: int | None = None
+    collector: "LinkCollector | None" = None
+    # The inventory with which the link is collected. A change of it begins a new epoch.
+    sensors: Sequence[SensorInfo] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class ReplicaStatus:
+    """A local replica. `missing_readings` counts those that repair is known to have to copy."""
+
+    state: Literal["recovering", "recovered", "handing_over"]
+    epoch: Epoch
+    missing_readings: int
+
+
+@dataclass(frozen=True, slots=True)
+class OwnershipStarted:
+    """A majority has synced this node's epoch and the merged metadata of the link."""
+
+    link: str
+    owned: OwnedLink
+
+
+@dataclass(frozen=True, slots=True)
+class OwnershipEnded:
+    """The epoch has ended. Its pending writes may still become durable."""
+
+    link: str
+
+
+@dataclass(frozen=True, slots=True)
+class RecordsCommitted:
+    """`records` were merged into `OwnedLink.summary`.
+
+    An empty list means that repair changed the summary, or that `has_read_quorum` changed.
+    """
+
+    link: str
+    records: list[Record]
+
+
+@dataclass(frozen=True, slots=True)
+class ResignationRequested:
+    """Another replica would be a better owner."""
+
+    link: str
+    reason: ResignationReason
+
+
+LinkEvent = OwnershipStarted | OwnershipEnded | RecordsCommitted
+Event = LinkEvent | ResignationRequested | ChangeReady

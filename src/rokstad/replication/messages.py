@@ -1,0 +1,240 @@
+"""Messages of the data plane. Any of them may be lost, duplicated, delayed or reordered."""
+
+from typing import Annotated
+
+import msgspec
+
+from rokstad.configuration.replica_set import ReplicaSet
+from rokstad.protocol.link import (
+    Packet,
+    RadioBudget,
+)
+from rokstad.protocol.radio_limits import validate_budget
+from rokstad.protocol.rates import Epoch
+from rokstad.protocol.records import Block, LinkSummary, Revision
+from rokstad.replication.epochs import EPOCH_FIELD_LIMIT
+from rokstad.storage.batches import PackedRecord
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
+
+CHANNEL = "collection"
+MAX_REQUEST_RANGES = 4096
+# The number of ticks that a gateway sends ahead of the owner's answers.
+TICK_WINDOW = 16
+
+_Second = Annotated[int, msgspec.Meta(ge=MIN_SECOND, le=MAX_SECOND)]
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class EpochQuery(_Message, frozen=True, tag=0):
+    """A candidate asks a replica for its promise."""
+
+    request_id: int
+
+
+class EpochReport(_Message, frozen=True, tag=1):
+    """`active_owner` is the owner from which the replica has heard recently."""
+
+    request_id: int
+    promised: Epoch
+    token: int
+    active_owner: str | None
+
+
+class OwnerRequest(_Message, frozen=True):
+    """A request that a replica executes only if its promise admits `epoch`."""
+
+    epoch: Epoch
+    round_number: int
+    sequence: int
+
+
+class Claim(OwnerRequest, frozen=True, tag=2):
+    """Sync the epoch and answer with a summary. An owner repeats it to refresh the summary."""
+
+
+class Write(OwnerRequest, frozen=True, tag=3):
+    """Sync `records`. The writes of an epoch have consecutive sequence numbers from 1."""
+
+    records: list[PackedRecord]
+
+
+class Heartbeat(OwnerRequest, frozen=True, tag=4):
+    """Confirm the epoch. `committed_sequence` reveals writes that the replica has missed."""
+
+    committed_sequence: int
+
+
+class Vote(_Message, frozen=True):
+    """The answer to an `OwnerRequest`. See `cluster.quorum` for `token` and `round_number`."""
+
+    epoch: Epoch
+    round_number: int
+    sequence: int
+    token: int
+    is_recovered: bool
+
+
+class ClaimVote(Vote, frozen=True, tag=5):
+    """`summary` includes every write of a lower epoch that the replica will ever confirm."""
+
+    summary: LinkSummary
+
+
+class WriteVote(Vote, frozen=True, tag=6):
+    """The write is on the replica's disk."""
+
+
+class HeartbeatVote(Vote, frozen=True, tag=7):
+    """The replica has promised no higher epoch."""
+
+
+class Refusal(_Message, frozen=True, tag=8):
+    """The replica has refused a request because it has promised another epoch."""
+
+    promised: Epoch
+
+
+class SummaryRequest(_Message, frozen=True, tag=9):
+    """Asks for a summary, without the states whose revisions the sender already has."""
+
+    incarnation: int
+    is_recovering: bool
+    state_revisions: dict[str, Revision]
+
+
+class SummaryReply(_Message, frozen=True, tag=10):
+    """What a replica has on disk. `incarnation` is that of the request."""
+
+    incarnation: int
+    promised: Epoch
+    is_recovered: bool
+    summary: LinkSummary
+
+
+class RepairHint(_Message, frozen=True, tag=11):
+    """`sources` hold records that the receiver lacks."""
+
+    sources: list[str]
+
+
+class BlockRequest(_Message, frozen=True, tag=12):
+    """Asks for a bounded prefix of the stored parts of (address, start, end) ranges."""
+
+    request_id: int
+    ranges: Annotated[
+        list[tuple[int, _Second, _Second]], msgspec.Meta(max_length=MAX_REQUEST_RANGES)
+    ]
+    is_history: bool
+
+
+class BlockReply(_Message, frozen=True, tag=13):
+    """`request_id` and `is_history` are those of the request."""
+
+    request_id: int
+    blocks: list[Block]
+    is_history: bool
+    is_recovered: bool
+
+
+class SideBlocks(_Message, frozen=True, tag=14):
+    """Newly verified blocks, for the owners of the other links of a neighbourhood."""
+
+    blocks: list[Block]
+
+
+class GatewayStalled(_Message, frozen=True, tag=15):
+    """A replica tells the owner that the link's gateway gets no answers."""
+
+
+class _GatewayRequest(_Message, frozen=True):
+    """`session` is random for each start of a gateway, and `epoch` is the highest it knows."""
+
+    session: int
+    epoch: Epoch
+
+    def __post_init__(self) -> None:
+        # The margin ensures that an owner can always pick a higher number.
+        if not 0 <= self.epoch.number < EPOCH_FIELD_LIMIT // 2:
+            raise ValueError(f"epoch number must be in [0, 2**31), got {self.epoch.number}")
+
+
+class OwnerQuery(_GatewayRequest, frozen=True, tag=16):
+    """A gateway asks a node for the link's replica set, epoch and owner."""
+
+    is_stalled: bool
+
+
+class OwnerReport(_Message, frozen=True, tag=17):
+    """`promised` is None unless the node is a replica, and `owned_epoch` unless it is the owner.
+
+    `incarnation` is random for each start of the node.
+    """
+
+    session: int
+    replica_set: ReplicaSet
+    promised: Epoch | None
+    is_recovered: bool
+    owned_epoch: Epoch | None
+    incarnation: int
+
+
+class Tick(_Message, frozen=True):
+    """Link time has reached `second`. `arrivals` are the packets since the previous tick."""
+
+    second: _Second
+    arrivals: list[Packet]
+
+
+class TickBatch(_GatewayRequest, frozen=True, tag=18):
+    """Consecutive ticks.
+
+    `previous_second` is that of the preceding tick, or None if these are the gateway's oldest
+    unanswered ticks. `is_current` tells whether the last one is the gateway's newest.
+    """
+
+    budget: RadioBudget
+    previous_second: int | None
+    ticks: Annotated[list[Tick], msgspec.Meta(min_length=1, max_length=TICK_WINDOW)]
+    is_current: bool
+    reports_commits: bool
+
+    def __post_init__(self) -> None:
+        _GatewayRequest.__post_init__(self)
+        validate_budget(self.budget)
+
+
+class TickReply(_Message, frozen=True, tag=19):
+    """The newest tick that the owner has processed, and the newest whose records are durable."""
+
+    session: int
+    epoch: Epoch
+    answered_second: int
+    committed_second: int
+    beacons: list[Packet]
+
+
+# From a node to a node.
+NodeMessage = (
+    EpochQuery
+    | EpochReport
+    | Claim
+    | Write
+    | Heartbeat
+    | ClaimVote
+    | WriteVote
+    | HeartbeatVote
+    | Refusal
+    | SummaryRequest
+    | SummaryReply
+    | RepairHint
+    | BlockRequest
+    | BlockReply
+    | SideBlocks
+    | GatewayStalled
+)
+GatewayRequest = OwnerQuery | TickBatch
+GatewayReply = OwnerReport | TickReply
+Message = NodeMessage | GatewayRequest | GatewayReply

@@ -1,0 +1,146 @@
+"""How an owner learns what earlier owners stored.
+
+The replicas' votes for the owner's claim carry their summaries. Metadata that some of them lack
+is written back before it is used. Blocks are not copied by the owner: a range is durable once a
+quorum reports it, and the replicas that lack it are told where to get it. The cost depends on the
+number of sensors and gaps, and not on the amount of stored or missing data.
+"""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from rokstad.protocol.records import LinkSummary, Record
+from rokstad.replication import messages
+from rokstad.replication.coverage import (
+    find_missing_coverage,
+    find_missing_metadata,
+    find_quorum_coverage,
+)
+from rokstad.replication.publication import Publisher
+from rokstad.replication.quorum import QuorumWriter
+from rokstad.replication.runtime import LinkContext
+from rokstad.replication.timers import RetryTimer
+from rokstad.storage.coverage import Coverage, subtract_coverage
+from rokstad.storage.summary import (
+    list_metadata_records,
+    merge_coverage,
+    merge_records,
+    merge_summary,
+)
+
+_Reports = dict[str, messages.ClaimVote]
+
+
+class Reconciler:
+    """Merges the replicas' reports into `Publisher.durable`, throughout an epoch."""
+
+    def __init__(
+        self,
+        context: LinkContext,
+        writer: QuorumWriter,
+        publisher: Publisher,
+        on_merge: Callable[[list[Record], Coverage], None],
+    ) -> None:
+        """`on_merge` receives the metadata and the ranges that a merge found to be durable."""
+        self._context = context
+        self._writer = writer
+        self._durable = publisher.durable
+        self._on_merge = on_merge
+        self._claim_timer = RetryTimer(context.runtime.clock, 0.5, 2.0)
+        self._reports: _Reports = {}
+        self._needs_merge = self._is_merging = False
+        self._repairing: Coverage = {}
+        # Whether the metadata that earlier owners committed, such as the rate table, is durable.
+        self.has_complete_metadata = False
+
+    def get_repairing_coverage(self) -> Coverage:
+        """Return the ranges that a reachable replica holds, but no quorum yet."""
+        return find_missing_coverage(self._durable, self._repairing)
+
+    def has_merged_reports(self, nodes: Iterable[str]) -> bool:
+        """Return whether a report of each of `nodes` has been merged in the current round."""
+        is_idle = not (self._needs_merge or self._is_merging)
+        return is_idle and all(node in self._reports for node in nodes)
+
+    def request_reports(self) -> None:
+        """Discard the reports of earlier rounds, and claim the epoch from every replica."""
+        self._reports = {}
+        self._needs_merge = True
+        self._claim_timer.restart_interval()
+        for node in self._context.replica_set.nodes:
+            self._writer.send_claim(node)
+
+    def receive_report(self, node: str, report: messages.ClaimVote) -> None:
+        self._reports[node] = report
+        self._needs_merge = True
+        has_all_reports = len(self._reports) == len(self._context.replica_set.nodes)
+        if has_all_reports and not self.has_complete_metadata:
+            self._start_merge()
+
+    def advance_time(self, reachable: dict[str, bool]) -> None:
+        """`reachable` tells whether each replica that has voted recently had recovered."""
+        for node in self._reports.keys() - reachable.keys():
+            del self._reports[node]
+            self._needs_merge = True
+        if self._needs_merge:
+            self._start_merge()
+        outdated = [
+            node
+            for node, is_recovered in reachable.items()
+            if self._repairing
+            or node not in self._reports
+            or self._reports[node].is_recovered != is_recovered
+        ]
+        if outdated and self._claim_timer.poll_expiry():
+            for node in outdated:
+                self._writer.send_claim(node)
+
+    def _start_merge(self) -> None:
+        if self._is_merging or not self._context.replica_set.is_quorum(self._reports):
+            return
+        self._needs_merge, self._is_merging = False, True
+        reports = self._reports.copy()
+        union = LinkSummary()
+        for report in reports.values():
+            merge_summary(union, report.summary)
+        metadata = find_missing_metadata(self._durable, list_metadata_records(union))
+        unanimous = set(metadata)
+        for report in reports.values():
+            if unanimous:
+                unanimous.intersection_update(list_metadata_records(report.summary))
+        self._send_repair_hints(reports, union.covered)
+        self._writer.submit_write(
+            [record for record in metadata if record not in unanimous],
+            partial(self._finish_merge, reports, metadata, union.covered),
+        )
+
+    def _finish_merge(self, reports: _Reports, metadata: list[Record], stored: Coverage) -> None:
+        self._is_merging = False
+        is_quorum = self._context.replica_set.is_quorum
+        merge_records(self._durable, metadata)
+        additions = {
+            node: find_missing_coverage(self._durable, report.summary.covered)
+            for node, report in reports.items()
+        }
+        covered = find_quorum_coverage(additions, is_quorum)
+        merge_coverage(self._durable, covered)
+        self._repairing = find_missing_coverage(self._durable, stored)
+        # Every committed record is on a member of each recovered quorum.
+        recovered = [node for node, report in reports.items() if report.is_recovered]
+        self.has_complete_metadata |= is_quorum(recovered)
+        for node in recovered:
+            if not subtract_coverage(additions[node], covered):
+                self._writer.mark_reconciled(node, reports[node].token)
+        self._on_merge(metadata, covered)
+
+    def _send_repair_hints(self, reports: _Reports, stored: Coverage) -> None:
+        for node, report in reports.items():
+            missing = find_missing_coverage(report.summary, stored)
+            sources = []
+            for source, source_report in reports.items():
+                remainder = subtract_coverage(missing, source_report.summary.covered)
+                if remainder != missing:
+                    sources.append(source)
+                    missing = remainder
+            if sources:
+                self._context.send_message(node, messages.RepairHint(sources))

@@ -1,0 +1,138 @@
+"""One node's copy of a link: it votes for owners and answers its peers."""
+
+import math
+from functools import partial
+
+from rokstad.protocol.rates import NO_EPOCH
+from rokstad.protocol.records import Block
+from rokstad.replication import messages
+from rokstad.replication.disk import ReadOperation
+from rokstad.replication.epochs import admits_epoch
+from rokstad.replication.promise import Promise
+from rokstad.replication.repair import Repairer
+from rokstad.replication.runtime import LinkContext
+from rokstad.replication.transfers import TransferScheduler
+
+_OWNER_TIMEOUT_SECONDS = 2.5
+
+
+def answer_summary_request(
+    context: LinkContext, peer: str, request: messages.SummaryRequest, replica: "Replica | None"
+) -> None:
+    """Send the local summary to `peer`. `replica` is None on a node that has left the set."""
+    summary = context.get_local_summary()
+    summary.states = {
+        key: record
+        for key, record in summary.states.items()
+        if request.state_revisions.get(key) != record.revision
+    }
+    promised = replica.promise.epoch if replica else NO_EPOCH
+    is_recovered = replica is not None and replica.is_recovered
+    reply = messages.SummaryReply(request.incarnation, promised, is_recovered, summary)
+    context.send_message(peer, reply)
+
+
+def answer_block_request(
+    context: LinkContext, peer: str, request: messages.BlockRequest, *, is_recovered: bool
+) -> None:
+    """Read one batch of blocks and send it to `peer`."""
+
+    def send_blocks(blocks: list[Block]) -> None:
+        reply = messages.BlockReply(request.request_id, blocks, request.is_history, is_recovered)
+        context.send_message(peer, reply)
+
+    context.runtime.disk.submit_read(ReadOperation(context.link, request.ranges, send_blocks))
+
+
+class Replica:
+    """A member of a replica set, from the start of its process or of its membership."""
+
+    def __init__(self, context: LinkContext, transfers: TransferScheduler) -> None:
+        self._context = context
+        self._clock = context.runtime.clock
+        self.promise = Promise(context)
+        self.repairer = Repairer(context, self.promise, transfers)
+        self._peer_incarnations: dict[str, int] = {}
+        self._owner: str | None = None
+        self._owner_contact_time = -math.inf
+        self._owner_epoch = NO_EPOCH
+        self._received_sequence = 0
+        self._renew_token()
+
+    @property
+    def is_recovered(self) -> bool:
+        return self.repairer.is_recovered
+
+    def get_active_owner(self) -> str | None:
+        """Return the owner from which this replica has accepted a request recently."""
+        is_active = self._clock.now - self._owner_contact_time < _OWNER_TIMEOUT_SECONDS
+        return self._owner if is_active else None
+
+    def restart_recovery(self) -> None:
+        """Leave read quorums, because the disk has lost records that this replica confirmed."""
+        self._renew_token()
+        self.repairer.restart_recovery()
+
+    def receive_epoch_query(self, peer: str, query: messages.EpochQuery) -> None:
+        report = messages.EpochReport(
+            query.request_id, self.promise.epoch, self._token, self.get_active_owner()
+        )
+        self._context.send_message(peer, report)
+
+    def receive_summary_request(self, peer: str, request: messages.SummaryRequest) -> None:
+        if request.is_recovering and self._peer_incarnations.get(peer) != request.incarnation:
+            # The peer may have lost a write for which it voted. This summary cannot restore a
+            # write that arrives later, so that write's votes must not be counted together.
+            self._peer_incarnations[peer] = request.incarnation
+            self._renew_token()
+            if not self.is_recovered:
+                self.repairer.request_summary(peer)
+        answer_summary_request(self._context, peer, request, self)
+
+    def receive_owner_request(self, owner: str, request: messages.OwnerRequest) -> None:
+        if not admits_epoch(self.promise.epoch, request.epoch):
+            self._context.runtime.counters["refused_requests"] += 1
+            self._context.send_message(owner, messages.Refusal(self.promise.epoch))
+            return
+        if request.epoch != self._owner_epoch:
+            self.promise.merge_epoch(request.epoch)
+            self._owner, self._owner_epoch, self._received_sequence = owner, request.epoch, 0
+        self._owner_contact_time = self._clock.now
+        send_vote = partial(self._send_vote, owner, request)
+        if isinstance(request, messages.Write):
+            self._detect_missed_writes(owner, request.sequence - 1)
+            self._received_sequence = max(self._received_sequence, request.sequence)
+            self.promise.sync_records(request.records, send_vote)
+        elif isinstance(request, messages.Heartbeat) and self.promise.is_synced:
+            self._detect_missed_writes(owner, request.committed_sequence)
+            send_vote(True)
+        else:
+            self.promise.sync_records((), send_vote)
+
+    def _detect_missed_writes(self, owner: str, sent_sequence: int) -> None:
+        if sent_sequence > self._received_sequence:
+            self._received_sequence = sent_sequence
+            self.repairer.schedule_merge(owner)
+
+    def _send_vote(self, owner: str, request: messages.OwnerRequest, is_written: bool) -> None:
+        if not is_written:
+            self.repairer.schedule_merge(owner)
+            return
+        fields = (
+            request.epoch,
+            request.round_number,
+            request.sequence,
+            self._token,
+            self.repairer.is_recovered,
+        )
+        vote: messages.NodeMessage
+        if isinstance(request, messages.Write):
+            vote = messages.WriteVote(*fields)
+        elif isinstance(request, messages.Heartbeat):
+            vote = messages.HeartbeatVote(*fields)
+        else:
+            vote = messages.ClaimVote(*fields, self._context.get_local_summary())
+        self._context.send_message(owner, vote)
+
+    def _renew_token(self) -> None:
+        self._token = self._context.runtime.rng.getrandbits(63)

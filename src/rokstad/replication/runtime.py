@@ -1,0 +1,69 @@
+"""The inputs and outputs that the state machines of a node share."""
+
+import random
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from rokstad.configuration.model import Freshness
+from rokstad.configuration.replica_set import ReplicaSet
+from rokstad.protocol.records import LinkSummary
+from rokstad.replication.disk import DiskQueue
+from rokstad.replication.events import Event
+from rokstad.replication.frames import Outbox
+from rokstad.replication.messages import NodeMessage
+from rokstad.replication.timers import Clock
+from rokstad.storage.store import Store
+
+
+@dataclass(eq=False)
+class Runtime:
+    """State machines use only the in-memory methods of `store`, and `disk` for all others."""
+
+    name: str
+    store: Store
+    rng: random.Random
+    # Whether this node's view of the elections is current. It affects only liveness.
+    has_lease: Callable[[], bool]
+    get_unix_time: Callable[[], float]
+    configuration_freshness: Freshness = Freshness.UNCHECKED
+    clock: Clock = field(default_factory=Clock)
+    disk: DiskQueue = field(default_factory=DiskQueue)
+    outbox: Outbox = field(default_factory=Outbox)
+    # Messages from this node to itself, as (link, fingerprint, message).
+    loopback: deque[tuple[str, int, NodeMessage]] = field(default_factory=deque)
+    events: list[Event] = field(default_factory=list)
+    counters: Counter[str] = field(default_factory=Counter)
+
+    def send_message(
+        self, node: str, link: str, message: NodeMessage, fingerprint: int = 0
+    ) -> None:
+        if node == self.name:
+            self.loopback.append((link, fingerprint, message))
+        else:
+            self.outbox.add_message(node, link, message, fingerprint)
+
+
+@dataclass(eq=False)
+class LinkContext:
+    """A `Runtime` bound to one link."""
+
+    runtime: Runtime
+    link: str
+    replica_set: ReplicaSet
+
+    def get_local_summary(self) -> LinkSummary:
+        """Return a copy of the summary of what is synced on this node's disk."""
+        return self.runtime.store.get_summary(self.link)
+
+    def list_peers(self) -> list[str]:
+        return [node for node in self.replica_set.nodes if node != self.runtime.name]
+
+    def send_message(self, node: str, message: NodeMessage) -> None:
+        self.runtime.send_message(node, self.link, message, self.replica_set.fingerprint)
+
+    def broadcast_message(self, message: NodeMessage) -> None:
+        """Send `message` to every replica, including a local one."""
+        fingerprint = self.replica_set.fingerprint
+        for node in self.replica_set.nodes:
+            self.runtime.send_message(node, self.link, message, fingerprint)

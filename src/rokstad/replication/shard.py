@@ -1,0 +1,151 @@
+"""A node's roles for one link, and the routing of messages to them."""
+
+from rokstad.configuration.model import Freshness
+from rokstad.configuration.replica_set import ReplicaSet
+from rokstad.replication import messages
+from rokstad.replication.candidacy import Candidacy
+from rokstad.replication.collector_driver import CollectorInputs
+from rokstad.replication.events import ReplicaStatus
+from rokstad.replication.handover import Handover
+from rokstad.replication.owner import Owner
+from rokstad.replication.replica import Replica, answer_block_request, answer_summary_request
+from rokstad.replication.runtime import LinkContext
+from rokstad.replication.transfers import TransferScheduler
+
+
+class Shard:
+    """A member has a replica and, while elected, a candidacy. A former member has a handover."""
+
+    def __init__(self, context: LinkContext, transfers: TransferScheduler) -> None:
+        self._context = context
+        self._transfers = transfers
+        self.replica: Replica | None = None
+        self._candidacy: Candidacy | None = None
+        self._handover: Handover | None = None
+        self._assign_storage_role()
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether the node has left the set and deleted its copy."""
+        return self._handover is not None and self._handover.is_finished
+
+    def get_owner(self) -> Owner | None:
+        """Return the local owner if a quorum has synced its epoch."""
+        return self._candidacy.get_started_owner() if self._candidacy else None
+
+    def get_status(self) -> ReplicaStatus:
+        if self.replica is None:
+            epoch = self._context.runtime.store.get_epoch(self._context.link)
+            return ReplicaStatus("handing_over", epoch, 0)
+        return ReplicaStatus(
+            "recovered" if self.replica.is_recovered else "recovering",
+            self.replica.promise.epoch,
+            self.replica.repairer.missing_readings,
+        )
+
+    def assign_roles(self, replica_set: ReplicaSet, inputs: CollectorInputs | None) -> None:
+        """Follow the configuration. `inputs` is None unless this node is the elected owner."""
+        if self._candidacy and inputs != self._candidacy.inputs:
+            self._candidacy.end_epoch()
+            self._candidacy = None
+        previous, self._context.replica_set = self._context.replica_set, replica_set
+        if replica_set.fingerprint != previous.fingerprint:
+            if self._candidacy:
+                self._candidacy.renew_epoch()
+            if self.replica and replica_set.supersedes_set(previous):
+                # It may have recovered from the peers of a set that no longer had the link.
+                self.replica.restart_recovery()
+            self._assign_storage_role()
+        if inputs and self.replica and self._candidacy is None:
+            self._candidacy = Candidacy(self._context, inputs)
+
+    def release_roles(self) -> None:
+        """Stop all work, because the configuration no longer has the link."""
+        self.assign_roles(self._context.replica_set, None)
+        if self.replica:
+            self.replica.repairer.restart_merges()
+
+    def report_damage(self) -> None:
+        """Account for blocks that the store has lost."""
+        if self.replica:
+            self.replica.restart_recovery()
+        if owner := self.get_owner():
+            owner.publisher.refresh_summary()
+
+    def advance_time(self) -> None:
+        if self.replica:
+            self.replica.repairer.advance_time()
+        if self._candidacy:
+            self._candidacy.advance_time()
+        if self._handover:
+            self._handover.advance_time()
+
+    def receive_node_message(
+        self, node: str, fingerprint: int, message: messages.NodeMessage
+    ) -> None:
+        context = self._context
+        if type(message) is messages.BlockRequest:
+            is_recovered = self.replica is not None and self.replica.is_recovered
+            answer_block_request(context, node, message, is_recovered=is_recovered)
+        elif fingerprint != context.replica_set.fingerprint:
+            context.runtime.counters["replica_set_mismatches"] += 1
+        elif context.runtime.configuration_freshness is Freshness.UNCHECKED:
+            # Its vote could complete a quorum of a replica set that has been replaced.
+            context.runtime.counters["unchecked_configuration_drops"] += 1
+        elif self.replica:
+            self._route_member_message(self.replica, node, message)
+        elif isinstance(message, messages.SummaryRequest):
+            answer_summary_request(context, node, message, None)
+        elif isinstance(message, messages.SummaryReply) and self._handover:
+            self._handover.receive_summary(node, message)
+
+    def receive_gateway_request(self, peer: str, request: messages.GatewayRequest) -> bool:
+        """Return whether the request was a batch of ticks for the local owner."""
+        if self._candidacy:
+            self._candidacy.observe_promise(request.epoch)
+        if isinstance(request, messages.TickBatch):
+            if (owner := self.get_owner()) and owner.epoch == request.epoch:
+                owner.driver.receive_ticks(peer, request)
+                return True
+        elif request.is_stalled and self.replica and (node := self.replica.get_active_owner()):
+            self._context.send_message(node, messages.GatewayStalled())
+        return False
+
+    def _assign_storage_role(self) -> None:
+        if self.replica:
+            self.replica.repairer.restart_merges()
+        if self._context.runtime.name not in self._context.replica_set.nodes:
+            self.replica, self._handover = None, Handover(self._context)
+        elif self.replica is None:
+            self.replica, self._handover = Replica(self._context, self._transfers), None
+
+    def _route_member_message(
+        self, replica: Replica, node: str, message: messages.NodeMessage
+    ) -> None:
+        # Almost all messages are of these two kinds, and a class pattern is slow.
+        if isinstance(message, messages.OwnerRequest):
+            replica.receive_owner_request(node, message)
+            return
+        if isinstance(message, messages.Vote):
+            owner = self._candidacy.owner if self._candidacy else None
+            if owner and owner.epoch == message.epoch:
+                owner.receive_vote(node, message)
+            return
+        match message:
+            case messages.EpochQuery():
+                replica.receive_epoch_query(node, message)
+            case messages.SummaryRequest():
+                replica.receive_summary_request(node, message)
+            case messages.SummaryReply():
+                replica.repairer.receive_summary(node, message)
+            case messages.BlockReply():
+                replica.repairer.receive_blocks(message)
+            case messages.RepairHint():
+                for source in message.sources:
+                    replica.repairer.schedule_merge(source)
+            case messages.EpochReport() if self._candidacy:
+                self._candidacy.receive_epoch_report(node, message)
+            case messages.Refusal() if self._candidacy:
+                self._candidacy.observe_promise(message.promised)
+            case messages.GatewayStalled() if self._candidacy:
+                self._candidacy.receive_stall_report()

@@ -1,0 +1,210 @@
+"""Runs a node's data plane on asyncio, its transport and its store."""
+
+import asyncio
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Mapping
+from contextlib import closing
+from functools import partial
+
+import structlog
+
+from rokstad.configuration.replica_set import ChangeReady
+from rokstad.errors import UnavailableError
+from rokstad.net.transport import PeerKind, get_peer_kind
+from rokstad.replication import events
+from rokstad.replication.data_plane import DataPlane
+from rokstad.replication.messages import CHANNEL
+from rokstad.replication.owner import REQUEST_TIMEOUT_SECONDS, Owner
+from rokstad.replication.runtime import Runtime
+from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
+from rokstad.server.context import NodeContext
+from rokstad.server.disk_threads import DiskThreads
+from rokstad.server.replica_changes import ChangeCommitter
+
+# After this long on each queue, a round sends its output and lets other tasks run.
+_MAX_ROUND_SECONDS = 0.025
+# A longer queue is processed without reading the sockets, which slows down its senders.
+_MAX_DEFERRED_INPUTS = 256
+
+_Inputs = deque[Callable[[], object]]
+
+_logger = structlog.get_logger()
+
+
+class DataPlaneService:
+    """The links that this node stores and owns. Use it on the event loop only.
+
+    Every input of the data plane is queued and then applied by one task, in rounds. The inputs of
+    a round share their frames and their fsync, and an exception stops the node.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        runtime = Runtime(
+            context.name, context.store, random.Random(), context.has_lease, time.time
+        )
+        self._plane = DataPlane(runtime, context.configuration, context.radio_key)
+        self.counters: Mapping[str, int] = runtime.counters
+        self.owned_links: dict[str, events.OwnedLink] = {}
+        self._listeners: list[Callable[[events.LinkEvent], None]] = []
+        # Ticks are expensive, so they have their own queue and delay no vote by more than a round.
+        self._inputs: _Inputs = deque()
+        self._gateway_inputs: _Inputs = deque()
+        self._has_work = asyncio.Event()
+        self._requests: dict[str, set[asyncio.Future[bool]]] = {}
+        self._change_committer = ChangeCommitter(context)
+        self._disk = DiskThreads(
+            context.store, self._plane.finish_disk_operation, self._queue_input
+        )
+        context.transport.register_message_handler(
+            CHANNEL, self._receive_frame, senders=(PeerKind.NODE, PeerKind.GATEWAY)
+        )
+        context.add_listener(partial(self._queue_input, self._apply_configuration))
+
+    @property
+    def is_disk_healthy(self) -> bool:
+        """Whether the last write succeeded and the current one is not overdue."""
+        return self._disk.is_healthy
+
+    def add_listener(self, listener: Callable[[events.LinkEvent], None]) -> None:
+        """Call `listener`, which must not block, with each event of an owned link."""
+        self._listeners.append(listener)
+
+    def get_replica_statuses(self) -> dict[str, events.ReplicaStatus]:
+        return self._plane.get_replica_statuses()
+
+    def get_reachable_replicas(self, link: str) -> dict[str, bool]:
+        """Return whether each replica that has recently answered the local owner had recovered."""
+        owner = self._plane.get_owner(link)
+        return owner.writer.get_reachable_replicas() if owner else {}
+
+    async def write_state(self, link: str, key: str, value: bytes) -> None:
+        """Sync a `StateRecord` on a majority. After `UnavailableError` it may still commit."""
+        await self._run_request(link, partial(self._get_owner(link).write_state, key, value))
+
+    async def confirm_ownership(self, link: str) -> events.OwnedLink:
+        """Return the link once its summary has everything acknowledged before this call."""
+        owner = self._get_owner(link)
+        await self._run_request(link, owner.confirm_ownership)
+        return owner.publisher.owned
+
+    async def run(self) -> None:
+        """Work until cancelled."""
+        loop = asyncio.get_running_loop()
+
+        def report_damage(link: str) -> None:
+            loop.call_soon_threadsafe(self._queue_input, partial(self._plane.report_damage, link))
+
+        self._context.store.add_damage_listener(report_damage)
+        self._queue_input(self._apply_configuration)
+        with closing(self._disk):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._run_timer())
+                tasks.create_task(self._change_committer.run())
+                while await self._has_work.wait():
+                    await self._run_round()
+                    await asyncio.sleep(0)
+
+    async def _run_timer(self) -> None:
+        """Queue one step of the clock at a time, so that a backlog slows retries and timeouts."""
+        has_advanced = asyncio.Event()
+
+        def advance_time() -> None:
+            self._plane.advance_time(time.monotonic())
+            has_advanced.set()
+
+        while True:
+            has_advanced.clear()
+            self._queue_input(advance_time)
+            await has_advanced.wait()
+            await asyncio.sleep(TIMER_INTERVAL_SECONDS)
+
+    def _queue_input(self, apply_input: Callable[[], object]) -> None:
+        self._inputs.append(apply_input)
+        self._has_work.set()
+
+    def _apply_configuration(self) -> None:
+        context = self._context
+        self._plane.apply_configuration(
+            context.configuration, context.owners, context.configuration_freshness
+        )
+
+    def _receive_frame(self, peer: str, frame: bytes) -> None:
+        if get_peer_kind(peer) is PeerKind.NODE:
+            self._queue_input(partial(self._plane.receive_node_frame, peer, frame))
+        else:
+            self._gateway_inputs.append(partial(self._plane.receive_gateway_frame, peer, frame))
+            self._has_work.set()
+
+    def _apply_inputs(self, inputs: _Inputs, deadline: float) -> None:
+        while inputs and (time.monotonic() < deadline or len(inputs) > _MAX_DEFERRED_INPUTS):
+            inputs.popleft()()
+
+    async def _run_round(self) -> None:
+        deadline = time.monotonic() + _MAX_ROUND_SECONDS
+        while self._gateway_inputs and time.monotonic() < deadline:
+            self._apply_inputs(self._gateway_inputs, deadline)
+            await asyncio.sleep(0)  # The frames that have arrived meanwhile join this round.
+        self._apply_inputs(self._inputs, time.monotonic() + _MAX_ROUND_SECONDS)
+        if not (self._inputs or self._gateway_inputs):
+            self._has_work.clear()
+        # Consumers must not run between a commit and its event, so there is no await from here.
+        for operation in self._plane.start_disk_operations():
+            self._disk.start_operation(operation, may_block=True)
+        output = self._plane.drain_output()
+        for peer, frame in output.frames:
+            self._context.transport.send_message(peer, CHANNEL, frame)
+        for operation in output.disk_operations:
+            self._disk.start_operation(operation, may_block=False)
+        for event in output.events:
+            if isinstance(event, ChangeReady):
+                self._change_committer.report_change(event)
+            elif isinstance(event, events.ResignationRequested):
+                _logger.warning("ownership_resigned", link=event.link, reason=event.reason)
+                self._context.resigned_links.add(event.link)
+            else:
+                self._dispatch_event(event)
+
+    def _dispatch_event(self, event: events.LinkEvent) -> None:
+        if isinstance(event, events.OwnershipStarted):
+            _logger.info("ownership_started", link=event.link, epoch=event.owned.epoch.number)
+            self.owned_links[event.link] = event.owned
+        elif isinstance(event, events.OwnershipEnded):
+            _logger.info("ownership_ended", link=event.link)
+            del self.owned_links[event.link]
+            for future in self._requests.pop(event.link, ()):
+                _resolve_future(future, False)
+        for listener in self._listeners:
+            listener(event)
+
+    def _get_owner(self, link: str) -> Owner:
+        owner = self._plane.get_owner(link)
+        if owner is None:
+            raise UnavailableError(f"{self._context.name} does not own link {link!r}")
+        return owner
+
+    async def _run_request(self, link: str, submit: Callable[[Callable[[], None]], None]) -> None:
+        future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        submit(partial(_resolve_future, future, True))
+        self._has_work.set()
+        requests = self._requests.setdefault(link, set())
+        requests.add(future)
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                is_successful = await future
+        except TimeoutError:
+            raise UnavailableError(
+                f"no majority of up-to-date replicas of link {link!r} answered "
+                f"in {REQUEST_TIMEOUT_SECONDS:g} s"
+            ) from None
+        finally:
+            requests.discard(future)
+        if not is_successful:
+            raise UnavailableError(f"{self._context.name} no longer owns link {link!r}")
+
+
+def _resolve_future(future: asyncio.Future[bool], is_successful: bool) -> None:
+    if not future.done():
+        future.set_result(is_successful)
