@@ -22,6 +22,7 @@ Component = Literal[
     "certificates",
     "notifications",
     "mqtt",
+    "drift",
 ]
 
 

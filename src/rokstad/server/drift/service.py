@@ -40,6 +40,7 @@ class DriftService:
         self._load_lock = asyncio.Lock()
         self._tasks = LinkTasks(collection, self._run_worker)
         collection.add_listener(self._handle_event)
+        context.health_checks["drift"] = self._check_workers
         for condition in DRIFT_CONDITIONS:
             alarms.add_condition_source(condition, partial(self._get_findings, condition))
         calls.DEPARTURES.register_handler(context.transport, self._answer_departures)
@@ -61,6 +62,12 @@ class DriftService:
         worker = DriftWorker(self._context, self._collection, self._alarms, owned)
         self._workers[owned.link] = self._served.links[owned.link].drift = worker
         await worker.run(self._load_lock)
+
+    def _check_workers(self) -> str | None:
+        for link, worker in self._workers.items():
+            if worker.failure:
+                return f"cannot evaluate the drift of link {link!r}: {worker.failure}"
+        return None
 
     def _get_findings(self, condition: Condition, owned: OwnedLink) -> list[Finding] | None:
         worker = self._workers.get(owned.link)

@@ -20,6 +20,8 @@ from rokstad.storage.summary import copy_summary
 
 # The period at which committed records are passed to the monitor.
 _TICK_SECONDS = 2.0
+# The delay before the history is loaded again after a failed evaluation.
+_RETRY_SECONDS = 60.0
 # This many queued records are passed on at once, as in a replay at a high speed.
 _WAKEUP_RECORDS = 300
 # Further records are not queued, and are read from the store instead.
@@ -46,6 +48,8 @@ class DriftWorker:
     ) -> None:
         self.owned = owned
         self.monitor: DriftMonitor | None = None
+        # The error of the last evaluation, if it failed.
+        self.failure: str | None = None
         self._context, self._collection, self._alarms = context, collection, alarms
         self._sensors = context.configuration.links[owned.link]
         self._records: list[Record] = []
@@ -83,11 +87,17 @@ class DriftWorker:
                         self.monitor = monitor
                 self._sensors = sensors
                 await self._evaluate_queue(self.monitor)
+                self.failure = None
                 async with self._commit_lock:
                     await self._commit_state(self.monitor)
             except UnavailableError as error:
                 _logger.warning("drift_evaluation_delayed", link=self.owned.link, error=str(error))
                 self._is_behind = True
+            except (ArithmeticError, LookupError, ValueError) as error:
+                # Every owner evaluates the same readings, so an exit would stop all replicas.
+                _logger.exception("drift_evaluation_failed", link=self.owned.link)
+                self.monitor, self.failure = None, repr(error)
+                await asyncio.sleep(_RETRY_SECONDS)
             await wait_for_event(self._wakeup, _TICK_SECONDS)
 
     async def accept_departures(
