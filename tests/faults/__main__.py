@@ -10,7 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tests.faults.checkers import CHECKERS, find_violations
+from tests.faults.checkers import CHECKERS, DEVICE_CHECKERS, find_violations
 from tests.faults.plants import PLANTS
 from tests.faults.run import FAULTS, run_faults
 
@@ -23,8 +23,8 @@ def check_run(seed: int, faults: list[str], plant: str = "", expected_checker: s
     history = run_faults(directory, seed=seed, faults=faults, plant=plant, has_feed=not plant)
     violations = find_violations(history)
     print(
-        f"Recorded {len(history.acknowledgements)} acknowledgements, {len(history.packets)} "
-        f"packets, {sum(stream.get_readings().size for stream in history.streams)} streamed "
+        f"Recorded {len(history.acknowledgements)} acknowledgements, {len(history.schedules)} "
+        f"beacons, {sum(stream.get_readings().size for stream in history.streams)} streamed "
         f"readings, {len(history.queries)} queries, {len(history.audits)} audits, "
         f"{len(history.latest_results)} latest, {len(history.gap_results)} gap and "
         f"{len(history.aggregate_results)} aggregate results, "
@@ -34,7 +34,13 @@ def check_run(seed: int, faults: list[str], plant: str = "", expected_checker: s
     )
     for fault, injected_at, recovered_at in history.fault_periods:
         print(f"{fault}: from {injected_at:.1f} to {recovered_at:.1f}")
-    for name in CHECKERS:
+    if devices := history.device_history:
+        print(
+            f"{len(devices.devices)} real devices took "
+            f"{sum(device.sample_times.size for device in devices.devices)} samples and "
+            f"{len(devices.acknowledgements)} acknowledgements."
+        )
+    for name in CHECKERS | (DEVICE_CHECKERS if devices else {}):
         messages = violations.get(name, [])
         print(f"{name}: {len(messages)} violations", *messages[:3], sep="\n    ")
     has_passed = expected_checker in violations if expected_checker else not violations

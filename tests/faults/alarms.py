@@ -5,9 +5,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from rokstad.codec.quantizer import ERROR_BOUND
 from tests.faults.cluster import NODES, Cluster
-from tests.faults.history import Notification
+from tests.faults.history import ERROR_BOUND, ERROR_CODE, Notification
 from tests.support.receivers import WebhookServer
 
 RULE = {"type": "limit", "name": "faults", "link": "small", "high": 20.0, "hysteresis": 2.0}
@@ -46,15 +45,21 @@ def list_notifications(webhook: WebhookServer) -> list[Notification]:
     return [
         Notification(
             event["alarm"]["link"],
-            event["sequence"],
+            event["sequence"] if _has_sequence(event) else None,
             event["id"],
             event["type"],
             event["sampled_at"],
         )
         for event in webhook.get_events()
-        # These do not come from a link's log, and have no sequence number.
-        if event["type"] != "reminder" and event["alarm"]["condition"] != "link_unavailable"
     ]
+
+
+def _has_sequence(event: dict) -> bool:
+    """Return false for the events whose `sequence` has no meaning, by docs/alarms.md."""
+    is_outage = event["alarm"]["condition"] == "link_unavailable"
+    return event["type"] != "reminder" and not (
+        is_outage and event["type"] in ("raised", "cleared")
+    )
 
 
 def wait_for_notifications(cluster: Cluster, webhook: WebhookServer) -> None:
@@ -71,6 +76,8 @@ def count_occurrences(cluster: Cluster) -> dict[str, int]:
     readings = cluster.api.query_readings(NODES[0], RULE["link"], 0, None).readings
     for sensor in workload.get_sensors(RULE["link"]):
         values = np.sort(readings[readings["sensor"] == sensor], order="second")["value"]
+        # An invalid value neither raises nor clears.
+        values = values[np.abs(values - ERROR_CODE) > ERROR_BOUND]
         is_raising = values >= RULE["high"] - ERROR_BOUND
         states = is_raising[is_raising | (values < RULE["high"] - RULE["hysteresis"])]
         if count := np.count_nonzero(np.diff(states.astype(int), prepend=0) == 1):

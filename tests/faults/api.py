@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
-from urllib.parse import urljoin
+from urllib.parse import urlencode, urljoin
 
 import pyarrow as pa
 
@@ -21,6 +21,7 @@ from tests.faults.history import (
     Query,
     RateTable,
     RateVersion,
+    Workload,
 )
 from tests.faults.network import Network
 from tests.faults.workload import (
@@ -84,7 +85,7 @@ class Api:
     def query_readings(self, node: str, link: str | None, start: int, end: int | None) -> Query:
         """Query a range of `link`, or of all links if it is None, and record the result."""
         workload = self._history.workload
-        body = create_selector(link)
+        body = create_selector(workload, link)
         for name, second in (("start", start), ("end", end)):
             if second is not None:
                 body[name] = datetime.fromtimestamp(workload.start + second, UTC).isoformat()
@@ -95,9 +96,10 @@ class Api:
         self._history.queries.append(query)
         return query
 
-    def query_latest(self, node: str, link: str) -> None:
+    def query_latest(self, node: str, link: str | None) -> None:
         workload, started_at = self._history.workload, time.monotonic()
-        rows = self.get_json(node, f"latest?link={link}")["readings"]
+        selector = urlencode(create_selector(workload, link), doseq=True)
+        rows = self.get_json(node, f"latest?{selector}")["readings"]
         readings = convert_json_readings(workload, [row for row in rows if row["timestamp"]])
         result = LatestResult(started_at, time.monotonic(), workload.get_sensors(link), readings)
         self._history.latest_results.append(result)
@@ -111,7 +113,7 @@ class Api:
 
     def query_aggregates(self, node: str, link: str, step: int) -> None:
         workload, started_at = self._history.workload, time.monotonic()
-        table = self._read_table(node, create_selector(link) | {"step": step})
+        table = self._read_table(node, create_selector(workload, link) | {"step": step})
         rows = convert_aggregates(workload, table)
         result = AggregateResult(started_at, workload.get_sensors(link), step, rows)
         self._history.aggregate_results.append(result)
@@ -122,8 +124,8 @@ class Api:
             return pa.ipc.open_stream(response.read()).read_all()
 
 
-def create_selector(link: str | None) -> dict:
-    return {"link": [link]} if link else {}
+def create_selector(workload: Workload, link: str | None) -> dict:
+    return {"link": [link] if link else workload.get_links()}
 
 
 def create_tls_context(cluster_directory: Path) -> ssl.SSLContext:

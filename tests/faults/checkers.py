@@ -2,10 +2,11 @@
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, pairwise
 
 import numpy as np
 
+from tests.faults.device_checkers import check_device_samples, check_timestamps
 from tests.faults.history import ERROR_BOUND, EntryList, History, RateTable, RateVersion, State
 from tests.faults.query_checkers import (
     check_aggregates,
@@ -93,7 +94,8 @@ def check_order(history: History) -> Iterator[str]:
     for source, readings in _iterate_results(history):
         for sensor in np.unique(readings["sensor"]):
             seconds = readings["second"][readings["sensor"] == sensor]
-            expected = starts.get(source, 0) + np.arange(seconds.size)
+            start = max(starts.get(source, 0), history.workload.first_seconds.get(sensor, 0))
+            expected = start + np.arange(seconds.size)
             for index in np.flatnonzero(seconds != expected)[:1]:
                 yield (
                     f"{source}: {history.workload.sensor_ids[sensor]} has second "
@@ -160,7 +162,7 @@ def check_notifications(history: History) -> Iterator[str]:
             yield f"{event} has the id of {history.notifications[first_index]}"
         elif event.sequence == len(log):
             log.append(first_index)
-        elif first_index < index:
+        elif first_index < index or event.sequence is None:
             continue
         elif event.sequence > len(log):
             yield f"{event.link}: event {event.sequence} arrived before event {len(log)}"
@@ -188,13 +190,21 @@ def find_reverted_changes(history: History, entry_list: EntryList) -> Iterator[s
 
 
 def check_radio_budget(history: History) -> Iterator[str]:
-    """No second of a link carries more bytes than the budget, whichever owners scheduled it."""
-    totals: Counter[tuple[str, int]] = Counter()
-    for link, second, byte_count in history.packets:
-        totals[link, second] += byte_count
-    for (link, second), byte_count in totals.items():
-        if byte_count > history.workload.bytes_per_second:
-            yield f"{link}: {byte_count} bytes were transmitted in second {second}"
+    """What a beacon orders fits the budget of each second, and no two of its packets overlap."""
+    budget = history.workload.bytes_per_second
+    for link, beacon_second, transmissions in history.schedules:
+        source = f"{link}: the beacon of second {beacon_second - history.workload.start}"
+        placed = sorted(each for each in transmissions if each[0] is not None)
+        if len(placed) < len(transmissions):
+            yield f"{source} has {len(transmissions) - len(placed)} grants that fit no second"
+        totals: Counter[int] = Counter()
+        for start_us, size in placed:
+            totals[start_us // 10**6] += size
+        if (byte_count := max(totals.values())) > budget:
+            yield f"{source} orders {byte_count} bytes in one second"
+        for (start_us, size), (next_us, _) in pairwise(placed):
+            if (next_us - start_us) * budget < size * 10**6:
+                yield f"{source} orders overlapping packets at {start_us} and {next_us} us"
 
 
 def check_liveness(history: History) -> Iterator[str]:
@@ -230,11 +240,23 @@ CHECKERS = {
     "radio_budget": check_radio_budget,
     "liveness": check_liveness,
 }
+# The checkers of `History.device_history`.
+DEVICE_CHECKERS = {
+    "timestamps": check_timestamps,
+    "device_samples": check_device_samples,
+    "device_durability": check_durability,
+    "device_order": check_order,
+    "device_query_completeness": check_query_completeness,
+    "device_latest": check_latest,
+    "device_liveness": check_liveness,
+}
 
 
 def find_violations(history: History) -> dict[str, list[str]]:
     """Return the messages of each checker that fails."""
     results = {name: list(checker(history)) for name, checker in CHECKERS.items()}
+    if devices := history.device_history:
+        results |= {name: list(checker(devices)) for name, checker in DEVICE_CHECKERS.items()}
     return {name: messages for name, messages in results.items() if messages}
 
 

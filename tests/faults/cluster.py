@@ -13,14 +13,14 @@ import tomli_w
 
 from tests.faults import disk
 from tests.faults.api import REQUEST_ERRORS, Api, create_tls_context
+from tests.faults.devices import GATEWAYS, Devices
 from tests.faults.faulty_field import COMMANDS_FILE
 from tests.faults.history import History, Query
 from tests.faults.launcher import CLOCK_VARIABLE, DISK_VARIABLE, PLANT_VARIABLE
-from tests.faults.network import Network
+from tests.faults.network import NODES, Network
 from tests.faults.processes import Processes, wait_until
 from tests.faults.workload import parse_second
 
-NODES = [f"node-{index:02}" for index in range(5)]
 FIELD = "field"
 MAX_AGE = 20
 
@@ -36,11 +36,13 @@ class Cluster:
         self.network = Network(NODES, self.processes.get_process_ids)
         # docs/storage.md allows a node to exit once when it finds an invalid SQLite structure.
         self.corrupted_nodes: set[str] = set()
+        # The processes that may exit with status 0.
+        self.finishing_processes: set[str] = set()
         self._plant = plant
         # The files through which the field process gets commands and reports what it did.
         self.control_directory = run_directory / "control"
         self.control_directory.mkdir()
-        self._clock_offset = np.memmap(run_directory / "clock-offset", np.int64, "w+", shape=1)
+        self._clock_offsets: dict[str, np.memmap] = {}
         self.processes.run_command(
             *("cluster", "init", self.directory, "--sensors", inventory, "--max-age", MAX_AGE),
             *("--hosts", ",".join(self.network.advertised_hosts.values())),
@@ -50,6 +52,7 @@ class Cluster:
             path = self.directory / node / "node.toml"
             path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | {"listen_host": host}))
         self.api = Api(self.directory, self.network, history)
+        self.devices = history.device_history and Devices(self, history.device_history)
 
     def close(self) -> None:
         self.processes.close()
@@ -65,15 +68,15 @@ class Cluster:
         for node in nodes:
             state_directory = self.get_disk_state_directory(node)
             disk.reset_disk_model(state_directory, self.get_data_directory(node))
-            variables = {
-                DISK_VARIABLE: str(state_directory),
-                CLOCK_VARIABLE: str(self._clock_offset.filename),
-                PLANT_VARIABLE: self._plant,
-            }
-            self.processes.start_process(
-                node, "node", self.directory / node, module="tests.faults.launcher", **variables
-            )
+            variables = {DISK_VARIABLE: str(state_directory)}
+            self.launch_process(node, "node", self.directory / node, **variables)
             self.network.open_ports(node)
+
+    def launch_process(self, name: str, *arguments: object, **variables: str) -> None:
+        """Start a node or a gateway, with its own wall clock and the planted defect."""
+        variables[CLOCK_VARIABLE] = str(self._get_clock_offset(name).filename)
+        variables[PLANT_VARIABLE] = self._plant
+        self.processes.start_process(name, *arguments, module="tests.faults.launcher", **variables)
 
     def kill_nodes(self, nodes: list[str]) -> None:
         logger.info("  killing %s", nodes)
@@ -90,9 +93,16 @@ class Cluster:
         logger.info("  setting %s", options)
         self.processes.run_command("cluster", "set", self.directory, *options)
 
-    def set_clock_offset(self, offset_seconds: int) -> None:
-        logger.info("  offsetting the wall clocks by %d s", offset_seconds)
-        self._clock_offset[0] = offset_seconds
+    def set_clock_offset(self, offset_seconds: int, names: list[str] = NODES) -> None:
+        logger.info("  offsetting the wall clocks of %s by %d s", names, offset_seconds)
+        for name in names:
+            self._get_clock_offset(name)[0] = offset_seconds
+
+    def _get_clock_offset(self, name: str) -> np.memmap:
+        if name not in self._clock_offsets:
+            path = self.control_directory / f"{name}.clock"
+            self._clock_offsets[name] = np.memmap(path, np.int64, "w+", shape=1)
+        return self._clock_offsets[name]
 
     def send_field_command(self, name: str, *arguments: int, link: str | None = None) -> None:
         """Call a method of `FaultyField` before the next second of `link`, or of every link."""
@@ -102,7 +112,7 @@ class Cluster:
 
     def cut_power(self, nodes: list[str]) -> None:
         """Kill `nodes` together and drop their unsynced writes. Their routes stay blocked."""
-        self.network.partition_sides(nodes, [*NODES, FIELD])
+        self.network.partition_sides(nodes, [*NODES, FIELD, GATEWAYS])
         for node in nodes:
             self.processes.send_signal(node, signal.SIGKILL)
         for node in nodes:
@@ -114,6 +124,8 @@ class Cluster:
 
     def restart_exited_nodes(self) -> None:
         for name, status in self.processes.get_exit_statuses().items():
+            if name in self.finishing_processes and status == 0:
+                continue
             if name not in self.corrupted_nodes:
                 log_path = self.processes.get_log_path(name)
                 raise ChildProcessError(f"{name} exited with status {status}; see {log_path}")
@@ -193,9 +205,10 @@ class Cluster:
 
         self.wait_for_response(is_recovered, "every replica has recovered")
 
-    def query_all_readings(self, node: str) -> Query:
+    def query_all_readings(self, node: str, api: Api | None = None) -> Query:
+        api = api or self.api
         return self.wait_for_response(
-            lambda: self.api.query_readings(node, None, 0, None), f"{node} returns all readings"
+            lambda: api.query_readings(node, None, 0, None), f"{node} returns all readings"
         )
 
     def find_etcd_leader(self) -> str:

@@ -16,9 +16,10 @@ import pyarrow as pa
 
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
-from tests.faults.api import REQUEST_ERRORS, create_selector
-from tests.faults.cluster import NODES, Cluster
-from tests.faults.history import Batch, Stream, Workload
+from tests.faults.api import REQUEST_ERRORS, Api, create_selector
+from tests.faults.cluster import MAX_AGE, NODES, Cluster
+from tests.faults.devices import ADDED_LINKS, INITIAL_LINKS, Devices
+from tests.faults.history import Batch, History, Stream, Workload
 from tests.faults.stale_sensors import publish_rate_table
 from tests.faults.workload import convert_feed_message, convert_json_readings, convert_readings
 
@@ -32,10 +33,12 @@ class Consumers:
         self._links = cluster.history.workload.get_links()
         self._newest_seconds = dict.fromkeys(self._links, 0)
         self._is_stopped = threading.Event()
-        self._executor = ThreadPoolExecutor(3 * len(NODES) + 4)
+        self._executor = ThreadPoolExecutor(4 * len(NODES) + 6)
         self._futures = [
-            self._executor.submit(self._follow_stream, "arrow", None),
-            self._executor.submit(self._follow_stream, "ndjson", self._links[-1]),
+            self._executor.submit(self._follow_stream, self._api, self._history, "arrow", None),
+            self._executor.submit(
+                self._follow_stream, self._api, self._history, "ndjson", self._links[-1]
+            ),
             self._executor.submit(self._follow_client_stream, cluster.directory, self._links[1]),
             # One per node, so that stale, isolated and recovering nodes are always queried.
             *(
@@ -48,6 +51,14 @@ class Consumers:
                 for node in NODES
             ),
         ]
+        if devices := cluster.devices:
+            self._futures += [
+                self._executor.submit(self._follow_stream, devices.api, devices.history, name, None)
+                for name in ("arrow", "ndjson")
+            ]
+            self._futures += [
+                self._executor.submit(self._repeat_device_queries, devices, node) for node in NODES
+            ]
         if feed_messages is not None:
             self._futures.append(self._executor.submit(self._follow_feed, feed_messages))
 
@@ -57,18 +68,20 @@ class Consumers:
         for future in self._futures:
             future.result()
 
-    def _follow_stream(self, body_format: str, link: str | None) -> None:
-        workload = self._history.workload
+    def _follow_stream(
+        self, api: Api, history: History, body_format: str, link: str | None
+    ) -> None:
+        workload = history.workload
         stream = Stream(f"{body_format} stream", workload.get_sensors(link))
-        self._history.streams.append(stream)
+        history.streams.append(stream)
         parse_body = _parse_arrow if body_format == "arrow" else _parse_ndjson
-        position = create_selector(link)
+        position = create_selector(workload, link)
         while not self._is_stopped.wait(0.2):
             node, body = self._rng.choice(NODES), {"format": body_format} | position
             reconnect_at = time.monotonic() + self._rng.uniform(2, 20)
             with (
                 contextlib.suppress(*REQUEST_ERRORS, pa.ArrowInvalid),
-                self._api.open_response(node, "stream", body) as response,
+                api.open_response(node, "stream", body) as response,
             ):
                 for readings, checkpoint in parse_body(workload, response):
                     position = {"cursor": checkpoint["cursor"]}
@@ -105,6 +118,8 @@ class Consumers:
             parts = []
             for _ in range(len(messages)):
                 _, message = messages.pop(0)
+                if message["sensor_id"] in INITIAL_LINKS | ADDED_LINKS:
+                    continue
                 readings = convert_feed_message(workload, message)
                 readings = readings[readings["second"] >= next_seconds[message["sensor_id"]]]
                 if readings.size:
@@ -120,6 +135,13 @@ class Consumers:
             end = self._rng.choice([None, start + self._rng.randint(1, 90)])
             with contextlib.suppress(*REQUEST_ERRORS):
                 self._api.query_readings(node, link, start, end)
+
+    def _repeat_device_queries(self, devices: Devices, node: str) -> None:
+        while not self._is_stopped.wait(self._rng.uniform(1, 4)):
+            now = int(time.time()) - devices.history.workload.start
+            with contextlib.suppress(*REQUEST_ERRORS):
+                devices.api.query_latest(node, None)
+                devices.api.query_readings(node, None, max(0, now - 10 * MAX_AGE), None)
 
     def _repeat_summaries(self, node: str) -> None:
         api = self._api

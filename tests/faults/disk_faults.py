@@ -10,7 +10,9 @@ from tests.faults.processes import wait_until
 from tests.faults.steps import (
     OUTAGE_SECONDS,
     audit_fault,
+    back_up_nodes,
     damage_disk,
+    restore_cluster,
     shuffle_nodes,
     wait_for_failover,
     write_to_bare_majority,
@@ -80,16 +82,9 @@ def stall_and_fill_disks(cluster: Cluster, rng: random.Random) -> None:
 
 def restore_backups(cluster: Cluster, rng: random.Random) -> None:
     """Back up three running nodes, lose all five disks, and restore those three."""
-    backups = {n: cluster.run_directory / "backups" / n for n in shuffle_nodes(cluster, rng)[2:]}
+    nodes = shuffle_nodes(cluster, rng)[2:]
     with audit_fault(cluster, "restore_backups", rng.choice(NODES)):
-        for node, path in backups.items():
-            cluster.processes.run_command("backup", cluster.directory / node, "--output", path)
-        cluster.kill_nodes(NODES)
-        for node in NODES:
-            damage_disk(cluster, rng, node, "empty")
-        for node, path in backups.items():
-            cluster.processes.run_command("restore", path, cluster.directory / node)
-        cluster.start_nodes(NODES)
+        restore_cluster(cluster, rng, back_up_nodes(cluster, nodes, "backups"))
 
 
 def roll_back_confirmed_writes(cluster: Cluster, rng: random.Random) -> None:

@@ -11,9 +11,19 @@ from typing import NamedTuple
 import numpy as np
 
 ERROR_BOUND = 0.05
+# One of the values that docs/api.md calls invalid.
+ERROR_CODE = -7999.0
+# A real device's value is its index times this, plus the second at which it was sampled.
+DEVICE_VALUE_RANGE = 100_000
 READING_DTYPE = np.dtype([("sensor", "i4"), ("second", "i8"), ("value", "f8"), ("state", "i1")])
 AGGREGATE_DTYPE = np.dtype(
-    [("sensor", "i4"), ("second", "i8"), ("statistics", "f8", 3), ("state_counts", "i8", 4)]
+    [
+        ("sensor", "i4"),
+        ("second", "i8"),
+        ("statistics", "f8", 3),
+        ("state_counts", "i8", 4),
+        ("invalid_count", "i8"),
+    ]
 )
 
 
@@ -33,6 +43,8 @@ class Workload:
     bytes_per_second: int
     # By sensor index, the capacity of each flash ring that is small enough to overflow in a run.
     ring_seconds: dict[int, int] = field(default_factory=dict)
+    # By sensor index, the first second of each series that does not start at second 0.
+    first_seconds: dict[int, int] = field(default_factory=dict)
 
     def get_links(self) -> list[str]:
         return sorted(set(self.sensor_links))
@@ -146,10 +158,31 @@ class StalePacket(NamedTuple):
     second: int
 
 
-class Packet(NamedTuple):
+class Schedule(NamedTuple):
+    """The copies of the beacon of a Unix `second`, and all the slots and grants that it orders.
+
+    Each is a start in Unix microseconds, or None for a grant that fits no second, and a size.
+    """
+
     link: str
     second: int
-    byte_count: int
+    transmissions: list[tuple[int | None, int]]
+
+
+@dataclass
+class Device:
+    """A real sensor with one flash file. Its installation ends at second `end`."""
+
+    index: int
+    sensor: int
+    sample_times: np.ndarray = field(default_factory=lambda: np.empty(0))
+    acknowledgements: list[Acknowledgement] = field(default_factory=list)
+    end: float = math.inf
+    is_abandoned: bool = False
+
+    @property
+    def name(self) -> str:
+        return f"device-{self.index}"
 
 
 class FaultPeriod(NamedTuple):
@@ -178,7 +211,7 @@ class EntryList(NamedTuple):
 
 class Notification(NamedTuple):
     link: str
-    sequence: int
+    sequence: int | None  # None if the event does not come from the link's log.
     event_id: str
     event_type: str = "raised"
     sampled_at: str | None = None
@@ -196,7 +229,7 @@ class History:
     acknowledgements: list[Acknowledgement] = field(default_factory=list)
     rate_tables: list[RateTable] = field(default_factory=list)
     stale_packets: list[StalePacket] = field(default_factory=list)
-    packets: list[Packet] = field(default_factory=list)
+    schedules: list[Schedule] = field(default_factory=list)
     # The alarm events that a webhook received, in the order of their arrival.
     notifications: list[Notification] = field(default_factory=list)
     # Indices of the notifications that arrived during a fault which combines a disk rollback with
@@ -211,6 +244,14 @@ class History:
     healed_second: int = 0
     # Timeouts, unexpected process exits and undocumented HTTP statuses.
     failures: list[str] = field(default_factory=list)
+    # The history of the links with real devices, which has the next two fields.
+    device_history: "History | None" = None
+    devices: list[Device] = field(default_factory=list)
+    # The times from the loss of all disks until the devices had sent again what no backup had.
+    restore_periods: list[tuple[float, float]] = field(default_factory=list)
+
+    def overlaps_restore(self, started_at: float, received_at: float) -> bool:
+        return any(start < received_at and started_at < end for start, end in self.restore_periods)
 
     def get_link_second(self, sensor: int, monotonic_time: float) -> int:
         """Return the link time that the link of `sensor` had reached at `monotonic_time`."""

@@ -12,6 +12,7 @@ from tests.faults.disk import DiskModel
 DISK_VARIABLE = "FAULT_RUN_DISK"
 CLOCK_VARIABLE = "FAULT_RUN_CLOCK"
 FIELD_VARIABLE = "FAULT_RUN_FIELD"
+SENSOR_VARIABLE = "FAULT_RUN_SENSOR"
 PLANT_VARIABLE = "FAULT_RUN_PLANT"
 
 
@@ -29,10 +30,16 @@ if __name__ == "__main__":
         install_clock_offset(Path(path))
     if directory := os.environ.get(FIELD_VARIABLE):
         from tests.faults.faulty_field import install_field_faults
+        from tests.faults.schedules import install_schedule_log
         from tests.faults.stale_sensors import install_stale_senders
 
         install_field_faults(Path(directory))
         install_stale_senders(Path(directory))
+        install_schedule_log(Path(directory))
+    if path := os.environ.get(SENSOR_VARIABLE):
+        from tests.faults.sensor_log import install_sensor_log
+
+        install_sensor_log(Path(path))
     if plant := os.environ.get(PLANT_VARIABLE):
         from tests.faults.plants import PLANTS
 

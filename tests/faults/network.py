@@ -22,6 +22,7 @@ import uvloop
 
 from rokstad.processes import request_parent_death_signal
 
+NODES = [f"node-{index:02}" for index in range(5)]
 PORTS_PER_NODE = 4
 
 
@@ -190,8 +191,15 @@ def _format_address(address: tuple[str, int]) -> str:
 
 
 def _scan_sockets(process_ids: dict[str, int]) -> dict[tuple[str, ...], str]:
-    """Map the local and remote address of each TCP socket to the name of its process tree."""
-    names = {target: name for name, pid in process_ids.items() for target in _list_descriptors(pid)}
+    """Map the local and remote address of each TCP socket to the name of its process tree.
+
+    Processes whose names differ only after a dot are partitioned together.
+    """
+    names = {
+        target: name.partition(".")[0]
+        for name, pid in process_ids.items()
+        for target in _list_descriptors(pid)
+    }
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
     return {(row[1], row[2]): name for row in rows if (name := names.get(f"socket:[{row[9]}]"))}
 

@@ -1,14 +1,18 @@
-"""Defects that the launcher patches into each node, to show that the checkers detect them."""
+"""Defects that the launcher patches into nodes and gateways, for the checkers to detect."""
 
 from collections.abc import Callable
 from typing import NamedTuple
 
+from rokstad.collector import scheduler
 from rokstad.collector.decoder import Decoder
+from rokstad.collector.pacing import Pacer
 from rokstad.collector.rate_table import RateTable
 from rokstad.collector.receiver import Receiver
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.stream import OrderedStream
+from rokstad.gateway import link_time
+from rokstad.protocol.beacon import MAX_COPY_COUNT
 from rokstad.replication.disk import DiskQueue
 from rokstad.storage import database
 
@@ -77,6 +81,22 @@ def accept_stale_version() -> None:
     RateTable.adopt_rate, Receiver._match_rate = adopt_and_retain, match_either_rate
 
 
+def overfill_beacon_seconds() -> None:
+    """A beacon has the most copies, whatever airtime the periodic slots leave."""
+    choose_shape = Pacer.choose_shape
+
+    def choose_most_copies(*arguments, **options):
+        return MAX_COPY_COUNT, choose_shape(*arguments, **options)[1]
+
+    Pacer.choose_shape = choose_most_copies
+    scheduler.get_max_beacon_size = lambda plan, _second, count: plan.airtime.max_size // count
+
+
+def trust_gateway_clock() -> None:
+    """A gateway takes link time from its own system clock."""
+    link_time.LinkTime._choose_reference = lambda _self, clocks, *_: clocks[link_time._GATEWAY]
+
+
 class InjectedDefect(NamedTuple):
     install: Callable[[], None]
     expected_checker: str
@@ -95,4 +115,8 @@ PLANTS = {
     "skipped-tag-check": InjectedDefect(skip_tag_check, "error_bound"),
     "swapped-delivery": InjectedDefect(swap_delivered_readings, "order"),
     "stale-version": InjectedDefect(accept_stale_version, "rate_versions"),
+    "oversized-beacon": InjectedDefect(overfill_beacon_seconds, "radio_budget", ("pause_owner",)),
+    "trusted-gateway-clock": InjectedDefect(
+        trust_gateway_clock, "timestamps", ("skew_gateway_clocks",)
+    ),
 }

@@ -34,26 +34,36 @@ class Processes:
         self._processes: dict[str, subprocess.Popen] = {}
 
     def start_process(
-        self, name: str, *arguments: object, module: str = "rokstad", **variables: str
+        self,
+        name: str,
+        *arguments: object,
+        module: str = "rokstad",
+        stdin: int = subprocess.DEVNULL,
+        stdout: int | None = None,
+        **variables: str,
     ) -> None:
         with self.get_log_path(name).open("ab") as log:
             self._processes[name] = subprocess.Popen(
                 [sys.executable, "-m", module, *map(str, arguments)],
                 cwd=REPOSITORY,
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"} | variables,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
+                stdin=stdin,
+                stdout=stdout or log,
                 stderr=log,
                 start_new_session=True,
             )
 
-    def run_command(self, *arguments: object) -> None:
+    def run_command(self, *arguments: object) -> str:
+        """Return the command's output."""
+        path = self.get_log_path("command")
+        offset = path.stat().st_size if path.exists() else 0
         self.start_process("command", *arguments)
         status = self._processes["command"].wait(TIMEOUT_SECONDS)
         del self._processes["command"]
+        output = path.read_bytes()[offset:].decode()
         if status:
-            output = self.get_log_path("command").read_text()[-500:]
-            raise ChildProcessError(f"{arguments[:2]} exited with status {status}: {output}")
+            raise ChildProcessError(f"{arguments[:2]} exited with status {status}: {output[-500:]}")
+        return output
 
     def get_log_path(self, name: str) -> Path:
         return self._log_directory / f"{name}.log"

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from tests.faults.history import ERROR_BOUND, History, State
+from tests.faults.history import ERROR_BOUND, ERROR_CODE, History, State
 
 
 def check_query_completeness(history: History) -> Iterator[str]:
@@ -18,7 +18,9 @@ def check_query_completeness(history: History) -> Iterator[str]:
 def check_latest(history: History) -> Iterator[str]:
     """`latest` is not older than any reading that had been confirmed."""
     confirmation_times = _compute_confirmation_times(history)
-    for started_at, _, sensors, readings in history.latest_results:
+    for started_at, received_at, sensors, readings in history.latest_results:
+        if history.overlaps_restore(started_at, received_at):
+            continue
         ends = dict(zip(readings["sensor"], readings["second"] + 1, strict=True))
         for sensor in sensors:
             end = ends.get(sensor, 0)
@@ -52,19 +54,21 @@ def check_aggregates(history: History) -> Iterator[str]:
     workload, confirmation_times = history.workload, _compute_confirmation_times(history)
     for started_at, sensors, step, rows in history.aggregate_results:
         source, verified_counts = f"step {step} at {started_at:.1f}", {}
-        for sensor, second, statistics, state_counts in rows:
+        for sensor, second, statistics, state_counts, invalid_count in rows:
             samples = workload.samples[sensor, max(second, 0) : second + step]
             count = state_counts[State.OK] + state_counts[State.NO_READING]
             verified_counts[sensor, second] = count
             values = samples[~np.isnan(samples)]
             if count < samples.size or not values.size:
                 continue
-            expected = values.min(), values.mean(), values.max()
+            valid = values[values != ERROR_CODE]
+            expected = valid.min(), valid.mean(), valid.max()
             is_close = np.allclose(statistics, expected, rtol=1e-12, atol=ERROR_BOUND)
-            if not is_close or (state_counts[State.OK], count) != (values.size, samples.size):
+            counts = state_counts[State.OK], count, invalid_count
+            if not is_close or counts != (values.size, samples.size, values.size - valid.size):
                 yield (
                     f"{source}: {workload.sensor_ids[sensor]} at second {second} has {statistics} "
-                    f"and counts {state_counts}, expected {expected} of {values.size} values"
+                    f"and counts {counts}, expected {expected} of {values.size} values"
                 )
         for sensor in sensors:
             seconds = np.flatnonzero(confirmation_times[sensor] < started_at)
@@ -95,6 +99,8 @@ def _find_incomplete_queries(
     history: History, required_times: np.ndarray, description: str
 ) -> Iterator[str]:
     for index, query in enumerate(history.queries):
+        if history.overlaps_restore(query.started_at, query.received_at):
+            continue
         is_verified = history.mark_verified(query.readings)[:, : required_times.shape[1]]
         indices = query.sensors, slice(query.start, query.end)
         missing = np.argwhere((required_times[indices] < query.started_at) & ~is_verified[indices])

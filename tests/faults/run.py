@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, nullcontext
 from pathlib import Path
 
-from tests.faults import disk_faults, machine_faults, radio_faults
+from tests.faults import device_faults, disk_faults, machine_faults, radio_faults
 from tests.faults.administration import INITIAL_RULE, record_entry_lists
 from tests.faults.alarms import (
     configure_alarms,
@@ -20,12 +20,14 @@ from tests.faults.alarms import (
 from tests.faults.checkers import find_lagging_sensors
 from tests.faults.cluster import FIELD, MAX_AGE, NODES, Cluster
 from tests.faults.consumers import Consumers
+from tests.faults.devices import INITIAL_LINKS, create_device_history
 from tests.faults.faulty_field import read_tick_times
 from tests.faults.history import Audit, FaultPeriod, History
 from tests.faults.launcher import FIELD_VARIABLE
+from tests.faults.schedules import read_schedules
 from tests.faults.stale_sensors import read_stale_packets
 from tests.faults.steps import save_old_disks
-from tests.faults.workload import read_acknowledgements, read_packets, write_scenario
+from tests.faults.workload import format_inventory, read_acknowledgements, write_scenario
 from tests.support.receivers import (
     HOST,
     WebhookServer,
@@ -39,8 +41,18 @@ MIN_STALE_PACKETS = 20
 # Each fault begins on a recovered cluster, and ends with all nodes running.
 FAULTS = {
     fault.__name__: fault
-    for fault in (*machine_faults.FAULTS, *disk_faults.FAULTS, *radio_faults.FAULTS)
+    for fault in (
+        *machine_faults.FAULTS,
+        *disk_faults.FAULTS,
+        *radio_faults.FAULTS,
+        *device_faults.FAULTS,
+    )
 }
+# An older backup lacks the alarm events that were logged after it.
+ALARM_REVERTING_FAULTS = (
+    *disk_faults.ALARM_REVERTING_FAULTS,
+    device_faults.restore_older_inventory,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -48,16 +60,23 @@ logger = logging.getLogger(__name__)
 def run_faults(
     directory: Path, *, seed: int, faults: list[str], plant: str = "", has_feed: bool = False
 ) -> History:
-    """With `has_feed`, also record the MQTT feed, which needs Mosquitto."""
+    """With `has_feed`, also record the MQTT feed, which needs Mosquitto.
+
+    If any of `faults` needs real devices, they run through all the faults.
+    """
     # The scenario outlasts the faults, so that all of them happen under load.
     duration = SPEED * (600 + 60 * len(faults))
     scenario_directory, output_directory = directory / "scenario", directory / "field"
     workload = write_scenario(scenario_directory, seed=seed, duration=duration)
-    history = History(workload)
+    history, inventory = History(workload), (scenario_directory / "sensors.csv").read_text()
+    if any(FAULTS[fault] in device_faults.FAULTS for fault in faults):
+        history.device_history = create_device_history(duration)
+        inventory += format_inventory((name, link, link, 0) for name, link in INITIAL_LINKS.items())
+    (directory / "sensors.csv").write_text(inventory)
     with (
         start_webhook_server() as webhook,
         _start_feed(directory) if has_feed else nullcontext((None, None)) as (port, feed_messages),
-        closing(Cluster(directory, scenario_directory / "sensors.csv", history, plant)) as cluster,
+        closing(Cluster(directory, directory / "sensors.csv", history, plant)) as cluster,
         closing(Consumers(cluster, seed, feed_messages)),
     ):
         control_directory = cluster.control_directory
@@ -79,6 +98,8 @@ def run_faults(
             **{FIELD_VARIABLE: str(control_directory)},
         )
         try:
+            if cluster.devices:
+                cluster.devices.start_devices()
             _inject_faults(cluster, webhook, random.Random(seed), faults)
             if plant in ("", "stale-version"):
                 cluster.wait_for_response(
@@ -96,7 +117,9 @@ def run_faults(
                 cluster.processes.terminate_process(FIELD)
     assert (output_directory / "acks.parquet").exists(), history.failures
     history.acknowledgements = read_acknowledgements(workload, output_directory / "acks.parquet")
-    history.packets = read_packets(workload, output_directory / "packets.parquet")
+    history.schedules = read_schedules(control_directory)
+    if cluster.devices:
+        cluster.devices.read_logs()
     history.stale_packets = read_stale_packets(control_directory, workload)
     history.notifications = list_notifications(webhook)
     history.tick_times = read_tick_times(control_directory, workload.get_links())
@@ -125,7 +148,7 @@ def _inject_faults(
         cluster.network.heal_routes()
         cluster.wait_for_recovery()
         cluster.history.fault_periods.append(FaultPeriod(fault, started_at, time.monotonic()))
-        if FAULTS[fault] in disk_faults.ALARM_REVERTING_FAULTS:
+        if FAULTS[fault] in ALARM_REVERTING_FAULTS:
             indices = range(event_count, len(webhook.get_events()))
             cluster.history.revertible_notifications.update(indices)
         if cluster.history.confirmed_changes:
@@ -143,5 +166,8 @@ def _finish_collection(cluster: Cluster, *, checks_liveness: bool) -> None:
     cluster.processes.terminate_process(FIELD)
     readings = cluster.query_all_readings(NODES[-1]).readings
     history.audits.append(Audit("the last fault", math.inf, readings, math.inf))
+    if cluster.devices:
+        cluster.devices.finish_devices()
+        cluster.devices.record_audit("the last fault", NODES[-1], math.inf)
     if checks_liveness:
         history.failures += find_wrong_alarms(cluster)

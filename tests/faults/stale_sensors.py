@@ -47,7 +47,8 @@ class StaleSender:
         settings = sensor.settings
         if settings.rate != self.rate:
             self.stale_rate, self.rate, self.report = self.rate, settings.rate, None
-            self.remaining_count = _PACKETS_PER_CHANGE if self.stale_rate else 0
+            has_coding = self.stale_rate and self.stale_rate.coding
+            self.remaining_count = _PACKETS_PER_CHANGE if has_coding else 0
         if not self.remaining_count:
             return None
         if self.report is None or self.report[0] != settings.session.epoch:

@@ -8,9 +8,11 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from tests.faults import disk
 from tests.faults.cluster import FIELD, MAX_AGE, NODES, Cluster
+from tests.faults.devices import GATEWAYS
 from tests.faults.history import Audit
 
 # Longer than the 4 s lease.
@@ -66,13 +68,32 @@ def audit_fault(cluster: Cluster, fault: str, reader: str) -> Iterator[None]:
 
     Neither a sensor nor a gateway can then send again what the fault has destroyed.
     """
-    cluster.network.partition_sides([FIELD], NODES)
+    cluster.network.partition_sides([FIELD, GATEWAYS], NODES)
     disconnected_at = time.monotonic()
     yield
-    cluster.network.heal_routes(except_for=[FIELD])
+    cluster.network.heal_routes(except_for=[FIELD, GATEWAYS])
     readings = cluster.query_all_readings(reader).readings
     cluster.history.audits.append(Audit(fault, time.monotonic(), readings, disconnected_at))
     logger.info("  audited %d readings on %s", readings.size, reader)
+    if cluster.devices:
+        cluster.devices.record_audit(fault, reader, disconnected_at)
+
+
+def back_up_nodes(cluster: Cluster, nodes: list[str], directory_name: str) -> dict[str, Path]:
+    backups = {node: cluster.run_directory / directory_name / node for node in nodes}
+    for node, path in backups.items():
+        cluster.processes.run_command("backup", cluster.directory / node, "--output", path)
+    return backups
+
+
+def restore_cluster(cluster: Cluster, rng: random.Random, backups: dict[str, Path]) -> None:
+    """Erase all disks, and restore the nodes of `backups`."""
+    cluster.kill_nodes(NODES)
+    for node in NODES:
+        damage_disk(cluster, rng, node, "empty")
+    for node, path in backups.items():
+        cluster.processes.run_command("restore", path, cluster.directory / node)
+    cluster.start_nodes(NODES)
 
 
 def save_old_disks(cluster: Cluster) -> None:

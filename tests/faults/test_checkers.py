@@ -1,11 +1,14 @@
 """Each checker rejects a history that violates its promise."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tests.faults.checkers import find_violations
 from tests.faults.history import (
     AGGREGATE_DTYPE,
+    ERROR_CODE,
     READING_DTYPE,
     Acknowledgement,
     AggregateResult,
@@ -18,10 +21,10 @@ from tests.faults.history import (
     History,
     LatestResult,
     Notification,
-    Packet,
     Query,
     RateTable,
     RateVersion,
+    Schedule,
     StalePacket,
     State,
     Stream,
@@ -52,7 +55,7 @@ def history():
         acknowledgements=[Acknowledgement(0, 0, 4, 9.5)],
         rate_tables=[RateTable("link", 7, {"sensor": VERSION}, 1.0, 2.0)],
         stale_packets=[StalePacket(0, 3)],
-        packets=[Packet("link", 0, 250), Packet("link", 1, 1)],
+        schedules=[Schedule("link", 0, [(0, 200), (800_000, 50), (1_000_000, 1)])],
         tick_times={"link": np.arange(10) + 0.25},
         healed_second=3,
     )
@@ -148,16 +151,26 @@ def test_gaps_are_exactly_the_unverified_seconds(history, gaps, expected):
 @pytest.mark.parametrize(
     ("rows", "expected"),
     [
-        ([(0, 0, (1.049, np.inf, np.inf), (3, 1, 0, 0))], []),
-        ([(0, 0, (1.051, np.inf, np.inf), (3, 1, 0, 0))], ["aggregates"]),
-        ([(0, 0, (1.0, np.inf, np.inf), (4, 0, 0, 0))], ["aggregates"]),
-        ([(0, 0, (1.0, np.inf, np.inf), (2, 1, 1, 0))], ["aggregates"]),
+        ([(0, 0, (1.049, np.inf, np.inf), (3, 1, 0, 0), 0)], []),
+        ([(0, 0, (1.051, np.inf, np.inf), (3, 1, 0, 0), 0)], ["aggregates"]),
+        ([(0, 0, (1.0, np.inf, np.inf), (4, 0, 0, 0), 0)], ["aggregates"]),
+        ([(0, 0, (1.0, np.inf, np.inf), (2, 1, 1, 0), 0)], ["aggregates"]),
         ([], ["aggregates"]),
     ],
 )
 def test_aggregates_are_complete_and_within_the_error_bound(history, rows, expected):
     history.aggregate_results.append(AggregateResult(2.0, [0], 4, np.array(rows, AGGREGATE_DTYPE)))
     assert list(find_violations(history)) == expected
+
+
+@pytest.mark.parametrize(
+    ("minimum", "invalid_count", "is_valid"), [(4, 1, True), (4, 0, False), (ERROR_CODE, 1, False)]
+)
+def test_aggregates_omit_and_count_an_error_code(history, minimum, invalid_count, is_valid):
+    history.workload = replace(history.workload, samples=np.array([[ERROR_CODE, 4, 4, 4]]))
+    rows = np.array([(0, 0, (minimum, 4, 4), (4, 0, 0, 0), invalid_count)], AGGREGATE_DTYPE)
+    history.aggregate_results.append(AggregateResult(2.0, [0], 4, rows))
+    assert ("aggregates" not in find_violations(history)) == is_valid
 
 
 @pytest.mark.parametrize(
@@ -189,8 +202,11 @@ def test_sequence_goes_back_only_over_revertible_events(
     assert list(find_violations(history)) == expected
 
 
-def test_two_events_with_one_id_violate_notifications(history):
-    history.notifications = [Notification("link", 0, "a", name) for name in ("raised", "cleared")]
+@pytest.mark.parametrize("sequence", [0, None])
+def test_two_events_with_one_id_violate_notifications(history, sequence):
+    history.notifications = [
+        Notification("link", sequence, "a", name) for name in ("raised", "cleared")
+    ]
     history.revertible_notifications = {0}
     assert list(find_violations(history)) == ["notifications"]
 
@@ -237,8 +253,9 @@ def test_reverted_creation_or_removal_violates_confirmed_changes(history, names,
     assert list(find_violations(history)) == expected
 
 
-def test_excess_byte_violates_radio_budget(history):
-    history.packets.append(Packet("link", 0, 1))
+@pytest.mark.parametrize("transmission", [(800_000, 51), (799_999, 1), (None, 1)])
+def test_excess_byte_overlap_or_unplaced_grant_violates_radio_budget(history, transmission):
+    history.schedules.append(Schedule("link", 0, [(0, 200), transmission]))
     assert list(find_violations(history)) == ["radio_budget"]
 
 

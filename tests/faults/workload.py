@@ -1,5 +1,6 @@
 """The scenario of a fault run, and readers of the product's output formats."""
 
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -11,10 +12,10 @@ import tomli_w
 
 from tests.faults.history import (
     AGGREGATE_DTYPE,
+    ERROR_CODE,
     READING_DTYPE,
     Acknowledgement,
     Gap,
-    Packet,
     State,
     Workload,
 )
@@ -26,6 +27,7 @@ LINK_DAMS = {"large": "upper", "medium": "lower", "small": "lower"}
 START = int(datetime(2026, 3, 1, 0, 59, tzinfo=UTC).timestamp())
 RADIO = {"bytes_per_second": 250, "loss": 0.1, "duplicate": 0.02, "corrupt": 0.03, "reorder": 0.02}
 DRIFT_SECONDS = 90
+INVENTORY_HEADER = "sensor_id,dam,link,kind,x,y,z\n"
 
 
 def write_scenario(directory: Path, *, seed: int, duration: int) -> Workload:
@@ -37,11 +39,8 @@ def write_scenario(directory: Path, *, seed: int, duration: int) -> Workload:
     samples = _generate_samples(rng, positions, duration)
 
     directory.mkdir(parents=True)
-    rows = zip(sensor_ids, links, positions, strict=True)
-    (directory / "sensors.csv").write_text(
-        "sensor_id,dam,link,kind,x,y,z\n"
-        + "".join(f"{name},{LINK_DAMS[link]},{link},strain,{x:.2f},0,0\n" for name, link, x in rows)
-    )
+    rows = zip(sensor_ids, map(LINK_DAMS.get, links), links, positions, strict=True)
+    (directory / "sensors.csv").write_text(INVENTORY_HEADER + format_inventory(rows))
     timestamps = pa.array(START + np.arange(duration), pa.timestamp("s", "UTC"))
     table = pa.table([timestamps, *samples], names=["timestamp", *sensor_ids])
     pq.write_table(table, directory / "readings.parquet")
@@ -56,6 +55,11 @@ def write_scenario(directory: Path, *, seed: int, duration: int) -> Workload:
     settings = {"seed": seed, "radio": RADIO, "events": events}
     (directory / "scenario.toml").write_text(tomli_w.dumps(settings))
     return Workload(sensor_ids, links, START, samples, RADIO["bytes_per_second"])
+
+
+def format_inventory(rows: Iterable[tuple[str, str, str, float]]) -> str:
+    """Return the lines of sensors.csv for `rows`, which are (sensor_id, dam, link, x)."""
+    return "".join(f"{name},{dam},{link},strain,{x:.2f},0,0\n" for name, dam, link, x in rows)
 
 
 def _generate_samples(rng: np.random.Generator, positions: np.ndarray, duration: int) -> np.ndarray:
@@ -73,7 +77,7 @@ def _generate_samples(rng: np.random.Generator, positions: np.ndarray, duration:
         spikes = 50.0 * (rng.random(window.size) < 0.1)
         window += (step, ramp, noise, stuck, spikes)[rng.integers(5)]
     is_extreme = rng.random(samples.shape) < 0.001
-    samples[is_extreme] = rng.choice([np.nan, np.inf, -1e300, -7999.0], is_extreme.sum())
+    samples[is_extreme] = rng.choice([np.nan, np.inf, -1e300, ERROR_CODE], is_extreme.sum())
     return samples
 
 
@@ -111,6 +115,7 @@ def convert_aggregates(workload: Workload, table: pa.Table) -> np.ndarray:
         rows["statistics"][:, index] = table[name].to_numpy()
     for state in State:
         rows["state_counts"][:, state] = table[f"{state.name.lower()}_count"].to_numpy()
+    rows["invalid_count"] = table["invalid_count"].to_numpy()
     return rows
 
 
@@ -135,17 +140,6 @@ def read_acknowledgements(workload: Workload, path: Path) -> list[Acknowledgemen
         strict=True,
     )
     return [Acknowledgement(*row) for row in rows]
-
-
-def read_packets(workload: Workload, path: Path) -> list[Packet]:
-    table = pq.read_table(path)
-    rows = zip(
-        table["link"].to_pylist(),
-        _convert_times(workload, table["timestamp"]).astype(int),
-        pc.binary_length(table["payload"]).to_pylist(),
-        strict=True,
-    )
-    return [Packet(*row) for row in rows]
 
 
 def _convert_times(workload: Workload, column: pa.Array) -> np.ndarray:

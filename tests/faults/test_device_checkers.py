@@ -1,0 +1,99 @@
+"""Each checker of the real devices rejects a history that violates its promise."""
+
+import math
+
+import numpy as np
+import pytest
+
+from tests.faults.checkers import DEVICE_CHECKERS
+from tests.faults.history import (
+    DEVICE_VALUE_RANGE,
+    READING_DTYPE,
+    Acknowledgement,
+    Audit,
+    Device,
+    History,
+    Query,
+    State,
+    Workload,
+)
+
+# Sensor 0 has device 0 until second 7, and then device 1. Sensor 1 has device 2.
+ROWS = [
+    (0, 5, 5.04, State.OK),
+    (0, 6, 5.96, State.OK),
+    (0, 7, np.nan, State.NO_READING),
+    (0, 8, DEVICE_VALUE_RANGE + 8.99, State.OK),
+    (1, 5, 2 * DEVICE_VALUE_RANGE + 5, State.OK),
+]
+
+
+@pytest.fixture
+def history():
+    samples = np.full((2, 10), np.nan)
+    return History(
+        Workload(["a", "b"], ["link", "link"], 0, samples, 250, first_seconds={0: 5, 1: 5}),
+        audits=[Audit("the last fault", math.inf, np.array(ROWS, READING_DTYPE))],
+        devices=[
+            Device(0, 0, np.array([5.0, 6.0, 7.0]), [Acknowledgement(0, 5, 6, 9)], end=7),
+            Device(1, 0, np.array([8.99])),
+            Device(2, 1, np.array([5.0, 5.3])),
+        ],
+    )
+
+
+def list_failed_checkers(history):
+    return [name for name, checker in DEVICE_CHECKERS.items() if any(checker(history))]
+
+
+def add_query(history, row, started_at=1.0):
+    readings = np.array([row], READING_DTYPE)
+    history.queries.append(
+        Query(started_at, started_at + 1, [row[0]], row[1], row[1] + 1, readings)
+    )
+
+
+def test_valid_history_has_no_violation(history):
+    assert list_failed_checkers(history) == []
+
+
+@pytest.mark.parametrize(
+    ("second", "value"),
+    [(10, ROWS[3][2]), (7, ROWS[3][2]), (86_405, 5.0), (5, 5.06), (5, ROWS[4][2]), (5, np.nan)],
+)
+def test_wrong_time_value_or_device_violates_timestamps(history, second, value):
+    add_query(history, (0, second, value, State.OK))
+    assert list_failed_checkers(history) == ["timestamps"]
+
+
+@pytest.mark.parametrize(
+    ("second", "state"), [(6, State.NO_READING), (6, State.LOST), (7, State.LOST)]
+)
+def test_false_state_in_any_result_violates_device_samples(history, second, state):
+    add_query(history, (0, second, np.nan, state))
+    assert list_failed_checkers(history) == ["device_samples"]
+
+
+def test_hidden_sample_violates_device_samples(history):
+    history.devices[2].sample_times = np.array([5.0, 6.0])
+    assert list_failed_checkers(history) == ["device_samples"]
+
+
+def test_acknowledgement_after_the_installation_violates_device_samples(history):
+    history.devices[0].acknowledgements.append(Acknowledgement(0, 6, 8, 9))
+    assert list_failed_checkers(history) == ["device_samples"]
+
+
+@pytest.mark.parametrize(("second", "expected"), [(6, []), (5, ["device_samples"])])
+def test_abandoned_device_loses_only_unacknowledged_samples(history, second, expected):
+    history.devices[0].is_abandoned = True
+    history.audits[0].readings[second - 5] = (0, second, np.nan, State.LOST)
+    assert list_failed_checkers(history) == expected
+
+
+@pytest.mark.parametrize(("end", "expected"), [(5.5, []), (4.5, ["device_query_completeness"])])
+def test_query_may_be_incomplete_only_during_a_restore(history, end, expected):
+    add_query(history, ROWS[0])
+    add_query(history, (0, 5, np.nan, State.UNDECODED), started_at=5.0)
+    history.restore_periods.append((3.0, end))
+    assert list_failed_checkers(history) == expected
