@@ -152,8 +152,21 @@ def test_device_files_are_private_and_hold_one_sensor(tmp_path):
     sensors = assign_addresses([SensorInfo(name, "d", "l", "k") for name in ("../a", 'b"')])
     config = LinkConfig("l", tuple(sensors), bytes(32))
     paths = write_device_files(config, tmp_path)
-    for (name, path), provisioning in zip(paths.items(), provision_sensors(config), strict=True):
+    for (path, name), provisioning in zip(paths.items(), provision_sensors(config), strict=True):
         assert read_device_file(path, SensorFile) == SensorFile(2, name, "l", provisioning)
         assert (path.parent, path.stat().st_mode & 0o777) == (tmp_path, 0o600)
     with pytest.raises(InvalidInputError, match="not a gateway file"):
-        read_device_file(paths["../a"], GatewayFile)
+        read_device_file(min(paths), GatewayFile)
+
+
+def test_former_devices_are_provisioned_on_request_unless_abandoned(tmp_path):
+    sensors = (
+        SensorInfo("a", "d", "l", "k", address=0, valid_until=5, is_abandoned=True),
+        SensorInfo("a", "d", "l", "k", address=1, valid_from=5, valid_until=9),
+        SensorInfo("a", "d", "l", "k", address=2, valid_from=9),
+    )
+    config = LinkConfig("l", sensors, bytes(32))
+    for includes_former, expected in ((False, [2]), (True, [1, 2])):
+        paths = write_device_files(config, tmp_path, includes_former=includes_former)
+        files = [read_device_file(path, SensorFile) for path in paths]
+        assert [file.provisioning.address for file in files] == expected

@@ -40,6 +40,10 @@ def provision_link(
     downlink_duty_cycle: Annotated[
         float | None, typer.Option(help="The share of any hour in which the gateway may transmit.")
     ] = None,
+    former_devices: Annotated[
+        bool,
+        typer.Option("--former-devices", help="Include replaced, moved and retired devices."),
+    ] = False,
 ) -> None:
     """Write the settings and keys of a link's gateway and of each of its sensors."""
     from rokstad.configuration.model import Configuration
@@ -67,8 +71,9 @@ def provision_link(
     configuration = run_until_signal(fetch_configuration())
     if link not in configuration.links:
         raise InvalidInputError(f"--link: the cluster has no link {link!r}")
-    paths = write_device_files(configuration.build_link_config(link, radio_key, budget), output)
-    for name, path in ((link, output / GATEWAY_FILE), *paths.items()):
+    config = configuration.build_link_config(link, radio_key, budget)
+    sensor_ids = write_device_files(config, output, includes_former=former_devices)
+    for path, name in ((output / GATEWAY_FILE, link), *sensor_ids.items()):
         typer.echo(f"{path}\t{format_cell(name)}")
 
 

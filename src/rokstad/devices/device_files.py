@@ -66,18 +66,24 @@ class SensorFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 _File = TypeVar("_File", GatewayFile, SensorFile)
 
 
-def write_device_files(config: LinkConfig, output_directory: Path) -> dict[str, Path]:
-    """Write files that only their owner can read. Return each installed sensor's, by id."""
+def write_device_files(
+    config: LinkConfig, output_directory: Path, *, includes_former: bool = False
+) -> dict[Path, str]:
+    """Write files that only their owner can read. Return the sensor id of each sensor's file.
+
+    `includes_former` adds the ended installations whose backlog is not abandoned.
+    """
     datagram_key = derive_datagram_key(config.derive_beacon_key())
     gateway = GatewayFile(FORMAT_VERSION, config.link, datagram_key, config.budget)
     write_private_file(output_directory / GATEWAY_FILE, msgspec.toml.encode(gateway))
-    paths = {}
+    sensor_ids = {}
     for sensor, provisioning in zip(config.sensors, provision_sensors(config), strict=True):
-        if sensor.valid_until is None:
-            paths[sensor.sensor_id] = output_directory / f"sensor-{sensor.address:04d}.toml"
+        if sensor.valid_until is None or (includes_former and not sensor.is_abandoned):
+            path = output_directory / f"sensor-{sensor.address:04d}.toml"
             content = SensorFile(FORMAT_VERSION, sensor.sensor_id, config.link, provisioning)
-            write_private_file(paths[sensor.sensor_id], msgspec.toml.encode(content))
-    return paths
+            write_private_file(path, msgspec.toml.encode(content))
+            sensor_ids[path] = sensor.sensor_id
+    return sensor_ids
 
 
 def read_device_file(path: Path, file_type: type[_File]) -> _File:
