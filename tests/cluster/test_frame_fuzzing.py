@@ -96,7 +96,7 @@ def test_gateway_cannot_send_the_messages_of_an_owner(cluster):
 def test_other_format_version_is_rejected():
     frame = encode_frame(messages.EpochQuery(1))
     assert frames.decode_frame(frame, frames.NODE_DECODER) == [(LINK, 0, messages.EpochQuery(1))]
-    assert frames.decode_frame(b"\x02" + frame[1:], frames.NODE_DECODER) is None
+    assert frames.decode_frame(b"\x01" + frame[1:], frames.NODE_DECODER) is None
 
 
 def test_large_batch_is_split_into_frames_in_order():

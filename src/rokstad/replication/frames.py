@@ -11,7 +11,9 @@ import msgspec
 from rokstad.errors import DECODE_ERRORS
 from rokstad.replication.messages import GatewayReply, GatewayRequest, Message, NodeMessage
 
-FORMAT_VERSION = 1
+# Version 2 has several beacons in a tick reply, and the series id in a rate record.
+FORMAT_VERSION = 2
+# The first byte of every frame.
 _HEADER = bytes([FORMAT_VERSION])
 # A larger frame is split, unless it has only one message.
 _SPLIT_FRAME_BYTES = 1 << 20
