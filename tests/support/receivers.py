@@ -47,8 +47,8 @@ def write_server_identity(directory: Path) -> tuple[Path, str]:
 class WebhookServer(ThreadingHTTPServer):
     """Answers with `status`, and records the requests that it answered with 200."""
 
-    def __init__(self) -> None:
-        super().__init__((HOST, 0), _WebhookHandler)
+    def __init__(self, port: int = 0) -> None:
+        super().__init__((HOST, port), _WebhookHandler)
         self.url = f"http://{HOST}:{self.server_port}/secret-path"
         self.status = 200
         self.refused_count = 0
@@ -77,8 +77,8 @@ class _WebhookHandler(BaseHTTPRequestHandler):
 
 
 @contextlib.contextmanager
-def start_webhook_server() -> Iterator[WebhookServer]:
-    with WebhookServer() as server:
+def start_webhook_server(port: int = 0) -> Iterator[WebhookServer]:
+    with WebhookServer(port) as server:
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         try:
             yield server
