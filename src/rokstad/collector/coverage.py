@@ -20,7 +20,7 @@ UNBOUNDED = 1 << 62
 
 def has_markers(symbols: IntArray) -> bool:
     """Return whether a block has an ABSENT or OVERWRITTEN symbol."""
-    return bool(symbols.max() >= ABSENT and np.isin(symbols, (ABSENT, OVERWRITTEN)).any())
+    return not {ABSENT, OVERWRITTEN}.isdisjoint(symbols.tolist())
 
 
 class Series:

@@ -71,7 +71,9 @@ class Roster:
         if not is_answered:
             self._record_miss(address, second, miss_probability)
             return False
-        miss_count = min(member.miss_count, 2 * self._get_miss_limit(member, miss_probability))
+        miss_count: float = member.miss_count
+        if miss_count:
+            miss_count = min(miss_count, 2 * self._get_miss_limit(member, miss_probability))
         self._heard_count += not member.answer_count
         member.answer_count = min(member.answer_count + 1, _LOSS_MEMORY_ANSWERS)
         member.mean_misses += (miss_count - member.mean_misses) / (member.answer_count + 1)

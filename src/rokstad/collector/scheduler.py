@@ -206,7 +206,10 @@ class Scheduler:
             start_us = plan.get_slot_start(second, rank)
             block = self._demand.get_live_block(address, second + 1)
             slots.append((Slot(address, start_us, plan.width, block, search_second), 0))
-        self._demand.addresses.update(self._grid.get_addresses(second + 1 + _LOOKAHEAD_SECONDS))
+        # A block with a periodic slot needs no grant before that slot is over.
+        upcoming = self._grid.get_addresses(second + 1 + _LOOKAHEAD_SECONDS)
+        polled = [each for each in upcoming if not (self.plan.level and self._has_rate(each))]
+        self._demand.addresses.update(addresses, polled)
         return slots
 
     def skip_to(self, second: int) -> None:
@@ -293,6 +296,7 @@ class Scheduler:
         if is_changed:
             self._previous_plan, self.plan = self.plan, plan
             self._plan_second, self._stale_share = second, 1.0
+            self._demand.addresses.update(range(len(self._series)))
         is_due = self._sync_count > 0 or self._stale_share > _MAX_STALE_SHARE
         if self.state in (State.SILENT, State.ROLL_CALL):
             frame = self._plan_roll_call(second, is_due)

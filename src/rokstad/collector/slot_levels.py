@@ -1,6 +1,7 @@
 """Estimates a link's load from its block sizes, and chooses the width of its periodic slots."""
 
 import math
+from functools import partial
 
 import numpy as np
 
@@ -53,6 +54,8 @@ class LoadEstimator:
         self._efficiency = _INITIAL_EFFICIENCY
         self._peaks = self._sizes.copy()
         self._usual_cell_us, self._block_count = 0.0, 0
+        # The results of `choose_span`, by the sizes of the header and of the longest body.
+        self._spans: dict[tuple[int, int], int] = {}
 
     def record_size(self, address: int, size: float) -> None:
         """Note the bytes that one block of the sensor took."""
@@ -72,15 +75,10 @@ class LoadEstimator:
     def choose_span(self, estimate: SizeEstimated) -> int:
         """Return the span that takes the least airtime per block, with the rest of its second."""
 
-        def estimate_airtime(span: int) -> float:
-            size = math.ceil(estimate.get_packet_size(span))
-            cell_us = self._airtime.get_cell(size)
-            if size > self._airtime.max_size:
-                return math.inf
-            # Smaller packets fill about half of what equal ones would leave.
-            return (cell_us + MICROSECONDS / (MICROSECONDS // cell_us)) / span
-
-        return min((1, 2, MAX_SPAN), key=estimate_airtime)
+        key = estimate.header_size, math.ceil(MAX_SPAN * estimate.body_size)
+        if key not in self._spans:
+            self._spans[key] = min((1, 2, MAX_SPAN), key=partial(self._estimate_airtime, estimate))
+        return self._spans[key]
 
     @property
     def has_estimate(self) -> bool:
@@ -110,6 +108,14 @@ class LoadEstimator:
             if cost < best_cost:
                 best_level, best_cost = level, cost
         return best_level
+
+    def _estimate_airtime(self, estimate: SizeEstimated, span: int) -> float:
+        size = math.ceil(estimate.get_packet_size(span))
+        cell_us = self._airtime.get_cell(size)
+        if size > self._airtime.max_size:
+            return math.inf
+        # Smaller packets fill about half of what equal ones would leave.
+        return (cell_us + MICROSECONDS / (MICROSECONDS // cell_us)) / span
 
     def _estimate_cost(
         self, plan: SlotPlan, is_active: BoolArray, has_rate: BoolArray, loss: float,
