@@ -6,7 +6,7 @@ import pytest
 
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.sensor_changes import retire_sensors
-from rokstad.protocol.records import SeriesStart
+from rokstad.protocol.records import Block, SeriesStart
 from rokstad.replication.coverage import count_readings
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND, ClusterOptions
 from tests.support.simulated_cluster.fixtures import (
@@ -147,14 +147,24 @@ def test_collector_and_its_pending_writes_survive_a_replica_set_change():
         owned = cluster.get_owned_link()
         reconnect_nodes = cluster.network.block_routes(product("A", "BCDE"))
         cluster.run_for(3)
-        assert count_stored_readings(cluster, "A") > count_stored_readings(cluster, "B")
+        pending_count = count_stored_readings(cluster, "A")
+        assert pending_count > count_stored_readings(cluster, "B")
         begin_change(cluster, writer="B", joining="F", leaving="E")
         cluster.wait_until(lambda: cluster.get_owned_link() is None)
+        confirmed, confirm_records = [], owned.collector.confirm_records
+        owned.collector.confirm_records = lambda each: (
+            confirmed.extend(each) or confirm_records(each)
+        )
         reconnect_nodes()
         cluster.run_for(10)
         successor = cluster.get_owned_link()
         assert successor.epoch.number == owned.epoch.number + 2
         assert successor.collector is owned.collector
+        # A write that the new epoch omitted would delay every later confirmation for good.
+        cluster.run_for(20)
+        ends = [each.end for each in confirmed if isinstance(each, Block)]
+        assert ends.count(START_SECOND + 40) == len(owned.sensors)
+        assert count_stored_readings(cluster, "B") > pending_count
 
 
 def test_collector_is_replaced_if_another_owner_intervened():

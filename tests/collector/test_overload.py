@@ -35,9 +35,9 @@ def test_backlog_uses_the_airtime_and_keeps_the_newest_readings_current(loss):
     run = LinkRun(create_values(200, 1400), radio=RadioSettings(loss=loss), events=events)
     for second in range(1180, 1300, 10):
         statuses = run.run_until(second).collector.get_sensor_statuses()
-        assert (
-            np.percentile([run.field.second - each.newest_second for each in statuses], 99) <= 120
-        )
+        ages = [run.field.second - each.newest_second for each in statuses]
+        # Repeated losses can delay any one report.
+        assert np.percentile(ages, 99 if loss else 100) <= 120 and max(ages) <= 150
     assert sum(run.byte_counts[second] for second in range(1130, 1270)) >= 0.8 * 250 * 140
 
 
@@ -65,15 +65,17 @@ def test_impaired_sensors_do_not_delay_the_others(fault):
     ages = run.run_until(1500).ages[400:1400, impaired_count:]
     assert ages.min() >= 0 and np.percentile(ages, 99) <= 62
     statuses = run.collector.get_sensor_statuses()[:impaired_count]
-    assert np.median([run.field.second - each.newest_second for each in statuses]) <= 120
+    assert max(run.field.second - each.newest_second for each in statuses) <= 120
 
 
 def test_lossy_link_returns_to_periodic_slots_after_a_disturbance():
     radio, events = RadioSettings(loss=0.2, corrupt=0.03), [RadioOutage(LINK, 400, 30)]
     run = LinkRun(create_values(120, 900), radio=radio, max_age=20, events=events)
     assert run.run_until(450).collector.scheduler.state is State.POLLED
+    assert (run.run_until(600).ages[:580] < 0).sum() < 120
+    assert sum(rate.coding is not None for rate in run.get_sensor_rates()) > 60
     assert run.run_until(880).collector.scheduler.state is State.SLOTTED
-    assert (run.ages[:850] < 0).sum() < 120
+    assert (run.ages[:860] < 0).sum() < 120
 
 
 def test_increments_resolve_most_blocks_after_a_change_of_regime():
