@@ -4,27 +4,15 @@ import numpy as np
 import pytest
 
 from rokstad.drift.monitor import DriftMonitor
-from rokstad.drift.state import STATE_KEY, Acceptance, decode_state, encode_state
-from rokstad.protocol.records import StateRecord
-from rokstad.storage.store import Store
+from rokstad.drift.state import Acceptance
 from tests.support.delivery import create_block
-from tests.support.drift import START, DailyField, DriftRun, create_sensors
+from tests.support.drift import START, DailyField, DriftRun, create_sensors, fail_over
 
 SENSORS = create_sensors(20)
 
 
 def create_series(duration, amplitude=1.0):
     return DailyField(len(SENSORS), 3, amplitude=amplitude).generate_series(duration)
-
-
-def fail_over(run, ticks):
-    """Replace the monitor by one that has only the state record and the stored blocks."""
-    store = Store(None)
-    store.write({"link": [block for blocks in ticks[: run.second] for block in blocks]})
-    record = StateRecord(STATE_KEY, (1, 1), encode_state(run.monitor.departures))
-    run.monitor = DriftMonitor(run.sensors, decode_state({STATE_KEY: record}))
-    run.monitor.load_history(store, store.get_summary("link").covered)
-    store.close()
 
 
 @pytest.mark.parametrize("order", ["newest_first", "oldest_first", "never"])

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from rokstad.drift.state import Acceptance
-from tests.support.drift import DailyField, DriftRun, create_sensors
+from tests.faults.workload import _generate_samples
+from tests.support.drift import DailyField, DriftRun, create_sensors, fail_over
 
 INTERVAL = 300
 
@@ -48,3 +49,17 @@ def test_extreme_readings_give_finite_verdicts(seed):
                 ).all()
         if rng.random() < 0.3:
             monitor.accept_departures(range(count), Acceptance("", 0.0), is_link_wide_only=False)
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("count", [20, 60, 150])
+def test_huge_samples_neither_overflow_nor_hide_a_step(count, seed):
+    rng = np.random.default_rng(seed)
+    series = _generate_samples(rng, rng.uniform(0, 100, count), 2400)
+    series[0, 2100:] += 1000
+    run = DriftRun(create_sensors(count))
+    ticks = run.create_ticks(series)
+    for second in (600, 1500, 2400):
+        fail_over(run.feed_ticks(ticks[run.second : second]), ticks)
+    assert 0 in {each.address for each in run.monitor.departures if each.end is None}

@@ -9,8 +9,10 @@ from scipy.signal import lfilter
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.drift.monitor import DriftMonitor
+from rokstad.drift.state import STATE_KEY, decode_state, encode_state
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import Block, StateRecord
+from rokstad.storage.store import Store
 
 START = 1_798_761_600
 BLOCK_SECONDS = 56
@@ -107,3 +109,13 @@ class DailyField:
         cycles = self._amplitudes * np.sin(phases) * (1 + 0.4 * np.cos(phases))
         self._biases, self.second = biases[:, -1:], self.second + duration
         return biases + cycles + self._loadings @ modes + self._noise * rng.normal(size=shape)
+
+
+def fail_over(run, ticks):
+    """Replace the monitor by one that has only the state record and the stored blocks."""
+    store = Store(None)
+    store.write({"link": [block for blocks in ticks[: run.second] for block in blocks]})
+    record = StateRecord(STATE_KEY, (1, 1), encode_state(run.monitor.departures))
+    run.monitor = DriftMonitor(run.sensors, decode_state({STATE_KEY: record}))
+    run.monitor.load_history(store, store.get_summary("link").covered)
+    store.close()

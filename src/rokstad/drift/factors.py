@@ -101,19 +101,15 @@ def _estimate_rows(
     # -1 for a sensor that the estimate includes, and 1 for any other.
     signs = np.empty(sensor_count)
     for row in range(len(deviations)):
-        values, mean, included_count = deviations[row], factors[row], 0
-        for first in range(rank):
-            for second in range(rank):
-                covariance[first, second] = first == second
+        values, mean, included_count, is_solved = deviations[row], factors[row], 0, False
         for sensor in range(sensor_count):
-            signs[sensor] = 1.0
-            if not np.isnan(values[sensor]):
-                noise = scales[row, sensor] ** 2
-                _observe_value(mean, covariance, gain, loadings[sensor], values[sensor], noise)
-                signs[sensor], included_count = -1.0, included_count + 1
-        for sensor in range(sensor_count):
-            variances[row, sensor] = _project_covariance(covariance, loadings[sensor], gain)
+            signs[sensor] = 1.0 if np.isnan(values[sensor]) else -1.0
+            included_count += signs[sensor] < 0
         for removable_count in range(max(included_count - 1, 0) // 2, -1, -1):
+            if not is_solved:
+                _solve_row(mean, covariance, gain, loadings, values, scales[row], signs)
+                for sensor in range(sensor_count):
+                    variances[row, sensor] = _project_covariance(covariance, loadings[sensor], gain)
             worst, worst_score = -1, OUTLIER_SCORE
             for sensor in range(sensor_count):
                 noise = scales[row, sensor] ** 2
@@ -124,12 +120,36 @@ def _estimate_rows(
                     worst, worst_score = sensor, abs(score)
             if worst < 0 or not removable_count:
                 break
-            # An observation with negative noise variance undoes the original one.
-            noise = -max(scales[row, worst] ** 2, (1 + 1e-6) * variances[row, worst])
-            total = _observe_value(mean, covariance, gain, loadings[worst], values[worst], noise)
-            signs[worst] = 1.0
-            for sensor in range(sensor_count):
-                variances[row, sensor] -= _dot(loadings[sensor], gain) ** 2 / total
+            # An observation with negative noise variance undoes the original one. That is
+            # unstable if the sensor had much influence, so the row is then solved again.
+            noise, signs[worst] = -(scales[row, worst] ** 2), 1.0
+            if is_solved := 0 <= variances[row, worst] < -noise / 2:
+                total = _observe_value(
+                    mean, covariance, gain, loadings[worst], values[worst], noise
+                )
+                for sensor in range(sensor_count):
+                    variances[row, sensor] -= _dot(loadings[sensor], gain) ** 2 / total
+
+
+@inline_kernel
+def _solve_row(
+    mean: FloatArray,
+    covariance: FloatArray,
+    gain: FloatArray,
+    loadings: FloatArray,
+    values: FloatArray,
+    scales: FloatArray,
+    signs: FloatArray,
+) -> None:
+    """Set `mean` and `covariance` to the posterior, given the values with negative `signs`."""
+    for first in range(len(mean)):
+        mean[first] = 0.0
+        for second in range(len(mean)):
+            covariance[first, second] = first == second
+    for sensor in range(len(values)):
+        if signs[sensor] < 0:
+            noise = scales[sensor] ** 2
+            _observe_value(mean, covariance, gain, loadings[sensor], values[sensor], noise)
 
 
 @inline_kernel

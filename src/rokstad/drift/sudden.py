@@ -18,6 +18,7 @@ from rokstad.drift.factors import (
     NORMAL_BULK_SCORE,
     OUTLIER_SCORE,
     compute_bulk_scores,
+    compute_row_medians,
     count_tolerated_outliers,
     estimate_factors,
 )
@@ -28,6 +29,8 @@ NO_ONSET = 1 << 62
 _TRAINING_ROWS = 180
 # A sensor enters the model with this many rows.
 _MIN_TRAINING_ROWS = 6
+# A mean that no model has scored is not learned beyond this many median absolute deviations.
+_GROSS_ERROR_RATIO = 20.0
 # The model is fitted again after this many rows, or sooner while it has few.
 _REFIT_ROWS = 30
 # The levels are measured again after this many rows.
@@ -182,12 +185,17 @@ class SuddenDetector:
         training = values[slots]
         limits = OUTLIER_SCORE * self._compute_inflations(slots)
         is_measured = ~(np.isnan(training) | (np.abs(self._row_scores[slots]) > limits))
+        if (is_unscored := is_measured & np.isnan(self._row_scores[slots])).any():
+            is_measured &= ~(is_unscored & _find_gross_errors(training, self._steps))
         is_measured &= is_measured.sum(axis=0) >= _MIN_TRAINING_ROWS
         counts = is_measured.sum(axis=1)
         if not counts.any():
             return
         if self.baseline:
             expected = self.baseline.levels + self._factors[slots] @ self.baseline.loadings.T
+            # Imputed values stay within the measured range, so refits cannot amplify an error.
+            measured = np.where(is_measured, training, np.nan)
+            expected = np.clip(expected, np.fmin.reduce(measured), np.fmax.reduce(measured))
             training = np.where(is_measured, training, expected)
         # The oldest residuals may be from a model that had seen too few rows.
         mature_slots = slots[min(len(slots) // 3, _REFIT_ROWS) :]
@@ -248,6 +256,15 @@ class SuddenDetector:
         has_values = np.isfinite(ordered[is_recent] - baseline.levels).any(axis=0)
         self._sensor_count = int(has_values.sum())
         self._next_level_row = newest_row + _LEVEL_PERIOD_ROWS
+
+
+def _find_gross_errors(values: FloatArray, steps: FloatArray) -> BoolArray:
+    """Return which of [rows, sensors] of `values` are far outside their sensor's own range."""
+    is_valid = ~np.isnan(values.T)
+    distances = np.abs(values - compute_row_medians(values.T, is_valid))
+    spreads = compute_row_medians(distances.T, is_valid) + steps
+    is_gross: BoolArray = distances > _GROSS_ERROR_RATIO * spreads
+    return is_gross
 
 
 @allocation_free_kernel
