@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from rokstad.protocol.inventory import SensorInfo
 
@@ -17,6 +18,13 @@ _MODEL_FAILURE_SHARE = 0.3
 # In bits per symbol.
 _MAX_SLOW_ACTIVITY = 1.7
 _SLOW_SLOPE, _FAST_SLOPE, _SLOPE_PRIOR_VARIANCE = 0.9, 0.2, 10.0
+
+
+class Forecast(NamedTuple):
+    """A block's entropy in bits, and its error relative to that of a settled model."""
+
+    bits: float
+    error_scale: float
 
 
 class Average:
@@ -56,7 +64,7 @@ class KindCosts:
         self.body = Average(_INITIAL_BITS_PER_SYMBOL, 0.4, 0.0, 0.2)
         # A granted block's code length minus the entropy from which it was sized, and minus its
         # activity.
-        self.grant_error = Average(0.0, 2 * self.deviation, 2.0, 0.08)
+        self.grant_error = Average(self.deviation, 1.3 * self.deviation, 8.0, 0.08)
         self.activity_error = Average(2 * self.deviation, 2 * self.deviation, 2.0, 0.08)
         self.bias = self.covariance = self.activity_variance = self.retry_bits = 0.0
         # Extra margin in spreads, which keeps failures at their intended share.
@@ -133,11 +141,11 @@ class SensorCosts:
         kind.bias += _KIND_GAIN * (clipped - kind.bias)
 
     def record_grant(
-        self, cost_bits: float, expected_bits: float, activity: int, count: float
+        self, cost_bits: float, forecast: Forecast, activity: int, count: float
     ) -> None:
-        """Note the code length of `count` blocks whose grant was sized from `expected_bits`."""
+        """Note the code length of `count` blocks whose grant was sized from `forecast`."""
         kind = self.kind
-        error = cost_bits - expected_bits - count * self.excess_bits
+        error = (cost_bits - forecast.bits - count * self.excess_bits) / forecast.error_scale
         self.excess_bits += _MEAN_GAIN * (error / count - kind.grant_error.mean)
         if self.jump_probability:
             return

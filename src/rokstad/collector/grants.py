@@ -9,7 +9,7 @@ import numpy as np
 from rokstad.arrays import FloatArray
 from rokstad.codec.hash_tree import MAX_INCREMENTS
 from rokstad.collector import tuning
-from rokstad.collector.cost_history import Average, SensorCosts
+from rokstad.collector.cost_history import Average, Forecast, SensorCosts
 from rokstad.collector.events import BlockId, SyndromeProgress
 from rokstad.collector.prices import Prices
 from rokstad.collector.risk import RiskBudget
@@ -56,11 +56,11 @@ class FrameContext(NamedTuple):
 
 
 class _Plan(NamedTuple):
-    """When a block was last planned, its sensor's index in the model, and its expected bits."""
+    """When a block was last planned, its sensor's index in the model, and its forecast."""
 
     second: int
     index_in_group: int
-    expected_bits: float | None
+    forecast: Forecast | None
     increment_count: int
 
 
@@ -89,11 +89,11 @@ class GrantPlanner:
             if plans
         }
 
-    def take_expected_bits(self, block: BlockId) -> float | None:
-        """Forget a decoded block. Return the entropy from which its first packet was sized."""
+    def take_forecast(self, block: BlockId) -> Forecast | None:
+        """Forget a decoded block. Return the forecast from which its first packet was sized."""
         for plans in self._plans.values():
             if plan := plans.pop(block, None):
-                return plan.expected_bits
+                return plan.forecast
         return None
 
     def record_abandonment(self, abandoned_bits: int, cost_bits: float) -> None:
@@ -134,7 +134,7 @@ class GrantPlanner:
         self, block: BlockId, progress: SyndromeProgress | None, context: FrameContext
     ) -> Grant:
         """Return the next grant of a block that has no markers before its samples."""
-        entropies, option = self._compute_entropies(block, context, progress), None
+        (entropies, scale), option = self._compute_entropies(block, context, progress), None
         if progress and entropies is not None:
             option = self._plan_increment(block, progress, entropies, context)
         is_first = progress is None or self._suspects_corruption(progress)
@@ -142,7 +142,7 @@ class GrantPlanner:
             if self._costs[block.address].is_slow:
                 option = self._plan_adaptive_syndrome(block, float(entropies.sum()), context)
             else:
-                option = self._plan_syndrome(block, entropies, context)
+                option = self._plan_syndrome(block, entropies, scale, context)
         if option:
             return Grant(block.address, block.end, *option)
         return self.plan_message(block, block.end - block.start, context, GrantKind.MESSAGE)
@@ -152,11 +152,11 @@ class GrantPlanner:
 
     def _compute_entropies(
         self, block: BlockId, context: FrameContext, progress: SyndromeProgress | None
-    ) -> FloatArray | None:
-        """Return each symbol's expected bits, and expect `block` as a neighbour of later ones."""
+    ) -> tuple[FloatArray | None, float]:
+        """Return each symbol's bits and their error scale. Later blocks will expect `block`."""
         group, index = self._side_information.find_group(block)
         if group is None:
-            return None
+            return None, 1.0
         plans = self._plans.setdefault(group, {})
         if context.has_slots and block.end >= context.second:
             entropies = group.forecast_entropies(index, block.start, block.end)
@@ -167,22 +167,26 @@ class GrantPlanner:
                 if other < block and other.end > block.start and other.address != block.address
             ]
             entropies = group.compute_entropies(index, block.start, block.end, expected)
-        expected_bits = None if entropies is None else float(entropies.sum())
+        scale = 1 + (tuning.YOUNG_MODEL_ROWS / max(group.row_count, 1)) ** 2
+        forecast = None if entropies is None else Forecast(float(entropies.sum()), scale)
         count, previous = progress.increment_count if progress else 0, plans.get(block)
-        if progress:
-            expected_bits = previous.expected_bits if previous else None
+        first_forecast = (previous.forecast if previous else None) if progress else forecast
         if previous and count > previous.increment_count:
             self.record_increment(block.address, count, has_failed=True)
-        plans[block] = _Plan(context.second, index, expected_bits, count)
-        return entropies
+        plans[block] = _Plan(context.second, index, first_forecast, count)
+        return entropies, scale
 
     def _suspects_corruption(self, progress: SyndromeProgress) -> bool:
         """Return whether a second syndrome is more likely to decode than not."""
         return not progress.is_second_syndrome and self._corrupted_share > 0.6
 
-    def _get_demand(self, costs: SensorCosts, error: Average, bits: float, span: int) -> Demand:
-        deviation, length = error.deviation * math.sqrt(span), span * self._length
-        return create_demand(bits + span * error.mean, deviation, length, costs.kind.grant_caution)
+    def _get_demand(
+        self, costs: SensorCosts, error: Average, bits: float, span: int, scale: float = 1.0
+    ) -> Demand:
+        deviation, length = scale * error.deviation * math.sqrt(span), span * self._length
+        return create_demand(
+            bits + scale * span * error.mean, deviation, length, costs.kind.grant_caution
+        )
 
     def _is_message_cheaper(self, costs: SensorCosts, syndrome_bits: float, span: int) -> bool:
         syndrome_bits += costs.jump_probability * self._prices.jump_bits * span
@@ -208,13 +212,13 @@ class GrantPlanner:
         return Terms(GrantKind.ADAPTIVE_SYNDROME, span, tag_bits, 0, parameter), size
 
     def _plan_syndrome(
-        self, block: BlockId, entropies: FloatArray, context: FrameContext
+        self, block: BlockId, entropies: FloatArray, error_scale: float, context: FrameContext
     ) -> tuple[Terms, int] | None:
         """Return a syndrome of a fixed size, or None if a message is cheaper."""
         costs, span = self._costs[block.address], self._get_span(block)
         tag_bits = self.choose_tag_bits(Mode.SYNDROME)
         bits = float(entropies.sum()) + span * costs.excess_bits
-        demand = self._get_demand(costs, costs.kind.grant_error, bits, span)
+        demand = self._get_demand(costs, costs.kind.grant_error, bits, span, error_scale)
         # A longer or less certain block needs a larger increment.
         retry_bits = self._prices.retry_bits + 2 * demand.spread_bits
         bit_count = demand.get_best_bits(retry_bits)

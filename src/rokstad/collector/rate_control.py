@@ -201,7 +201,7 @@ class RateController:
     def _learn_block(self, event: events.BlockDecoded) -> None:
         block, fit, samples = event.block, event.fit, event.symbols
         address, length = block.address, self._grid.block_length
-        costs, expected_bits = self._costs[address], self._planner.take_expected_bits(block)
+        costs, forecast = self._costs[address], self._planner.take_forecast(block)
         if has_markers(samples):
             samples = samples[~np.isin(samples, (ABSENT, OVERWRITTEN))]
         if not len(samples):
@@ -230,10 +230,10 @@ class RateController:
             costs.jump_probability = min(fit.jump_probability * length, 1.0)
             if event.transfer.abandoned_bits:
                 self._planner.record_abandonment(event.transfer.abandoned_bits, fit.cost_bits)
-            if fit.cost_bits < _MISSED_SAVING_SHARE * 8 * (event.body_size or 0):
+            if fit.cost_bits < _MISSED_SAVING_SHARE * 8 * ((event.body_size or 0) - _HEADER_BYTES):
                 costs.fade_retries(0.3)  # The model predicted this self-contained block well.
-            if expected_bits is not None and is_whole:
-                costs.record_grant(fit.cost_bits, expected_bits, activity, count)
+            if forecast is not None and is_whole:
+                costs.record_grant(fit.cost_bits, forecast, activity, count)
         if is_whole:
             self._estimate_size(event, count)
 

@@ -33,7 +33,7 @@ _MAX_FORECAST_ERROR = 0.6
 # The share of syndromes that the demand's law expects to fail. Bursty sensors fail more often.
 _MODELLED_FAILURE_SHARE = 0.1
 # The most margin that failures add, in spreads.
-_MAX_CAUTION = 2.5
+_MAX_CAUTION = 1.5
 # The margin of a sensor whose last block took several retries, in spreads.
 _ERRATIC_CAUTION = 1.5
 
@@ -167,6 +167,7 @@ class RateReviewer:
         useful_bits = bit_count - outlook.penalties.item(coding.profile)
         return (
             (1 + coding.tag_bits + bit_count)
+            + tuning.UNTRIED_RATE_COMMANDS * prices.command_bits / (1 + costs.block_count) ** 2
             + demand.estimate_retry_cost(useful_bits, prices.retry_bits)
             + max(unmodelled_bits, costs.jump_probability * prices.jump_bits)
         )
