@@ -122,6 +122,18 @@ def simulate_basin_waves(rng: Generator, seconds: int) -> Field:
     return Field(scale_changes(modes @ compute_shapes(wavenumbers, positions), 1.0), positions)
 
 
+def simulate_lattice(rng: Generator, seconds: int) -> Field:
+    """Return the velocities of a chain of masses with unequal springs, under random impacts."""
+    positions = rng.permutation(np.linspace(0.03, 0.97, SENSOR_COUNT))[:, None]
+    extensions = np.diff(np.eye(SENSOR_COUNT)[positions[:, 0].argsort()], axis=0)
+    stiffness = extensions.T * rng.lognormal(0.0, 0.3, SENSOR_COUNT - 1) @ extensions
+    squares, shapes = np.linalg.eigh(stiffness + 0.05 * np.eye(SENSOR_COUNT))
+    impacts = rng.normal(size=(seconds, 1)) * (rng.random((seconds, 1)) < 0.3)
+    forces = impacts * np.exp(-(((rng.random((seconds, 1)) - positions.T) / 0.02) ** 2))
+    modes = filter_modes(forces @ shapes, 1j * np.sqrt(squares) - 0.04).real
+    return Field(scale_changes(modes @ shapes.T, 0.8), positions)
+
+
 def simulate_channel(rng: Generator, seconds: int) -> Field:
     """Solve the advection-dispersion equation in a channel with 6 fluctuating inflows."""
     positions, values = draw_positions(rng, 1), np.zeros((seconds, SENSOR_COUNT))
@@ -154,10 +166,11 @@ DEVELOPMENT_FIELDS = {
     "beam": simulate_beam,
     "moving-loads": simulate_moving_loads,
     "turbulence": simulate_turbulence,
+    "basin-waves": simulate_basin_waves,
 }
 HELD_OUT_FIELDS = {
     "plate": simulate_plate,
-    "basin-waves": simulate_basin_waves,
+    "lattice": simulate_lattice,
     "channel": simulate_channel,
     "poroelasticity": simulate_poroelasticity,
 }

@@ -20,9 +20,9 @@ from rokstad.prediction.readings import Readings
 from rokstad.prediction.regression_kernels import OWN_COUNT, RELATIVE_RIDGE, RIDGE
 
 # The CPU time of a prediction grows with the square of this.
-_MAX_FEATURES = 60
+_MAX_FEATURES = 144
 # The sensors whose lags are candidates.
-_MAX_NEIGHBOURS = 20
+_MAX_NEIGHBOURS = 32
 # In seconds, either way: how far a neighbour's strongest correlation is searched for.
 _MAX_DELAY = 16
 # The candidate lags, around that delay.
