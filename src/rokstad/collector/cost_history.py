@@ -21,10 +21,10 @@ _SLOW_SLOPE, _FAST_SLOPE, _SLOPE_PRIOR_VARIANCE = 0.9, 0.2, 10.0
 
 
 class Forecast(NamedTuple):
-    """A block's entropy in bits, and its error relative to that of a settled model."""
+    """A block's entropy in bits, and its error from the model's youth, in natural deviations."""
 
     bits: float
-    error_scale: float
+    youth: float
 
 
 class Average:
@@ -45,9 +45,9 @@ class Average:
         self.weight += weight
         self.mean += error * weight * max(self._min_gain, 1 / self.weight)
 
-    def add_total(self, total: float, count: float) -> None:
+    def add_total(self, total: float, count: float, weight: float = 1.0) -> None:
         """Add the sum of `count` independent values as one sample."""
-        self.add_sample(self.mean + (total - count * self.mean) / math.sqrt(count))
+        self.add_sample(self.mean + (total - count * self.mean) / math.sqrt(count), weight)
 
 
 def _clip_error(error: float, deviation: float) -> float:
@@ -64,7 +64,7 @@ class KindCosts:
         self.body = Average(_INITIAL_BITS_PER_SYMBOL, 0.4, 0.0, 0.2)
         # A granted block's code length minus the entropy from which it was sized, and minus its
         # activity.
-        self.grant_error = Average(self.deviation, 1.3 * self.deviation, 8.0, 0.08)
+        self.grant_error = Average(0.0, 1.5 * self.deviation, 8.0, 0.08)
         self.activity_error = Average(2 * self.deviation, 2 * self.deviation, 2.0, 0.08)
         self.bias = self.covariance = self.activity_variance = self.retry_bits = 0.0
         # Extra margin in spreads, which keeps failures at their intended share.
@@ -145,11 +145,12 @@ class SensorCosts:
     ) -> None:
         """Note the code length of `count` blocks whose grant was sized from `forecast`."""
         kind = self.kind
-        error = (cost_bits - forecast.bits - count * self.excess_bits) / forecast.error_scale
-        self.excess_bits += _MEAN_GAIN * (error / count - kind.grant_error.mean)
+        error = cost_bits - forecast.bits - count * self.excess_bits
+        weight = 1 / (1 + forecast.youth) ** 2
+        self.excess_bits += weight * _MEAN_GAIN * (error / count - kind.grant_error.mean)
         if self.jump_probability:
             return
-        kind.grant_error.add_total(error, count)
+        kind.grant_error.add_total(error, count, weight)
         if self.is_slow:
             kind.activity_error.add_total(cost_bits - activity, count)
 
@@ -199,7 +200,11 @@ class SensorCosts:
 
     def estimate_body_bits(self, length: int) -> float:
         """Return the expected size of the self-contained code of `length` samples."""
-        return _BODY_HEADER_BITS + length * self.get_body().mean
+        if self.get_body() is not self.body:
+            return _BODY_HEADER_BITS + length * self.kind.body.mean
+        # The last body may be 16 blocks old, but every block tells its activity.
+        activity = (2 * self.last_activity + self.mean_activity) / 3 / self.kind.block_length
+        return _BODY_HEADER_BITS + length * max(activity + self._body_excess.mean, 0.0)
 
 
 def create_costs(sensors: Sequence[SensorInfo], block_length: int) -> list[SensorCosts]:

@@ -9,7 +9,7 @@ import numpy as np
 from rokstad.arrays import FloatArray
 from rokstad.codec.hash_tree import MAX_INCREMENTS
 from rokstad.collector import tuning
-from rokstad.collector.cost_history import Average, Forecast, SensorCosts
+from rokstad.collector.cost_history import NATURAL_DEVIATION, Average, Forecast, SensorCosts
 from rokstad.collector.events import BlockId, SyndromeProgress
 from rokstad.collector.prices import Prices
 from rokstad.collector.risk import RiskBudget
@@ -37,6 +37,8 @@ _MAX_CAUTION = 2.0
 _BRIDGED_BITS = 8
 # What a grant saves if it repeats the terms of another one in its beacon.
 _REPETITION_BITS = 8.0
+# This many of a kind's syndromes may be undecoded at once by chance.
+_CHANCE_FAILURES = 3
 # A planned block counts as a known neighbour of later ones for this many seconds.
 _EXPECTED_SECONDS = 24
 
@@ -79,6 +81,8 @@ class GrantPlanner:
         self._length = costs[0].kind.block_length
         self._plans: dict[Group, dict[BlockId, _Plan]] = {}
         self._corrupted_share = 0.0
+        # The planned blocks whose syndromes failed although they had enough bits for the model.
+        self._unexplained: set[BlockId] = set()
 
     def expire_plans(self, second: int) -> None:
         """Stop expecting the blocks that have not been planned for a long time."""
@@ -88,9 +92,15 @@ class GrantPlanner:
             for group, plans in self._plans.items()
             if plans
         }
+        self._unexplained = {
+            block
+            for block in self._unexplained
+            if any(block in each for each in self._plans.values())
+        }
 
     def take_forecast(self, block: BlockId) -> Forecast | None:
         """Forget a decoded block. Return the forecast from which its first packet was sized."""
+        self._unexplained.discard(block)
         for plans in self._plans.values():
             if plan := plans.pop(block, None):
                 return plan.forecast
@@ -134,7 +144,9 @@ class GrantPlanner:
         self, block: BlockId, progress: SyndromeProgress | None, context: FrameContext
     ) -> Grant:
         """Return the next grant of a block that has no markers before its samples."""
-        (entropies, scale), option = self._compute_entropies(block, context, progress), None
+        (entropies, youth), option = self._compute_entropies(block, context, progress), None
+        if self._is_model_outdated(block.address):
+            entropies = None
         if progress and entropies is not None:
             option = self._plan_increment(block, progress, entropies, context)
         is_first = progress is None or self._suspects_corruption(progress)
@@ -142,10 +154,19 @@ class GrantPlanner:
             if self._costs[block.address].is_slow:
                 option = self._plan_adaptive_syndrome(block, float(entropies.sum()), context)
             else:
-                option = self._plan_syndrome(block, entropies, scale, context)
+                option = self._plan_syndrome(block, entropies, youth, context)
         if option:
             return Grant(block.address, block.end, *option)
         return self.plan_message(block, block.end - block.start, context, GrantKind.MESSAGE)
+
+    def _is_model_outdated(self, address: int) -> bool:
+        """Return whether the field has changed. Only decoded blocks can tell the model so."""
+        kind = self._costs[address].kind
+        count = sum(self._costs[block.address].kind is kind for block in self._unexplained)
+        return (
+            count
+            >= _CHANCE_FAILURES + tuning.OUTDATED_MODEL_SECONDS * kind.sensor_count / self._length
+        )
 
     def _get_span(self, block: BlockId) -> int:
         return (block.end - block.start) // self._length
@@ -153,7 +174,7 @@ class GrantPlanner:
     def _compute_entropies(
         self, block: BlockId, context: FrameContext, progress: SyndromeProgress | None
     ) -> tuple[FloatArray | None, float]:
-        """Return each symbol's bits and their error scale. Later blocks will expect `block`."""
+        """Return each symbol's bits and the model's youth. Later blocks will expect `block`."""
         group, index = self._side_information.find_group(block)
         if group is None:
             return None, 1.0
@@ -167,26 +188,26 @@ class GrantPlanner:
                 if other < block and other.end > block.start and other.address != block.address
             ]
             entropies = group.compute_entropies(index, block.start, block.end, expected)
-        scale = 1 + (tuning.YOUNG_MODEL_ROWS / max(group.row_count, 1)) ** 2
-        forecast = None if entropies is None else Forecast(float(entropies.sum()), scale)
+        youth = (tuning.YOUNG_MODEL_ROWS / max(group.row_count, 1)) ** 2
+        forecast = None if entropies is None else Forecast(float(entropies.sum()), youth)
         count, previous = progress.increment_count if progress else 0, plans.get(block)
         first_forecast = (previous.forecast if previous else None) if progress else forecast
         if previous and count > previous.increment_count:
             self.record_increment(block.address, count, has_failed=True)
         plans[block] = _Plan(context.second, index, first_forecast, count)
-        return entropies, scale
+        return entropies, youth
 
     def _suspects_corruption(self, progress: SyndromeProgress) -> bool:
         """Return whether a second syndrome is more likely to decode than not."""
         return not progress.is_second_syndrome and self._corrupted_share > 0.6
 
     def _get_demand(
-        self, costs: SensorCosts, error: Average, bits: float, span: int, scale: float = 1.0
+        self, costs: SensorCosts, error: Average, forecast: Forecast, span: int
     ) -> Demand:
-        deviation, length = scale * error.deviation * math.sqrt(span), span * self._length
-        return create_demand(
-            bits + scale * span * error.mean, deviation, length, costs.kind.grant_caution
-        )
+        young_bits = span * forecast.youth * NATURAL_DEVIATION * math.sqrt(self._length)
+        deviation = math.hypot(error.deviation * math.sqrt(span), young_bits)
+        bits = forecast.bits + span * error.mean + young_bits
+        return create_demand(bits, deviation, span * self._length, costs.kind.grant_caution)
 
     def _is_message_cheaper(self, costs: SensorCosts, syndrome_bits: float, span: int) -> bool:
         syndrome_bits += costs.jump_probability * self._prices.jump_bits * span
@@ -199,7 +220,7 @@ class GrantPlanner:
         """Return a syndrome that the sensor sizes, or None if a message is cheaper."""
         costs, span = self._costs[block.address], self._get_span(block)
         kind, tag_bits = costs.kind, self.choose_tag_bits(Mode.SYNDROME)
-        demand = self._get_demand(costs, kind.activity_error, 0.0, span)
+        demand = self._get_demand(costs, kind.activity_error, Forecast(0.0, 0.0), span)
         offset = max(demand.get_best_bits(self._prices.retry_bits), 0.0)
         margin = offset + span * (costs.excess_bits - kind.activity_error.mean)
         bit_count = max(entropy + span * kind.grant_error.mean + margin, offset)
@@ -212,13 +233,13 @@ class GrantPlanner:
         return Terms(GrantKind.ADAPTIVE_SYNDROME, span, tag_bits, 0, parameter), size
 
     def _plan_syndrome(
-        self, block: BlockId, entropies: FloatArray, error_scale: float, context: FrameContext
+        self, block: BlockId, entropies: FloatArray, youth: float, context: FrameContext
     ) -> tuple[Terms, int] | None:
         """Return a syndrome of a fixed size, or None if a message is cheaper."""
         costs, span = self._costs[block.address], self._get_span(block)
         tag_bits = self.choose_tag_bits(Mode.SYNDROME)
         bits = float(entropies.sum()) + span * costs.excess_bits
-        demand = self._get_demand(costs, costs.kind.grant_error, bits, span, error_scale)
+        demand = self._get_demand(costs, costs.kind.grant_error, Forecast(bits, youth), span)
         # A longer or less certain block needs a larger increment.
         retry_bits = self._prices.retry_bits + 2 * demand.spread_bits
         bit_count = demand.get_best_bits(retry_bits)
@@ -251,6 +272,9 @@ class GrantPlanner:
         # No earlier bit checks the end of a block, so the worst suffix decides the size.
         deficit_bits = max(0.0, float(np.cumsum(deficits[::-1]).max()))
         is_explained = deficit_bits >= _MIN_DEFICIT_BITS
+        # A backlog's syndromes also fail in long runs, for lack of one another.
+        if context.has_slots and deficits.sum() < 0:
+            self._unexplained.add(block)
         step_bits = costs.kind.increment_step + tuning.INCREMENT_STEP_BITS * count
         # Spare bits save a further grant, which a lossy link repeats and delays.
         step_bits += tuning.INCREMENT_STEP_BITS * context.miss_probability

@@ -54,10 +54,12 @@ GRANTED_FAILURE_SHARE = 0.09
 REVIEW_SECONDS = 15
 # A sensor gets its first rate once its model has been fitted to this many seconds.
 MIN_RATE_ROWS = 60
-# A model of this many rows errs twice as much about a block's code length as a settled one.
-YOUNG_MODEL_ROWS = 36
+# A model of this many rows understates a block's code length by its natural deviation.
+YOUNG_MODEL_ROWS = 32
 # What a syndrome rate is charged, in commands, until its sensor's code lengths are known.
 UNTRIED_RATE_COMMANDS = 0.5
+# A model has failed once this many seconds' worth of its blocks are undecoded, without a cause.
+OUTDATED_MODEL_SECONDS = 1.5
 # The margin per symbol that bounds the search's effort in a long block, in bits.
 SEARCH_BITS_PER_SYMBOL = 0.16
 # The spread of the bits that decode a block, per mean absolute deviation of its code length.
