@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.random import Generator
+from numpy.typing import ArrayLike
 from scipy.signal import lfilter
 
 from rokstad.arrays import FloatArray
@@ -46,7 +47,7 @@ def compute_shapes(wavenumbers: FloatArray, positions: FloatArray) -> FloatArray
     return np.asarray(np.sin(wavenumbers[:, None] * positions).prod(axis=2))
 
 
-def filter_modes(forces: FloatArray, exponents: FloatArray) -> FloatArray:
+def filter_modes(forces: FloatArray, exponents: ArrayLike) -> FloatArray:
     """Return each mode's response to `forces` [second, mode]. Its pole is exp(exponent)."""
     poles = zip(np.exp(exponents), forces.T, strict=True)
     return np.column_stack([lfilter([1.0], [1.0, -pole], force) for pole, force in poles])

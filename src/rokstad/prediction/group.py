@@ -18,6 +18,8 @@ from rokstad.prediction.trials import Trials
 _REVIEW_SECONDS = (6, 18)
 # A younger factor model improves faster than a regression that beats it would pay.
 _MIN_TRIAL_ROWS = 56
+# If no more sensors than this have left the factors, their readings would mislead the factors.
+_MAX_FAULTY_SHARE = 0.1
 
 
 class Estimate(msgspec.Struct, frozen=True, gc=False):
@@ -40,7 +42,7 @@ class Group:
         # The sensors whose last block was garbage. They have no model until it stops.
         self._faulty: set[int] = set()
         # The rows of the regressions while most sensors use them, and otherwise 0.
-        self._regression_rows = 0
+        self._regression_rows, self._regression_share = 0, 0.0
         self._review_second = readings.head
         # Until this second, sensors that take to the regression may do so for a disturbance.
         self._disturbance_end: int | None = None
@@ -117,8 +119,7 @@ class Group:
         if prediction:
             cost, trace = predictor.learn_block(index, start, symbols, prediction)
             self._history.record_cost(cost / len(symbols))
-            # Where few sensors use the regression, they are the ones that the factors do not fit.
-            if prediction.is_regression and self._regression_rows:
+            if prediction.is_regression and self._regression_share > _MAX_FAULTY_SHARE:
                 self._factors.weigh_trace(index, trace)
             if self._trials.is_running(index) or self._trials.claim_trial(
                 index, cost, len(symbols)
@@ -157,7 +158,8 @@ class Group:
             self._disturbance_end = None
             trials.save_choices()
         self._regressions.shape.review_costs()
-        is_majority = 2 * sum(uses_regression) > len(uses_regression)
+        self._regression_share = sum(uses_regression) / len(uses_regression)
+        is_majority = self._regression_share > 0.5
         self._regression_rows = self._regressions.count_rows() if is_majority else 0
 
     def _prepare_predictor(self, index: int, end: int) -> FactorPredictor | RegressionPredictor:

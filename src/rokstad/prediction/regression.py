@@ -74,6 +74,7 @@ class Regression:
         self._readings, self._row = readings, row
         # How many of the newest rows follow the present regime.
         self._valid_rows = len(sample.offsets)
+        self._end: int = sample.end
         self._select_features(sample, None)
 
     def train_until(self, start: int) -> None:
