@@ -22,4 +22,4 @@ The activity follows the amplitude with slope 0.9 over minutes, but only 0.4 fro
 ## The bridges
 Neighbours save 28 bits of Waterloo's 63. But trucks make the need vary so much that the best line over the activity, chosen with hindsight, costs 66 bits with its retries, against 56 for the self-contained code after its shorter tag. On Ponca it is 142 against 116. Without pacing they are 114 and 187. A retry costs about 110 bits there, because it shares its beacon with nothing.
 
-So these links should stay self-contained, and the loss was in trying not to: after each calm block a syndrome rate looked cheaper. Charging an untried rate half a command took Waterloo from 112 to about 101 bits and Ponca from 166 to 161, and changed `operating` and Brady by less than 1.
+So these links should stay self-contained, and the loss was in trying not to: after each calm block a syndrome rate looked cheaper. Charging an untried rate 1.2 commands took Waterloo from 112 to 100 bits and Ponca from 166 to 159, and left `operating` at 120.

@@ -57,7 +57,7 @@ MIN_RATE_ROWS = 60
 # A model of this many rows understates a block's code length by its natural deviation.
 YOUNG_MODEL_ROWS = 32
 # What a syndrome rate is charged, in commands, until its sensor's code lengths are known.
-UNTRIED_RATE_COMMANDS = 0.5
+UNTRIED_RATE_COMMANDS = 1.2
 # A model has failed once this many seconds' worth of its blocks are undecoded, without a cause.
 OUTDATED_MODEL_SECONDS = 1.5
 # The margin per symbol that bounds the search's effort in a long block, in bits.
