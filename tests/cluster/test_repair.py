@@ -107,7 +107,7 @@ def test_handover_includes_writes_that_were_pending_at_removal(write_count):
         assert reading_counts.count(8 * write_count) >= 3
 
 
-def test_former_member_deletes_one_link_at_a_time():
+def test_former_member_queues_its_deletion_behind_another():
     with run_cluster(node_count=6, has_gateway=False) as cluster:
         cluster.clients.is_enabled = False
         cluster.run_for(1)
@@ -122,7 +122,7 @@ def test_former_member_deletes_one_link_at_a_time():
         reconnect_node()
         cluster.run_for(15)
         assert node.get_replica_state(LINK) == "handing_over"
-        assert drop_results == disk._next_write.dropped_links == []
+        assert (drop_results, disk._next_write.dropped_links) == ([], [LINK])
 
         cluster.wait_until(lambda: not node.store.get_links(), 1200)
 

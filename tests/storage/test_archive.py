@@ -38,7 +38,7 @@ def test_only_closed_and_idle_hours_are_sealed(store):
     for now, expected_hours in ((0, []), (10, [1]), (119, [1]), (120, [1, 1])):
         archiver.run_pass({LINK: SENSORS}, now)
         assert list_segment_hours(store) == expected_hours
-    assert len(list(store.log.database.scan_rows())) == 1
+    assert list(store.log.database.scan_rows()) == []
 
 
 def test_compaction_bounds_the_file_count_and_absorbs_late_backfill(store):

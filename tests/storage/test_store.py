@@ -1,12 +1,11 @@
+import shutil
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from functools import partial
 
 import numpy as np
 import pytest
 
-from rokstad.codec.quantizer import ABSENT
 from rokstad.protocol.rates import INITIAL_RATE, Epoch
 from rokstad.protocol.records import (
     Block,
@@ -194,20 +193,22 @@ def test_dropped_link_stays_dropped(store):
         assert check_covered_symbols(reopened, symbols) == symbols.size
 
 
-def test_read_during_a_drop_reports_no_damage(store, monkeypatch):
-    write_symbols(store, generate_symbols(2, 100))
-    change_rows, reads = store.log.database.change_rows, []
-
-    def delete_and_read(*arguments):
-        change_rows(*arguments)
-        reads.append(executor.submit(store.read_ranges, LINK, [(0, START, START + 100)]))
-        wait(reads, timeout=0.2)
-
-    monkeypatch.setattr(store.log.database, "change_rows", delete_and_read)
-    with ThreadPoolExecutor(1) as executor:
-        store.drop_link(LINK)
-    assert (reads[0].result() == ABSENT).all()
-    assert store.log.damaged_entry_count == 0
+def test_restart_during_the_deletion_of_a_dropped_link_keeps_newer_records(store, tmp_path):
+    symbols = generate_symbols(2, 200)
+    for offset in range(150):
+        block = create_block(0, START + offset, symbols[0, offset : offset + 1])
+        store.write({LINK: [block], "other": [block]}, {LINK: Epoch(1, 1)})
+    store.drop_link(LINK)
+    store.write({LINK: [create_block(1, START, symbols[1])]}, {LINK: Epoch(2, 1)})
+    restored_counts = []
+    for index in range(4):
+        with closing(Store(shutil.copytree(store.directory, tmp_path / str(index)))) as restarted:
+            assert restarted.get_epoch(LINK) == Epoch(2, 1)
+            assert restarted.get_summary(LINK).covered[1] == [(START, START + 200)]
+            assert restarted.get_summary("other").covered == {0: [(START, START + 150)]}
+            restored_counts.append(check_covered_symbols(restarted, symbols) - 200)
+        store.delete_released_entries()
+    assert restored_counts == [150, 86, 22, 0]
 
 
 def test_directory_is_locked(store):

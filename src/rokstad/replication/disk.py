@@ -100,12 +100,6 @@ class DiskQueue:
         writes = (self._active_write, self._next_write)
         return any(write is not None and link in write.records for write in writes)
 
-    def has_pending_drop(self) -> bool:
-        """Return whether the deletion of any link is queued or in progress."""
-        return any(
-            write and write.dropped_links for write in (self._active_write, self._next_write)
-        )
-
     def submit_write(
         self,
         link: str,

@@ -38,9 +38,7 @@ class Handover:
             context.send_message(member, messages.RepairHint([context.runtime.name]))
         elif reply.is_recovered:
             self._complete_members.add(member)
-            # All writes of the node wait for a deletion, so a second one is left to the next retry.
-            is_complete = context.replica_set.is_quorum(self._complete_members)
-            if is_complete and not disk.has_pending_drop():
+            if context.replica_set.is_quorum(self._complete_members):
                 self._is_deleting = True
                 disk.submit_drop(context.link, self._finish_deletion)
 

@@ -30,7 +30,12 @@ from rokstad.storage.errors import (
     StorageError,
     translate_os_errors,
 )
-from rokstad.storage.files import DROPPED_DIRECTORY, create_staging_directory
+from rokstad.storage.files import (
+    ARCHIVE_DIRECTORY,
+    DROPPED_DIRECTORY,
+    create_staging_directory,
+    sync_path,
+)
 from rokstad.storage.segment import Tile
 from rokstad.storage.segment_writer import SegmentPlan, TileSource, write_segment
 from rokstad.storage.store import Store
@@ -71,8 +76,8 @@ class Archiver:
         `inventory` lists each link's sensors by address; other links are not changed. A failure
         is logged and counted, and does not keep the other links from being maintained.
         """
-        for directory in (self._directory / DROPPED_DIRECTORY).glob("*"):
-            shutil.rmtree(directory, ignore_errors=True)
+        with self._isolate_failure(None):
+            self._delete_dropped_directories()
         links = [link for link in self._store.get_links() if link in inventory]
         with suppress(_StoppedError):
             for link in links:
@@ -91,6 +96,12 @@ class Archiver:
                     self._store.archive.verify_segment(segment, now)
                     return True
         return False
+
+    def _delete_dropped_directories(self) -> None:
+        for directory in (self._directory / DROPPED_DIRECTORY).glob("*"):
+            # A power loss must not return a half-deleted directory to the archive.
+            sync_path(self._directory / ARCHIVE_DIRECTORY)
+            shutil.rmtree(directory, ignore_errors=True)
 
     def _seal_link(self, link: str, sensors: Sequence[SensorInfo], now: float) -> None:
         # The catalog is taken first: if the link is dropped after this, it refuses the segment.

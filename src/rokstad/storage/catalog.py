@@ -121,13 +121,12 @@ class Catalog:
             return True
 
     def detach_directory(self) -> None:
-        """Move the directory out of the archive atomically, for later deletion."""
+        """Move the directory out of the archive atomically. The archiver syncs and deletes it."""
         with self._lock:
             if self.directory.exists():
                 parent = self._store_directory / DROPPED_DIRECTORY
-                create_directory(parent)
+                parent.mkdir(exist_ok=True)
                 self.directory.rename(parent / secrets.token_hex(8))
-                sync_path(self.directory.parent)
             self._is_detached = True
             self.segments = {}
 

@@ -1,5 +1,7 @@
 """Append-only tables in memory, of which a node keeps several for each of hundreds of links."""
 
+import copy
+
 import numpy as np
 import pyarrow as pa
 
@@ -36,11 +38,19 @@ class CompressedRows:
         """Return the newest row, without decompression."""
         return self._newest_rows[-self._row_size :]
 
-    def decompress_rows(self) -> bytes:
-        """Return all rows, which have `byte_count` bytes."""
-        if not (chunk_count := len(self._chunks)):
-            return bytes(self._newest_rows)
+    def copy(self) -> "CompressedRows":
+        """Return an independent table that shares the compressed chunks."""
+        other = copy.copy(self)
+        other._chunks, other._newest_rows = self._chunks.copy(), self._newest_rows.copy()
+        return other
+
+    def decompress_rows(self, offset: int = 0) -> bytes:
+        """Return the bytes of the rows from `offset` to `byte_count`."""
+        first_chunk = min(offset // self._chunk_size, len(self._chunks))
+        chunks, offset = self._chunks[first_chunk:], offset - first_chunk * self._chunk_size
+        if not chunks:
+            return bytes(self._newest_rows[offset:])
         # Concatenated Zstandard frames take one call, which releases the GIL only once.
-        data = _codec.decompress(b"".join(self._chunks), chunk_count * self._chunk_size)
-        columns = np.frombuffer(data, np.uint8).reshape(chunk_count, self._row_size, -1)
-        return columns.swapaxes(1, 2).tobytes() + self._newest_rows
+        data = _codec.decompress(b"".join(chunks), len(chunks) * self._chunk_size)
+        columns = np.frombuffer(data, np.uint8).reshape(len(chunks), self._row_size, -1)
+        return columns.swapaxes(1, 2).tobytes()[offset:] + self._newest_rows

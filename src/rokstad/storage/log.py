@@ -3,14 +3,17 @@
 A transaction only appends entries, so it dirties only the last pages of the table.
 Nothing derived from the entries is stored: the index and the coverage are rebuilt from the entries
 that pass their checksums, and therefore cannot claim a reading that the log has lost.
+
+An obsolete entry is released: it leaves the index at once, and its row is deleted later. A restart
+before the deletion indexes it again, which is harmless because entries merge in any order.
 """
 
 import itertools
 import struct
 import threading
-from array import array
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
+from typing import Final
 
 import msgspec
 import numpy as np
@@ -24,11 +27,14 @@ from rokstad.storage.compressed_rows import CompressedRows
 from rokstad.storage.coverage import HOUR_SECONDS, MAX_SECOND, MIN_SECOND
 from rokstad.storage.database import Database
 from rokstad.storage.errors import DamagedDataError
+from rokstad.storage.row_id_set import RowIdSet
 
 _ALL_ADDRESSES = (1 << ADDRESS_MASK_BITS) - 1
 # A row of the index. Its times are offsets within the hour.
 _INDEX_ROW = struct.Struct("<qqhh")
 _INDEX_TYPE = np.dtype([("id", "<i8"), ("address_mask", "<i8"), ("start", "<i2"), ("end", "<i2")])
+# The key, in place of an hour, of the index of a link's metadata entries.
+_METADATA: Final = None
 
 
 class BlockEntry(msgspec.Struct, array_like=True, gc=False, tag=0):
@@ -58,15 +64,12 @@ class RecordLog:
     def __init__(self, database: Database) -> None:
         self.database = database
         self.damaged_entry_count = 0
+        self._released_ids = RowIdSet()
+        # A write takes this lock, so other callers only copy or swap an index while they hold it.
         self._index_lock = threading.Lock()
-        # Held while rows are deleted before they are unindexed.
-        self._drop_lock = threading.Lock()
-        self._block_index: dict[str, dict[int, CompressedRows]] = defaultdict(dict)
-        self._metadata_ids: dict[str, array[int]] = defaultdict(lambda: array("q"))
+        self._indexes: dict[str, dict[int | None, CompressedRows]] = defaultdict(dict)
+        self._dropped_indexes: list[CompressedRows] = []
         self._metadata_bytes: Counter[str] = Counter()
-        self._released_ids = array("q")
-        # Released ids in ascending order, of which the last are deleted next.
-        self._deletion_queue = array("q")
         self._row_ids = itertools.count(1)
 
     def replay_entries(self) -> Iterator[Entry]:
@@ -76,7 +79,7 @@ class RecordLog:
             decoded = _decode_entry(value)
             if decoded is None or decoded[0] != row_id:
                 self.damaged_entry_count += 1
-                self._released_ids.append(row_id)
+                self._released_ids.add_ids([row_id])
             else:
                 self._index_entry(*decoded, len(value))
                 yield decoded[1]
@@ -94,25 +97,22 @@ class RecordLog:
             for entry, (row_id, value) in zip(entries, rows, strict=True):
                 self._index_entry(row_id, entry, len(value))
 
-    def replace_metadata(self, entry: MetadataEntry) -> None:
-        """Write `entry`, and release the earlier metadata entries of its link."""
-        self.append_entries([entry])
+    def get_last_metadata_id(self, link: str) -> int | None:
+        """Return the id of the link's newest metadata entry."""
         with self._index_lock:
-            row_ids = self._metadata_ids[entry.link]
-            self._released_ids += row_ids[:-1]
-            del row_ids[:-1], self._metadata_bytes[entry.link]
+            index = self._get_index(link, _METADATA)
+            return _get_last_id(index) if index else None
 
     def get_metadata_bytes(self, link: str) -> int:
-        """Return the size of the link's metadata entries since the last `replace_metadata`."""
+        """Return the size of the link's metadata entries since the last `release_metadata`."""
         return self._metadata_bytes[link]
 
     def list_hours(self, link: str) -> dict[int, int]:
         """Return the id of the newest entry of each hour that has blocks, oldest hour first."""
         with self._index_lock:
-            hours = self._block_index.get(link, {})
-            return {
-                hour: _INDEX_ROW.unpack(hours[hour].get_last_row())[0] for hour in sorted(hours)
-            }
+            indexes = self._indexes.get(link, {})
+            hours = sorted(hour for hour in indexes if hour is not _METADATA)
+            return {hour: _get_last_id(indexes[hour]) for hour in hours}
 
     def read_blocks(
         self,
@@ -127,7 +127,9 @@ class RecordLog:
         Raises `DamagedDataError` after it has removed unreadable entries from the index.
         """
         with self._index_lock:
-            rows = _parse_index(self._block_index.get(link, {}).get(hour))
+            index = self._get_index(link, hour)
+            snapshot = index and index.copy()
+        rows = _parse_index(snapshot)
         rows = rows[(rows["start"] < end - hour) & (rows["end"] > start - hour)]
         row_ids: list[int] = rows["id"][rows["address_mask"] & address_mask != 0].tolist()
         unread_ids = set(row_ids)
@@ -136,63 +138,80 @@ class RecordLog:
             if row_id in unread_ids and isinstance(entry, BlockEntry):
                 unread_ids.remove(row_id)
                 batches.append(entry.batch)
-        if unread_ids:
-            # An unread entry that is no longer indexed was sealed or dropped during this call.
-            with self._drop_lock:
-                count = self._release_rows(link, hour, unread_ids)
-            if count:
-                self.damaged_entry_count += count
-                raise DamagedDataError(f"{count} log entries are damaged for {link=}, {hour=}")
+        # An unread entry that is no longer indexed was sealed or dropped during this call.
+        if unread_ids and (count := self._release_rows(link, hour, unread_ids)):
+            self.damaged_entry_count += count
+            raise DamagedDataError(f"{count} log entries are damaged for {link=}, {hour=}")
         return BlockTable.from_batches(batches)
 
     def release_hour(self, link: str, hour: int, last_row_id: int) -> None:
         """Unindex the hour's entries up to `last_row_id`, and queue their deletion."""
         self._release_rows(link, hour, range(last_row_id + 1))
 
-    def delete_released(self, max_count: int) -> bool:
-        """Delete up to `max_count` released entries. Return whether more remain."""
+    def release_metadata(self, link: str, last_row_id: int) -> None:
+        """Unindex the link's metadata entries up to `last_row_id`, and queue their deletion."""
+        self._release_rows(link, _METADATA, range(last_row_id + 1))
         with self._index_lock:
-            if not self._deletion_queue:
-                # The links' entries are interleaved, so id order dirties the fewest pages.
-                self._deletion_queue, self._released_ids = self._released_ids, array("q")
-                np.frombuffer(self._deletion_queue, np.int64).sort()
-        self.database.change_rows([], self._deletion_queue[-max_count:])
-        del self._deletion_queue[-max_count:]
-        return bool(self._deletion_queue or self._released_ids)
+            del self._metadata_bytes[link]
 
-    def drop_link(self, link: str) -> None:
-        """Delete every entry of `link` in one transaction."""
+    def release_link(self, link: str) -> None:
+        """Unindex every entry of `link` without examining any, and queue their deletion."""
         with self._index_lock:
-            row_ids = [*self._deletion_queue, *self._released_ids, *self._metadata_ids[link]]
-            for index in self._block_index[link].values():
-                row_ids += _parse_index(index)["id"].tolist()
-        with self._drop_lock:
-            self.database.change_rows([], row_ids)
-            with self._index_lock:
-                del self._metadata_ids[link], self._metadata_bytes[link], self._block_index[link]
+            self._dropped_indexes += self._indexes.pop(link, {}).values()
+            del self._metadata_bytes[link]
+
+    def collect_released_ids(self) -> RowIdSet:
+        """Return the ids of the rows to delete. The caller removes those that it has deleted."""
+        with self._index_lock:
+            indexes, self._dropped_indexes = self._dropped_indexes, []
+        for index in indexes:
+            self._released_ids.add_ids(_parse_index(index)["id"].tolist())
+        return self._released_ids
+
+    def _get_index(self, link: str, hour: int | None) -> CompressedRows | None:
+        return self._indexes.get(link, {}).get(hour)
 
     def _index_entry(self, row_id: int, entry: Entry, byte_count: int) -> None:
+        hour: int | None
         if isinstance(entry, MetadataEntry):
             self._metadata_bytes[entry.link] += byte_count
-            self._metadata_ids[entry.link].append(row_id)
-            return
-        batch, hours, hour = entry.batch, self._block_index[entry.link], entry.batch.hour
-        if hour not in hours:
-            hours[hour] = CompressedRows(_INDEX_ROW.size)
-        start = batch.start - hour if batch.start > hour else 0
-        end = batch.end - hour if batch.end - hour < HOUR_SECONDS else HOUR_SECONDS
-        hours[hour].append_rows(_INDEX_ROW.pack(row_id, batch.address_mask, start, end))
+            hour, row = _METADATA, _INDEX_ROW.pack(row_id, 0, 0, 0)
+        else:
+            batch, hour = entry.batch, entry.batch.hour
+            start = batch.start - hour if batch.start > hour else 0
+            end = batch.end - hour if batch.end - hour < HOUR_SECONDS else HOUR_SECONDS
+            row = _INDEX_ROW.pack(row_id, batch.address_mask, start, end)
+        indexes = self._indexes[entry.link]
+        if hour not in indexes:
+            indexes[hour] = CompressedRows(_INDEX_ROW.size)
+        indexes[hour].append_rows(row)
 
-    def _release_rows(self, link: str, hour: int, row_ids: set[int] | range) -> int:
-        with self._index_lock:
-            hours = self._block_index.get(link, {})
-            rows = _parse_index(hours.pop(hour, None))
+    def _release_rows(self, link: str, hour: int | None, row_ids: Container[int]) -> int:
+        """Release the indexed entries among `row_ids`, and return their number."""
+        while True:
+            with self._index_lock:
+                if (index := self._get_index(link, hour)) is None:
+                    return 0
+                snapshot = index.copy()
+            rows = _parse_index(snapshot)
             is_released = np.array([row_id in row_ids for row_id in rows["id"].tolist()], bool)
-            self._released_ids.frombytes(rows["id"][is_released].tobytes())
-            if not is_released.all():
-                hours[hour] = CompressedRows(_INDEX_ROW.size)
-                hours[hour].append_rows(rows[~is_released].tobytes())
+            remaining = CompressedRows(_INDEX_ROW.size)
+            remaining.append_rows(rows[~is_released].tobytes())
+            with self._index_lock:
+                if self._get_index(link, hour) is not index:
+                    continue  # A concurrent release has replaced the index.
+                remaining.append_rows(index.decompress_rows(snapshot.byte_count))
+                if remaining.byte_count:
+                    self._indexes[link][hour] = remaining
+                else:
+                    del self._indexes[link][hour]
+            self._released_ids.add_ids(rows["id"][is_released].tolist())
             return int(is_released.sum())
+
+
+def _get_last_id(index: CompressedRows) -> int:
+    row_id: int = _INDEX_ROW.unpack(index.get_last_row())[0]
+    return row_id
 
 
 def _parse_index(index: CompressedRows | None) -> NDArray[np.void]:

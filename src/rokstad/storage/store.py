@@ -11,6 +11,7 @@ import structlog
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import Block, LinkSummary, Record, StateRecord
 from rokstad.storage.archive import Archive
@@ -31,6 +32,7 @@ from rokstad.storage.log import BlockEntry, Entry, MetadataEntry, RecordLog
 from rokstad.storage.rollups import RollupQuery, Rollups
 from rokstad.storage.stored_link import StoredLink
 from rokstad.storage.summary import (
+    get_horizon,
     list_metadata_records,
     merge_coverage,
     merge_hour,
@@ -38,7 +40,10 @@ from rokstad.storage.summary import (
 
 __all__ = ["MAX_READ_SYMBOLS", "Store"]
 
+# SQLite has one writer, so a write can wait for one deletion of at most this many rows.
 _DELETED_ROWS_PER_TRANSACTION = 1000
+# Each run of consecutive ids dirties its own page. So do the rows of a dropped link, one by one.
+_DELETED_RUNS_PER_TRANSACTION = 64
 
 _logger = structlog.get_logger()
 
@@ -53,9 +58,13 @@ class Store:
 
     def __init__(self, directory: Path | None, *, snapshot: bytes | None = None) -> None:
         self.directory = directory
-        # The write lock is held across fsync. The state lock is taken second, and never across I/O.
+        # The locks are taken in this order. A write takes the last two, so every other operation
+        # copies what it needs under them, and does its work outside.
+        self._rebuild_lock = threading.Lock()
         self._write_lock = threading.Lock()
         self._state_lock = threading.Lock()
+        # The entries written during a rebuild of their link. A drop removes the link's key.
+        self._rebuild_entries: dict[str, list[Entry]] = {}
         self._links: dict[str, StoredLink] = defaultdict(StoredLink)
         self._damage_listeners: list[Callable[[str], None]] = []
         with translate_os_errors(), ExitStack() as cleanup:
@@ -98,7 +107,12 @@ class Store:
     def get_summary(self, link: str) -> LinkSummary:
         """Return a copy of the merged records of `link`."""
         with self._state_lock:
-            return self._get_link(link).build_summary()
+            stored = self._get_link(link)
+            snapshot = stored.copy()
+        summary = snapshot.build_summary()
+        with self._state_lock:
+            stored.adopt_summary(snapshot)
+        return summary
 
     def get_states(self, link: str) -> dict[str, StateRecord]:
         """Return `get_summary(link).states`, in a time that does not depend on the sensors."""
@@ -133,11 +147,15 @@ class Store:
                 self._apply_entries(entries)
 
     def drop_link(self, link: str) -> None:
-        """Remove the records, epoch and segments of `link`. The archiver frees the space."""
+        """Remove the records, epoch and segments of `link`. The archiver frees the space.
+
+        A restart before the archiver's next pass has ended can restore any part of them.
+        """
         with self._write_lock:
-            self.log.drop_link(link)
             with self._state_lock:
                 self._links.pop(link, None)
+                self._rebuild_entries.pop(link, None)
+            self.log.release_link(link)
             self.archive.detach_link(link)
 
     def read_ranges(self, link: str, ranges: Sequence[SensorRange]) -> IntArray:
@@ -196,15 +214,30 @@ class Store:
 
     def rewrite_metadata(self, link: str) -> None:
         """Replace the link's metadata entries by one entry."""
-        with self._write_lock:
-            if link in self._links:
-                records = list_metadata_records(self.get_summary(link))
-                self.log.replace_metadata(MetadataEntry(link, self.get_epoch(link), records))
+        with self._track_rebuild(link):
+            # This waits for a write that is in the log's index but not yet in the summary.
+            with self._write_lock:
+                last_row_id = self.log.get_last_metadata_id(link)
+            if last_row_id is None:
+                return
+            records = list_metadata_records(self.get_summary(link))
+            with self._write_lock:
+                if link not in self._rebuild_entries:
+                    return
+                self.log.append_entries([MetadataEntry(link, self.get_epoch(link), records)])
+            self.log.release_metadata(link, last_row_id)
 
     def delete_released_entries(self) -> bool:
         """Delete obsolete log entries in one short transaction. Return whether more remain."""
-        with self._write_lock:
-            return self.log.delete_released(_DELETED_ROWS_PER_TRANSACTION)
+        released_ids = self.log.collect_released_ids()
+        # The links' entries are interleaved, so id order dirties the fewest pages.
+        if row_ids := released_ids.list_highest_ids(
+            _DELETED_ROWS_PER_TRANSACTION, _DELETED_RUNS_PER_TRANSACTION
+        ):
+            with self._write_lock:
+                self.log.database.change_rows([], row_ids)
+            released_ids.remove_ids(row_ids)
+        return bool(released_ids)
 
     @contextmanager
     def handle_damage(self, link: str) -> Iterator[None]:
@@ -218,23 +251,47 @@ class Store:
 
     def rebuild_coverage(self, link: str) -> None:
         """Recompute the link's coverage from intact data, and notify the listeners of a loss."""
-        with self._write_lock:
-            summary = self.get_summary(link)
-            previous, summary.covered = summary.covered, {}
-            hours = list(self.log.list_hours(link))
-            while hours:
-                # Each failure removes at least one entry from the index, so the loop terminates.
-                with suppress(DamagedDataError):
-                    blocks = self.log.read_blocks(link, hours[-1])
-                    merge_hour(summary, hours.pop(), blocks.list_runs())
-            merge_coverage(summary, self.archive.get_coverage(link))
-            has_loss = bool(subtract_coverage(previous, summary.covered))
-            with self._state_lock:
-                if summary.covered or link in self._links:
-                    self._links[link] = StoredLink(summary, self.get_epoch(link))
+        has_loss = None
+        while has_loss is None:
+            # Each failure removes at least one entry from the index, so the loop terminates.
+            with suppress(DamagedDataError), self._track_rebuild(link):
+                has_loss = self._replace_coverage(link)
         if has_loss:
             for listener in self._damage_listeners:
                 listener(link)
+
+    @contextmanager
+    def _track_rebuild(self, link: str) -> Iterator[None]:
+        """Record the link's writes, or its drop, in `_rebuild_entries` while the body runs."""
+        with self._rebuild_lock:
+            # The write lock excludes a drop that has not yet reached the archive.
+            with self._write_lock:
+                self._rebuild_entries[link] = []
+            try:
+                yield
+            finally:
+                with self._state_lock:
+                    self._rebuild_entries.pop(link, None)
+
+    def _replace_coverage(self, link: str) -> bool:
+        """Return whether coverage was lost. Call this within `_track_rebuild`."""
+        summary = self.get_summary(link)
+        summary.covered = {}
+        # Sealing adds to the archive before it removes from the log, so this order misses nothing.
+        for hour in self.log.list_hours(link):
+            merge_hour(summary, hour, self.log.read_blocks(link, hour).list_runs())
+        merge_coverage(summary, self.archive.get_coverage(link))
+        rebuilt = StoredLink(summary, self.get_epoch(link))
+        with self._state_lock:
+            if link not in self._rebuild_entries or not (summary.covered or link in self._links):
+                return False
+            for entry in self._rebuild_entries[link]:
+                rebuilt.add_entry(entry)
+            previous, current = self._get_link(link).copy(), rebuilt.copy()
+            self._links[link] = rebuilt
+        return bool(
+            subtract_coverage(previous.build_summary().covered, current.build_summary().covered)
+        )
 
     def _get_link(self, link: str) -> StoredLink:
         return self._links.get(link) or StoredLink()
@@ -243,9 +300,7 @@ class Store:
         self, entries: list[Entry], link: str, records: Sequence[PackedRecord]
     ) -> None:
         if Block in map(type, records):
-            with self._state_lock:
-                records = self._get_link(link).omit_stored_blocks(records)
-            records = pack_records(records)
+            records = pack_records(_omit_stored_blocks(self.get_summary(link), records))
         metadata: list[Record] = []
         for record in records:
             if isinstance(record, BlockBatch):
@@ -258,19 +313,30 @@ class Store:
     def _apply_entries(self, entries: Iterable[Entry]) -> None:
         with self._state_lock:
             for entry in entries:
-                if isinstance(entry, BlockEntry):
-                    self._links[entry.link].add_batch(entry.batch)
-                else:
-                    self._links[entry.link].add_metadata(entry)
+                self._links[entry.link].add_entry(entry)
+                if entry.link in self._rebuild_entries:
+                    self._rebuild_entries[entry.link].append(entry)
 
     def _clip_to_coverage(self, link: str, ranges: Iterable[SensorRange]) -> list[SensorRange]:
-        with self._state_lock:
-            covered = self._get_link(link).build_summary().covered
-            return [
-                (address, *part)
-                for address, start, end in ranges
-                for part in clip_ranges(covered.get(address, ()), start, end)
-            ]
+        covered = self.get_summary(link).covered
+        return [
+            (address, *part)
+            for address, start, end in ranges
+            for part in clip_ranges(covered.get(address, ()), start, end)
+        ]
+
+
+def _omit_stored_blocks(
+    summary: LinkSummary, records: Iterable[PackedRecord]
+) -> list[PackedRecord]:
+    """Return `records` without the single blocks that would add no coverage to `summary`."""
+    covered, horizon = summary.covered, get_horizon(summary)
+    return [
+        record
+        for record in records
+        if not isinstance(record, Block)
+        or find_gaps(covered.get(record.address, ()), max(record.start, horizon), record.end)
+    ]
 
 
 def _open_database(directory: Path) -> Database:

@@ -1,16 +1,14 @@
 """What a store keeps in memory about one link."""
 
-from collections import defaultdict
-from collections.abc import Iterable
+import copy
 
 import msgspec
 
-from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import Block, LinkSummary, Record, StateRecord
-from rokstad.storage.batches import HEADER_BYTES, BlockBatch, BlockTable, PackedRecord
+from rokstad.protocol.records import LinkSummary, Record, StateRecord
+from rokstad.storage.batches import HEADER_BYTES, BlockBatch, BlockTable
 from rokstad.storage.compressed_rows import CompressedRows
-from rokstad.storage.log import MetadataEntry
+from rokstad.storage.log import BlockEntry, Entry, MetadataEntry
 from rokstad.storage.summary import get_horizon, get_newest_second, merge_hour, merge_records
 
 # The block headers of about 11 minutes of a link of 300 sensors.
@@ -33,6 +31,7 @@ class StoredLink:
 
     __slots__ = (
         "_encoded_summary",
+        "_entry_count",
         "_state_summary",
         "_unmerged_headers",
         "_unmerged_record_count",
@@ -46,6 +45,7 @@ class StoredLink:
         # The states are always current, and are not part of the encoded summary.
         self._state_summary = LinkSummary(states=summary.states)
         self._encode_summary(summary)
+        self._entry_count = 0
         self.epoch = epoch
         self.newest_second = get_newest_second(summary)
 
@@ -71,17 +71,37 @@ class StoredLink:
             self._encode_summary(summary)
         return summary
 
-    def add_batch(self, batch: BlockBatch) -> None:
-        """Account for a synced batch."""
-        headers = self._unmerged_headers[batch.hour]
+    def copy(self) -> "StoredLink":
+        """Return an independent snapshot, without decoding anything."""
+        other = copy.copy(self)
+        other._state_summary = LinkSummary(states=self.get_states())
+        other._unmerged_records = self._unmerged_records.copy()
+        other._unmerged_headers = {key: rows.copy() for key, rows in self._unmerged_headers.items()}
+        return other
+
+    def adopt_summary(self, snapshot: "StoredLink") -> None:
+        """Keep the result of `snapshot.build_summary()`, unless an entry was added after `copy`."""
+        if snapshot._entry_count == self._entry_count:
+            self._set_summary(snapshot._encoded_summary)
+
+    def add_entry(self, entry: Entry) -> None:
+        """Account for a synced entry."""
+        self._entry_count += 1
+        if isinstance(entry, BlockEntry):
+            self._add_batch(entry.batch)
+        else:
+            self._add_metadata(entry)
+
+    def _add_batch(self, batch: BlockBatch) -> None:
+        if (headers := self._unmerged_headers.get(batch.hour)) is None:
+            headers = self._unmerged_headers[batch.hour] = CompressedRows(HEADER_BYTES)
         headers.append_rows(batch.headers)
         if batch.end > self.newest_second:
             self.newest_second = batch.end
         if headers.byte_count * len(self._unmerged_headers) > _MAX_UNMERGED_HEADER_BYTES:
             self.build_summary()
 
-    def add_metadata(self, entry: MetadataEntry) -> None:
-        """Account for a synced entry."""
+    def _add_metadata(self, entry: MetadataEntry) -> None:
         for record in entry.records:
             if isinstance(record, StateRecord):
                 merge_records(self._state_summary, [record])
@@ -93,21 +113,12 @@ class StoredLink:
         if entry.epoch is not NO_EPOCH:
             self.epoch = max(self.epoch, entry.epoch)
 
-    def omit_stored_blocks(self, records: Iterable[PackedRecord]) -> list[PackedRecord]:
-        """Return `records` without the single blocks that would add no coverage."""
-        covered, horizon = self.build_summary().covered, self.get_horizon()
-        return [
-            record
-            for record in records
-            if not isinstance(record, Block)
-            or find_gaps(covered.get(record.address, ()), max(record.start, horizon), record.end)
-        ]
-
     def _encode_summary(self, summary: LinkSummary) -> None:
-        self._encoded_summary = _encoder.encode(msgspec.structs.replace(summary, states={}))
-        self._unmerged_headers: dict[int, CompressedRows] = defaultdict(
-            lambda: CompressedRows(HEADER_BYTES)
-        )
+        self._set_summary(_encoder.encode(msgspec.structs.replace(summary, states={})))
+
+    def _set_summary(self, encoded_summary: bytes) -> None:
+        self._encoded_summary = encoded_summary
+        self._unmerged_headers: dict[int, CompressedRows] = {}
         # The elements of a MessagePack array.
         self._unmerged_records = CompressedRows(1)
         self._unmerged_record_count = 0

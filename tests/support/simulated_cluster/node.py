@@ -135,6 +135,8 @@ class SimulatedNode(Process):
         intact = [each for each in list_sensor_ranges(summary.covered) if rng.random() < 0.5]
         records = [*store.read_blocks(link, intact), *list_metadata_records(summary)]
         store.drop_link(link)
+        while store.delete_released_entries():
+            pass
         store.write({link: records}, {link: epoch})
         self.apply_input(partial(self.plane.report_damage, link))
 
