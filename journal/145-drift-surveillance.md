@@ -24,5 +24,8 @@ Waiting for every neighbour's block adds a whole block to each report. A row of 
 | A 6-hour outage raised a link alarm | A level was the median of rows from before the outage, but its age was their mean with newer rows | The age is that of the oldest row; what most sensors moved is discounted; the wider limit decays over minutes. In 25 trials with large daily cycles and short histories, that last step took runs with a false alarm from 3 to 1. |
 | An accepted link alarm returned after a failover | The new owner judges the last 15 minutes again | A candidate that began before a handled link-wide change ended is part of it. We saw this in the log of a cluster test. |
 | A repaired ramp never cleared | The allowance for wander was a third of the size at the report | The size is rewritten whenever it has grown by half |
+| The fault check stopped a node with an overflow | A first model was fitted to clipped infinities, and Kalman downdates of its most influential sensors amplified rounding errors. Our own fuzzing used at most 12 sensors, and missed it. | Such rows are solved again, gross errors are not learned, and imputed values are bounded. A failed evaluation is now reported and retried. |
+
+A change that spreads over 12 minutes still raises about 60 single alarms on a link of 300 before the link alarm. We did not merge those into it afterwards, since their alarms would clear while the sensors still depart.
 
 The recordings guided these changes, so their counts are not an independent test.
