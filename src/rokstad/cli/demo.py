@@ -15,10 +15,18 @@ from rokstad.protocol.link import DEFAULT_MAX_AGE
 if TYPE_CHECKING:
     from rokstad.formats.scenario import Scenario
 
-_NODE_COUNT, _SENSOR_COUNT, _LINK_COUNT = 3, 300, 2
-# A link learns its model in the first minutes, so even a short demo has to be accelerated past
-# them. A long one slows down toward real time.
-_SPEED, _MIN_DURATION, _MAX_ACCELERATED_DURATION = 60, 900, 7200
+# The smallest cluster that tolerates the failure of a node.
+_NODE_COUNT = 3
+# Sensors on the generated dam.
+_SENSOR_COUNT = 300
+# Radio links among which those sensors are divided.
+_LINK_COUNT = 2
+# The acceleration of link time, within the two limits below.
+_SPEED = 60
+# Seconds of link time. Even a short demo must pass the minutes in which a link fits its model.
+_MIN_DURATION = 900
+# Seconds of link time. A longer demo slows down toward real time.
+_MAX_ACCELERATED_DURATION = 7200
 
 
 def run_demo(

@@ -11,7 +11,10 @@ from rokstad.cli.runs import MaxAgeOption, OutputOption, ScenarioArgument, print
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.link import DEFAULT_MAX_AGE
 
-_MIN_SPEED, _MAX_SPEED = 0.001, 1e9
+# The lowest --speed, in seconds of link time per real second.
+_MIN_SPEED = 0.001
+# The highest --speed.
+_MAX_SPEED = 1e9
 
 
 def _validate_speed(speed: float) -> float:

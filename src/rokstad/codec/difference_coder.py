@@ -11,10 +11,21 @@ from rokstad.codec.escapes import code_escape
 from rokstad.codec.path_model import is_index
 from rokstad.codec.range_coder import IS_DECODING, TOTAL, code_bits, code_interval, get_target
 
-# The first context of each decision.
-_CHANGE, _ESCAPE, _REVERSAL, _WIDER = 0, 5, 6, 8
+# The first context of "the index changes". There is one per level of the change rate.
+_CHANGE = 0
+# The context of "the symbol needs an escape".
+_ESCAPE = 5
+# The first of the two contexts of "the sign of the change reverses".
+_REVERSAL = 6
+# The first context of "the magnitude has another bit", by usual width and current width.
+_WIDER = 8
 _RATE_LIMITS = (10, 30, 77, 140)
-_MAX_USUAL_WIDTH, _MAX_CONTEXT_WIDTH, _MAX_WIDTH = 3, 4, 8
+# Mean widths of this many bits or more share their contexts.
+_MAX_USUAL_WIDTH = 3
+# Current widths of this many bits or more share a context.
+_MAX_CONTEXT_WIDTH = 4
+# A magnitude with more bits than this after its leading one needs an escape.
+_MAX_WIDTH = 8
 # Each context's initial probability in 64ths, and its weight in decisions.
 _PRIORS = np.array(
     [(1, 12), (5, 12), (13, 12), (27, 12), (44, 12), (1, 12), (44, 6), (44, 6)]
@@ -25,7 +36,10 @@ _PRIORS = np.array(
     ],
     np.int64,
 ) * (TOTAL // 64, 1)
-_MAX_WEIGHT, _MIN_PROBABILITY = 24, 256
+# A context's probability is an average over at most this many decisions.
+_MAX_WEIGHT = 24
+# The probability, out of TOTAL, toward which the outcome that did not occur decays.
+_MIN_PROBABILITY = 256
 
 
 @kernel

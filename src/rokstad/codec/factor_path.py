@@ -41,7 +41,12 @@ SCALE_GAIN, COEFFICIENTS = range(3, 5)
 FEATURE_COUNT = 6
 PARAMETER_COUNT = COEFFICIENTS + FEATURE_COUNT
 
-_LEVEL_GAIN, _MEDIUM_GAIN, _FAST_GAIN = 0.02, 0.07, 0.3
+# The gain per reading of LEVEL.
+_LEVEL_GAIN = 0.02
+# The gain per reading of MEDIUM_AVERAGE.
+_MEDIUM_GAIN = 0.07
+# The gain per reading of _FAST_AVERAGE.
+_FAST_GAIN = 0.3
 # No motion of the factors explains an error this large, however few neighbours are known.
 FAULT_DISTANCE = 60.0
 

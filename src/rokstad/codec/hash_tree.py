@@ -19,7 +19,10 @@ MAX_INCREMENTS = 4
 # A profile moves a share of the bits, in 64ths, toward the end of the block, where fewer
 # neighbours are known. Its shape is a hyperbola or a ramp, with a width in 64ths of the block.
 _SHARES = (0, 6, 11, 16, 22, 30, 42, 58)
-_HYPERBOLA_WIDTHS, _RAMP_WIDTHS = (1, 4), (14, 40)
+# The widths of the hyperbolic profiles.
+_HYPERBOLA_WIDTHS = (1, 4)
+# The widths of the linear profiles.
+_RAMP_WIDTHS = (14, 40)
 _WIDTHS = _HYPERBOLA_WIDTHS + _RAMP_WIDTHS
 PROFILE_COUNT = len(_SHARES) * len(_WIDTHS)
 # Held for the last symbol, since no later bits check the paths that diverge near the end.

@@ -19,7 +19,10 @@ from rokstad.codec.range_coder import (
     get_target,
 )
 
-_PREDICTOR_BITS, _SCALE_BITS = 6, 5
+# Header bits that select the predictor.
+_PREDICTOR_BITS = 6
+# Header bits that select the initial scale.
+_SCALE_BITS = 5
 _SECOND_LAG_SIXTEENTHS = (0, 4, -7, -14)
 # Each model's mass, out of _HALF_MASS, between zero and 0, 1/2, 1, ... 8 mean absolute errors.
 _HALF_MASS = 32_000
@@ -30,7 +33,10 @@ _CUMULATIVE_MASS = np.array([
      31860, 31935, 32000],
 ], np.int64)  # fmt: skip
 _SCALE_SHIFTS = (5, 2)
-_MIN_SCALE, _MAX_CELL_SCALE = 20, 16 << 8
+# The lowest scale with which an index is coded, in 256ths of a step.
+_MIN_SCALE = 20
+# From this scale on, in 256ths of a step, a cell holds several indices.
+_MAX_CELL_SCALE = 16 << 8
 
 
 @inline_kernel

@@ -28,7 +28,14 @@ MEAN, MARKER_COST, SCALE_INDEX = range(3)
 GAP_START_COST, GAP_CONTINUE_COST, GAP_END_COST = range(3)
 # The first field of a state is the class of the previous symbol.
 PREVIOUS = 0
-AFTER_INLIER, AFTER_OUTLIER, AFTER_MISSING, AFTER_ABSENT = 0.0, 1.0, 2.0, 3.0
+# The previous symbol was an index near its prediction.
+AFTER_INLIER = 0.0
+# The previous symbol was an index far from its prediction.
+AFTER_OUTLIER = 1.0
+# The previous symbol was in a gap.
+AFTER_MISSING = 2.0
+# The previous symbol was ABSENT, so all later ones are too.
+AFTER_ABSENT = 3.0
 STATE_SIZE = 10
 
 _ABSENT_COST = 12.0

@@ -18,7 +18,12 @@ SIDE_COLUMNS = COEFFICIENTS + LAG_COUNT
 # Further fields of a state: two averages of the squared error over USUAL_VARIANCE, an average of
 # its ratio to ENERGY, and the latest indices.
 FAST_ERROR, SLOW_ERROR, ENERGY_RATIO, LAGS = range(1, 5)
-_FAST_GAIN, _SLOW_GAIN, _RATIO_GAIN = 0.7, 0.12, 0.04
+# The gain per reading of FAST_ERROR.
+_FAST_GAIN = 0.7
+# The gain per reading of SLOW_ERROR.
+_SLOW_GAIN = 0.12
+# The gain per reading of ENERGY_RATIO.
+_RATIO_GAIN = 0.04
 # From this field of Prediction.parameters on, there is one weight per term of the variance.
 TERM_WEIGHTS = 3
 TERM_COUNT = 7

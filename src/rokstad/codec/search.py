@@ -27,17 +27,24 @@ from rokstad.codec.quantizer import ABSENT, MISSING
 
 MAX_NODES = 1 << 14
 
-# Float fields of an expanded node, after its path state. _METRIC counts the next symbol's bits.
-_METRIC, _LOCATION = path.STATE_SIZE, path.STATE_SIZE + 1
+# Float field of an expanded node, after its path state: the metric, with the next symbol's bits.
+_METRIC = path.STATE_SIZE
+# Float field of an expanded node: the location of the next symbol's distribution.
+_LOCATION = path.STATE_SIZE + 1
 # Integer fields of an expanded node. Its children are congruent to _RESIDUE modulo _STRIDE.
 _PARENT, _SYMBOL, _DEPTH, _HASH, _ROW, _POSITION, _ACTIVITY, _RUN, _STRIDE, _RESIDUE = range(10)
 _LINK_SIZE = 10
-# A queue entry has _PARENT, _SYMBOL and these. Only indices have a rank of 0 or more.
-_RANK, _NEXT = 2, 3
+# Field of a queue entry, after _PARENT and _SYMBOL. Only indices have a rank of 0 or more.
+_RANK = 2
+# Field of a queue entry: the next entry in its bucket.
+_NEXT = 3
 # Entry 0 is the null link. Its fields hold what a resumed search continues from.
 _NODE_COUNT, _BEST_BUCKET, _ENTRY_COUNT = range(3)
 _BUCKETS_PER_BIT = 2
-_MAX_METRIC, _MAX_SURPLUS = 48, 4096
+# The search discards a path whose metric exceeds the initial one by about this many bits.
+_MAX_METRIC = 48
+# The highest initial metric, in bits.
+_MAX_SURPLUS = 4096
 _SIBLING_BATCH = 32
 # Without an increment, the search would run out of nodes before it reached a costlier marker.
 _MAX_UNAIDED_MARKER_COST = 11.5

@@ -2,7 +2,10 @@
 
 import hashlib
 
-MIN_TAG_BITS, MAX_TAG_BITS = 32, 62
+# The shortest tag that verifies a block.
+MIN_TAG_BITS = 32
+# The longest tag that verifies a block.
+MAX_TAG_BITS = 62
 
 
 def compute_tag(key: bytes, purpose: bytes, message: bytes, bit_count: int) -> int:

@@ -12,12 +12,22 @@ _INITIAL_BITS_PER_SYMBOL = 6.0
 # root of its number of symbols.
 NATURAL_DEVIATION = 0.8
 _CLIP_DEVIATIONS = 4.0
-_MEAN_GAIN, _MOMENT_GAIN, _KIND_GAIN = 0.06, 0.03, 0.01
+# The gain per block of a sensor's means and mean absolute error.
+_MEAN_GAIN = 0.06
+# The gain per block of a sensor's second moments.
+_MOMENT_GAIN = 0.03
+# The gain per block of the bias and deviation that a kind's sensors share.
+_KIND_GAIN = 0.01
 # More failed syndromes than this share are not coincidences.
 _MODEL_FAILURE_SHARE = 0.3
 # In bits per symbol.
 _MAX_SLOW_ACTIVITY = 1.7
-_SLOW_SLOPE, _FAST_SLOPE, _SLOPE_PRIOR_VARIANCE = 0.9, 0.2, 10.0
+# The prior bits of code length per bit of activity, for a sensor that `is_slow`.
+_SLOW_SLOPE = 0.9
+# The same prior for any other sensor.
+_FAST_SLOPE = 0.2
+# The weight of the prior slope, as a variance of the activity.
+_SLOPE_PRIOR_VARIANCE = 10.0
 
 
 class Forecast(NamedTuple):

@@ -22,9 +22,14 @@ STATE_KEY = "collector/risk/1"
 _EARNED_SHARE = 0.9
 # Tags are sized to spend at most this share of the earnings.
 _TARGET_SHARE = 0.87
-# The balance stays within these many seconds of earnings.
-_OVERDRAFT_SECONDS, _SAVINGS_SECONDS = 4 * 3600, 24 * 3600
-_SAVE_AFTER_SECONDS, _AMPLE_SAVINGS_SECONDS = 120, 900
+# The balance may be negative by this many seconds of allowance.
+_OVERDRAFT_SECONDS = 4 * 3600
+# The highest balance, in seconds of allowance.
+_SAVINGS_SECONDS = 24 * 3600
+# The balance is replicated once it has changed by this many seconds of allowance.
+_SAVE_AFTER_SECONDS = 120
+# From this balance on, in seconds of allowance, tag lengths are rounded down the most.
+_AMPLE_SAVINGS_SECONDS = 900
 _AFFORDABLE_TESTS = 4
 _MEMORY_BLOCKS = 2000
 # (wrong candidates, blocks) assumed before any are counted, by mode.

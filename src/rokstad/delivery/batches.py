@@ -18,7 +18,9 @@ from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.validity import find_invalid_values
 
 # Symbols that exist only in delivery. With MISSING, they are consecutive in the order of STATES.
-UNDECODED, LOST = MISSING + 1, MISSING + 2
+UNDECODED = MISSING + 1
+# The symbol of a reading in a `LostRange`.
+LOST = MISSING + 2
 
 # (installation, index of the first row in its grid, row count). A reading's index is its second.
 Run = tuple[SensorInfo, int, int]

@@ -5,8 +5,10 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from rokstad.errors import InvalidInputError
 
-# The bounds of an open-ended range: the first and the last second of the years 1 to 9999.
-MIN_SECOND, MAX_SECOND = -62_135_596_800, 253_402_300_799
+# The start of an open-ended range: the first second of the year 1.
+MIN_SECOND = -62_135_596_800
+# The end of an open-ended range: the last second of the year 9999.
+MAX_SECOND = 253_402_300_799
 
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _SECOND = timedelta(seconds=1)

@@ -9,7 +9,10 @@ from rokstad.formats.delimited import DEFAULT_ENCODING
 from rokstad.formats.number_text import DecimalSeparator
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 
-MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 1e-6, 366 * 86_400
+# The shortest --interval: one microsecond.
+MIN_INTERVAL_SECONDS = 1e-6
+# The longest --interval: one leap year.
+MAX_INTERVAL_SECONDS = 366 * 86_400
 
 
 class ConflictPolicy(StrEnum):

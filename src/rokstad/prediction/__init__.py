@@ -1,1 +1,1 @@
-"""Side-information models and drift detection."""
+"""Side-information models."""

@@ -25,8 +25,10 @@ _MIN_ROWS_PER_FACTOR = 6
 _MIN_SECOND_LAG_GAIN = 0.5
 # Where the transition amplifies an error more than this, a constant prior is unstable.
 _MAX_FILTER_GAIN = 1.3
-# Nor can it separate many slow modes, such as the stages of a thermal lag.
-_SLOW_POLE, _MAX_FILTERED_SLOW_MODES = 0.97, 2
+# A mode is slow if the real part of its eigenvalue exceeds this.
+_SLOW_POLE = 0.97
+# A constant prior cannot separate more slow modes, such as the stages of a thermal lag.
+_MAX_FILTERED_SLOW_MODES = 2
 
 
 def _regress(moments: FloatArray, rank: int) -> tuple[FloatArray, FloatArray]:

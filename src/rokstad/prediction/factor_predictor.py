@@ -34,7 +34,10 @@ from rokstad.prediction.shapes import ShapeChoice
 from rokstad.prediction.window import TimeWindow
 
 _ACTIVITY_TOLERANCE = 0.02
-_MIN_VOLATILITY, _MAX_VOLATILITY = 0.1, 1e4
+# The lower limit of the variance of a factor's one-step prediction.
+_MIN_VOLATILITY = 0.1
+# The upper limit of that variance.
+_MAX_VOLATILITY = 1e4
 
 
 class FactorPredictor:

@@ -11,7 +11,10 @@ from rokstad.prediction.evidence import (
 )
 
 _MIN_PIVOT = 1e-9
-_MAX_VARIANCE_TERMS, _VARIANCE_TOLERANCE = 12, 0.05
+# The most terms of the series that sums to a smoothed variance.
+_MAX_VARIANCE_TERMS = 12
+# That series ends with the first term below this share of its sum.
+_VARIANCE_TOLERANCE = 0.05
 
 
 @inline_kernel

@@ -15,14 +15,24 @@ from rokstad.prediction.sensor_table import SensorTable
 # With fewer rows, a fit estimates levels and noise better than the sensors' online state does.
 _MIN_CONTINUED_ROWS = 70
 # From this many rows on, a model's code lengths are nearly steady.
-MATURE_ROWS = 150
+CONVERGED_ROWS = 150
 _MAX_FORGOTTEN_SHARE = 0.15
 # What a fit of few rows costs above the entropy of its residuals.
-_YOUNG_MODEL_BITS = 0.8
-# The next fit is due after this share of new rows, which grows as the window fills.
-_REFIT_GROWTH, _LATE_GROWTH = 0.35, 1.0
-_COST_TOLERANCE, _EARLY_REFIT_BITS, _MIN_EARLY_REFIT_SECONDS = 0.1, 25.0, 120
-_MIN_FIT_ROWS, _LEVEL_ROWS = 12, 64
+_SMALL_SAMPLE_BITS = 0.8
+# The next fit is due once the new rows are this share of the fitted ones.
+_REFIT_GROWTH = 0.35
+# Added to _REFIT_GROWTH in proportion to how full the fit window is.
+_LATE_GROWTH = 1.0
+# Bits per reading above the lowest cost since the last fit that do not count as excess.
+_COST_TOLERANCE = 0.1
+# An early fit is due once the excess, times the seconds since the last fit, exceeds this.
+_EARLY_REFIT_BITS = 25.0
+# The shortest interval between a fit and an early one.
+_MIN_EARLY_REFIT_SECONDS = 120
+# No model is fitted to fewer usable seconds.
+_MIN_FIT_ROWS = 12
+# The newest rows that a `Fit` carries. A model of this many rows is never premature.
+_LEVEL_ROWS = 64
 
 
 class Fit(NamedTuple):
@@ -38,7 +48,7 @@ class Fitter:
 
     def __init__(self, history: History, sensors: SensorTable) -> None:
         self._history, self._sensors = history, sensors
-        self._was_departed: BoolArray = np.zeros(len(sensors.states), np.bool_)
+        self._was_changed: BoolArray = np.zeros(len(sensors.states), np.bool_)
         self._fit_second = self._due_second = history.head
         self._lowest_cost = math.inf
         # After a change of regime: the bits per reading under the model from before it.
@@ -61,8 +71,8 @@ class Fitter:
         if history.head < self._due_second and not (is_needed and self._has_deteriorated()):
             return None
         # The past of a sensor that has left its neighbours would distort its present loadings.
-        is_departed = self._sensors.find_departed()
-        is_forgotten, self._was_departed = is_departed | self._was_departed, is_departed
+        is_changed = self._sensors.find_changed_sensors()
+        is_forgotten, self._was_changed = is_changed | self._was_changed, is_changed
         if is_forgotten.mean() <= _MAX_FORGOTTEN_SHARE:
             history.forget_sensors(is_forgotten)
         readings, is_usable = history.get_fit_window()
@@ -74,7 +84,7 @@ class Fitter:
         )
         previous, recovery = current if is_continued else None, self._recovery
         try:
-            if recovery and recovery.is_restored and len(columns) < MATURE_ROWS:
+            if recovery and recovery.is_restored and len(columns) < CONVERGED_ROWS:
                 model = recenter_model(recovery.model, readings[:, columns].astype(np.float64))
             else:
                 model = fit_model(readings, is_usable, previous)
@@ -113,4 +123,4 @@ class Fitter:
         if self._outdated_cost is None or model.row_count >= _LEVEL_ROWS:
             return False
         entropy = math.log2(2 * math.pi * math.e * float(np.median(model.noise))) / 2
-        return entropy + _YOUNG_MODEL_BITS > self._outdated_cost
+        return entropy + _SMALL_SAMPLE_BITS > self._outdated_cost

@@ -7,8 +7,8 @@ import msgspec
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.path_model import Prediction
 from rokstad.prediction.factor_predictor import FactorPredictor
-from rokstad.prediction.fitter import MATURE_ROWS
-from rokstad.prediction.history import History, create_trace, is_garbage
+from rokstad.prediction.fitter import CONVERGED_ROWS
+from rokstad.prediction.history import History, create_trace, has_implausible_jumps
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.recovery import DISTURBANCE_SECONDS
 from rokstad.prediction.regression_predictor import RegressionPredictor
@@ -39,7 +39,7 @@ class Group:
         self._factors = FactorPredictor(self._history, readings.phases[rows])
         self._regressions = RegressionPredictor(readings, self._history, rows.start)
         self._trials = Trials(rows.stop - rows.start)
-        # The sensors whose last block was garbage. They have no model until it stops.
+        # The sensors whose last block had implausible jumps. They have no model until those stop.
         self._faulty: set[int] = set()
         # The rows of the regressions while most sensors use them, and otherwise 0.
         self._regression_rows, self._regression_share = 0, 0.0
@@ -50,7 +50,7 @@ class Group:
     @property
     def is_settled(self) -> bool:
         """Whether the model has seen enough of this regime for nearly steady code lengths."""
-        return self.row_count >= MATURE_ROWS and (
+        return self.row_count >= CONVERGED_ROWS and (
             not self._regression_rows or self._history.is_steady
         )
 
@@ -109,7 +109,7 @@ class Group:
         self, index: int, start: int, symbols: IntArray, estimate: Estimate | None = None
     ) -> float | None:
         """Learn from verified `symbols`. Return their code length, or None without a model."""
-        if is_garbage(symbols):
+        if has_implausible_jumps(symbols):
             self._faulty.add(index)
             return None
         self._faulty.discard(index)
@@ -152,8 +152,8 @@ class Group:
             # The factors learn a new regime sooner, since all sensors' readings train them.
             for index in trials.restore_factors():
                 self._regressions.remove_sensor(index)
-        is_calm = self._factors.row_count >= MATURE_ROWS and history.is_steady
-        self._review_second = history.head + _REVIEW_SECONDS[is_calm]
+        is_stationary = self._factors.row_count >= CONVERGED_ROWS and history.is_steady
+        self._review_second = history.head + _REVIEW_SECONDS[is_stationary]
         if not history.is_rising and history.head >= (self._disturbance_end or history.head):
             self._disturbance_end = None
             trials.save_choices()
@@ -179,8 +179,8 @@ class Group:
         """Code a block with the predictor that its sensor does not use, and compare the costs."""
         trials, regressions = self._trials, self._regressions
         has_regression = trials.uses_regression[index] or trials.is_running(index)
-        is_worth_testing = self._factors.row_count >= _MIN_TRIAL_ROWS
-        if not (has_regression or (is_worth_testing and regressions.add_sensor(index, start))):
+        is_trial_eligible = self._factors.row_count >= _MIN_TRIAL_ROWS
+        if not (has_regression or (is_trial_eligible and regressions.add_sensor(index, start))):
             return
         other = self._factors if trials.uses_regression[index] else regressions
         if prediction := other.predict_block(index, start, start + len(symbols)):

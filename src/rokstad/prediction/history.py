@@ -25,12 +25,18 @@ from rokstad.prediction.window import TimeWindow
 
 # A second is usable once this share of the sensors that were active around it is known.
 _USABLE_SHARE = 0.85
-# The regime has changed once the bits per reading in excess of the baseline plus _CHANGE_BITS sum
-# to _CHANGE_CUSUM over the newest usable seconds.
-_CHANGE_BITS, _CHANGE_CUSUM = 1.0, 10.0
-_MIN_BASELINE_SECONDS, _MIN_SETTLED_SECONDS = 150, 40
-# A regime's first seconds may belong to the old one. They are dropped once it has enough.
-_TRANSITION_SECONDS, _YOUNG_REGIME_SECONDS = 40, 110
+# Bits per reading above the baseline from which a second counts toward a change of regime.
+_CHANGE_BITS = 1.0
+# The regime has changed once the excess over the newest usable seconds sums to this.
+_CHANGE_CUSUM = 10.0
+# A regime needs this many usable seconds before a change of it can be detected.
+_MIN_BASELINE_SECONDS = 150
+# The baseline is the mean of at least this many of the newest usable seconds.
+_MIN_SETTLED_SECONDS = 40
+# This many of a regime's first seconds may belong to the previous regime.
+_TRANSITION_SECONDS = 40
+# From this age of the regime on, those seconds are gradually dropped from the fit window.
+_REGIME_WARM_UP_SECONDS = 110
 # Of the recent, usual and peak cost, in blocks per sensor.
 _COST_MEMORY_BLOCKS = (0.25, 16, 4)
 # Without a model, a spike is this many median deviations from its block's median, or more.
@@ -38,7 +44,7 @@ _SPIKE_DEVIATIONS = 15
 # In bits. One sensor's outlier must not pass for a change of regime.
 _MAX_COUNTED_COST = 10.0
 # One spike or step may be larger than this. A block with more such changes is not a measurement.
-_GARBAGE_STEPS = 1 << 17
+_MAX_PLAUSIBLE_STEPS = 1 << 17
 
 
 def _remove_spikes(readings: FloatArray) -> FloatArray:
@@ -52,12 +58,12 @@ def _remove_spikes(readings: FloatArray) -> FloatArray:
     return np.where(is_index & (deviations < limit), readings, np.nan)
 
 
-def is_garbage(symbols: IntArray) -> bool:
+def has_implausible_jumps(symbols: IntArray) -> bool:
     """Return whether a block keeps jumping by more than any table's distribution spans."""
-    if abs(symbols.item(0) - symbols.item(-1)) < _GARBAGE_STEPS // 16:
+    if abs(symbols.item(0) - symbols.item(-1)) < _MAX_PLAUSIBLE_STEPS // 16:
         return False
     indices = symbols[(symbols > -INDEX_LIMIT) & (symbols < INDEX_LIMIT)]
-    return bool(np.count_nonzero(np.abs(np.diff(indices)) > _GARBAGE_STEPS) > 2)
+    return bool(np.count_nonzero(np.abs(np.diff(indices)) > _MAX_PLAUSIBLE_STEPS) > 2)
 
 
 def create_trace(symbols: IntArray) -> FloatArray:
@@ -145,7 +151,7 @@ class History:
 
     def get_fit_window(self) -> tuple[Float32Array, BoolArray]:
         """Return the readings of the current regime, and which of their seconds are usable."""
-        spare_seconds = max(self.head - self.regime_start - _YOUNG_REGIME_SECONDS, 0) // 4
+        spare_seconds = max(self.head - self.regime_start - _REGIME_WARM_UP_SECONDS, 0) // 4
         start = self.regime_start + min(spare_seconds, _TRANSITION_SECONDS)
         start = max(start, self.head - self._length)
         counts = self.activity.get_columns(self.head - self._length, self.head)[READING_COUNT]

@@ -18,7 +18,10 @@ from rokstad.protocol.schedule import BlockGrid, get_block_length
 
 # More sensors than this add little to a prediction, and each owner must process them all.
 MAX_SHARED_SENSORS = 360
-_MIN_GROUP_SENSORS, _MAX_GROUP_SENSORS = 32, 512
+# A kind with fewer sensors is pooled with other kinds.
+_MIN_GROUP_SENSORS = 32
+# A larger group is split evenly.
+_MAX_GROUP_SENSORS = 512
 # A new model is fitted to this many stored seconds, besides the recent ones.
 _STORED_FIT_SECONDS = 600
 # Of the recent seconds. It is three blocks per sensor, unless blocks are short.

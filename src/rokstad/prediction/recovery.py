@@ -16,8 +16,10 @@ from rokstad.prediction.history import History
 # After this long, a disturbance is taken for the new regime, unless its cost falls.
 DISTURBANCE_SECONDS = 600
 _TESTED_ROWS = 14
-# A model fails above this many bits per reading over its usual noise, and fits below the second.
-_FAILING_BITS, _FITTING_BITS = 1.0, 0.6
+# A model fails above this many bits per reading over its usual noise.
+_FAILING_BITS = 1.0
+# A failed model fits again below this many bits per reading over its usual noise.
+_FITTING_BITS = 0.6
 
 
 def _compute_bits(variances: FloatArray) -> float:

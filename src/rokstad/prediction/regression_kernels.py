@@ -26,8 +26,10 @@ RELATIVE_RIDGE = 1e-11
 _MIN_ROW_VARIANCE = 0.1
 # Per second, of that average of squared residuals.
 _RESIDUAL_GAIN = 0.3
-# An energy of 1 counts as this many features, and as this much relevance.
-_PRIOR_FEATURES, _PRIOR_RELEVANCE = 0.5, 1e-3
+# The weight, in features, of the prior value 1 of ENERGY.
+_PRIOR_FEATURES = 0.5
+# The weight, as a relevance, of the prior value 1 of RELEVANT_ENERGY.
+_PRIOR_RELEVANCE = 1e-3
 # An error of this many deviations is a spike, if the next reading fits the series without it.
 _SPIKE_DISTANCE = 8.0
 

@@ -22,7 +22,9 @@ from rokstad.prediction.shapes import ShapeChoice
 # Of the terms of `regression_path.get_variance_terms`.
 _INITIAL_TERM_WEIGHTS = (0.3, 0.15, 0.2, 0.15, 0.15, 0.1, 0.03)
 # A term that is useless now must be able to return.
-_MIN_TERM_WEIGHT, _MAX_TERM_WEIGHT = 0.002, 3.0
+_MIN_TERM_WEIGHT = 0.002
+# The upper limit of a term's weight.
+_MAX_TERM_WEIGHT = 3.0
 # The term weights follow about this many readings.
 _TERM_MEMORY_READINGS = 10_000
 # The prior precision of each log weight, which damps its steps.

@@ -40,7 +40,10 @@ from rokstad.prediction.evidence import (
 # share of readings that were too far from their prediction for the search to reach.
 NOISE, FACTOR_SCALE, JUMP_RATE, INFORMATION, _GRAM = range(gaps.COUNT_FIELDS, gaps.COUNT_FIELDS + 5)
 STATISTICS_SIZE = _GRAM + factor_path.FEATURE_COUNT * (factor_path.FEATURE_COUNT + 1)
-MIN_NOISE, _MAX_NOISE = 0.008, 1e12
+# The lower limit of NOISE, in squared steps.
+MIN_NOISE = 0.008
+# The upper limit of NOISE, in squared steps.
+_MAX_NOISE = 1e12
 # Rows of a group's activity array. MISFIT / MISFIT_WEIGHT estimates by how much the noise
 # variance of all sensors exceeded its usual value in that second.
 MISFIT, MISFIT_WEIGHT, READING_COUNT, TOTAL_COST, _SPIKE_VOTES, GAP_STARTS = range(6)
@@ -52,13 +55,19 @@ _MISFIT_PRIOR_WEIGHT = 100.0
 _FAULT_COST = 20.0
 _DISPUTE_VOTES = 1.3
 _MAX_SHARP_ROW = int(INDICES_PER_OCTAVE * math.log2(0.3 / MIN_SCALE))
-_JUMP_DISTANCE, JUMP_MEMORY_READINGS = 8.0, 200
+# An error of more deviations is a jump, unless it follows an outlier.
+_JUMP_DISTANCE = 8.0
+# JUMP_RATE is an average over about this many readings.
+JUMP_MEMORY_READINGS = 200
 # The variance of a jump that passes as an inlier, relative to the prediction's variance.
 _HIDDEN_JUMP_VARIANCE = 20.0
 # This much of a sensor's predictable residual counts as noise. The rest may be an error of the
 # factors, which only the residuals can correct.
 _OWN_SHARE = 0.3
-_RIDGE, _SWEEP_COUNT = 6.0, 6
+# The ridge penalty of the regression on the features.
+_RIDGE = 6.0
+# Gauss-Seidel sweeps per update of that regression.
+_SWEEP_COUNT = 6
 _GRAM_DECAY = 0.975
 
 

@@ -39,7 +39,7 @@ class SensorTable:
         rate -= 1 / sensor_model.JUMP_MEMORY_READINGS
         return 1 - math.exp(-length * rate) if rate > 0 else 0.0
 
-    def find_departed(self) -> BoolArray:
+    def find_changed_sensors(self) -> BoolArray:
         """Return the sensors whose level or noise has changed far more than the others' have."""
         ratios = self.statistics[:, sensor_model.NOISE] / self._fitted_noise
         common = max(float(np.median(ratios)), 1.0)
@@ -51,7 +51,7 @@ class SensorTable:
     def find_reliable(self) -> BoolArray:
         """Return the sensors whose recent readings all agree with their present levels."""
         jump_counts = self.statistics[:, sensor_model.JUMP_RATE] * sensor_model.JUMP_MEMORY_READINGS
-        is_reliable = ~self.find_departed() & (jump_counts < _MAX_JUMP_COUNT)
+        is_reliable = ~self.find_changed_sensors() & (jump_counts < _MAX_JUMP_COUNT)
         return is_reliable | bool(is_reliable.mean() < _MIN_RELIABLE_SHARE)
 
     def adopt_model(

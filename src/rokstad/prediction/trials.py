@@ -18,8 +18,10 @@ _FULL_RATE_BITS = 3.0
 _INITIAL_RATE = 1 / 1500
 # At this rate, nearly every block starts a trial.
 _MAX_RATE = 1 / 5
-# A rate grows while more than a quarter of its trials succeed.
-_SUCCESS_FACTOR, _FAILURE_FACTOR = 8.0, 0.5
+# Multiplies a rate after a successful trial.
+_SUCCESS_FACTOR = 8.0
+# Multiplies it after a failed one, so it grows while more than a quarter of its trials succeed.
+_FAILURE_FACTOR = 0.5
 
 
 class Trials:

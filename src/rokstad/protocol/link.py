@@ -9,7 +9,10 @@ from rokstad.protocol.inventory import SensorInfo
 MICROSECONDS = 1_000_000
 MASTER_KEY_BYTES = 32
 DEFAULT_MAX_AGE = 60
-MIN_MAX_AGE, MAX_MAX_AGE = 6, 600
+# The lowest `max_age`, in seconds.
+MIN_MAX_AGE = 6
+# The highest `max_age`, in seconds.
+MAX_MAX_AGE = 600
 # A second must hold one packet of this size, after the packet overhead.
 MIN_PAYLOAD_BYTES_PER_SECOND = 20
 MAX_BYTES_PER_SECOND = 100_000

@@ -11,7 +11,10 @@ from rokstad.storage.summary import merge_records
 
 # A cold model delays a dense link for minutes, so a load that makes progress has no time limit.
 _IDLE_TIMEOUT_SECONDS = 10.0
-_MIN_SOURCE_TIMEOUT_SECONDS, _MAX_SOURCE_TIMEOUT_SECONDS = 0.75, 1.5
+# The initial timeout for a source's reply.
+_MIN_SOURCE_TIMEOUT_SECONDS = 0.75
+# The limit of that timeout's backoff.
+_MAX_SOURCE_TIMEOUT_SECONDS = 1.5
 
 
 class HistoryLoad:

@@ -26,8 +26,10 @@ from rokstad.replication.transfers import TransferScheduler, plan_batch
 from rokstad.storage.coverage import Coverage
 from rokstad.storage.summary import list_metadata_records
 
-# Periodic merges are a backstop. Their interval doubles while no write is missed.
-_MIN_ANTI_ENTROPY_SECONDS, _MAX_ANTI_ENTROPY_SECONDS = 8.0, 600.0
+# The interval of the periodic merges after a start or a missed write.
+_MIN_ANTI_ENTROPY_SECONDS = 8.0
+# The interval doubles up to this while no write is missed.
+_MAX_ANTI_ENTROPY_SECONDS = 600.0
 _TRANSFER_TIMEOUT_SECONDS = 3.0
 # A repair of at most this size, as after a failover, does not queue behind bulk transfers.
 _SMALL_REPAIR_READINGS = 20_000

@@ -27,7 +27,12 @@ from rokstad.storage.store import Store
 _THREAD_COUNT = 16
 # A round's temporary objects exceed the default of 700. Full collections stay about as frequent.
 _GC_THRESHOLDS = (10_000, 2, 2)
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+# The `mallopt` parameter for the free bytes at the top of the heap that are returned to the kernel.
+_M_TRIM_THRESHOLD = -1
+# The `mallopt` parameter for the size from which an allocation has its own mapping.
+_M_MMAP_THRESHOLD = -3
+# The `mallopt` parameter for the number of heaps.
+_M_ARENA_MAX = -8
 # By default each thread has its own heap, which returns a query's buffers to the kernel after
 # every chunk and then faults them in again.
 _GLIBC_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 32 << 20, _M_MMAP_THRESHOLD: 4 << 20, _M_ARENA_MAX: 1}

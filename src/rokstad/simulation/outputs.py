@@ -17,7 +17,10 @@ from rokstad.simulation.verification_times import VerificationTimes
 
 TableName = Literal["packets", "arrivals", "acks", "delivered"]
 
-_TEXT, _TIME = pa.string(), TIMESTAMP_TYPE
+# The type of text columns.
+_TEXT = pa.string()
+# The type of time columns.
+_TIME = TIMESTAMP_TYPE
 SCHEMAS: dict[TableName, pa.Schema] = {
     "packets": pa.schema(
         {
@@ -40,7 +43,10 @@ SCHEMAS: dict[TableName, pa.Schema] = {
         }
     ),
 }
-_BUFFERED_ROWS, _BUFFERED_READINGS = 1 << 16, 1 << 19
+# The radio's tables are flushed once this many packets are buffered.
+_BUFFERED_ROWS = 1 << 16
+# Delivered readings are flushed once this many are buffered.
+_BUFFERED_READINGS = 1 << 19
 
 
 class RunWriter:

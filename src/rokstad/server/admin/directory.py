@@ -43,7 +43,10 @@ LOOPBACK_HOST = "127.0.0.1"
 # Every node certificate is also valid for these, so that an SSH tunnel reaches the API.
 _LOCAL_HOSTS = ("localhost", LOOPBACK_HOST)
 _HOST_NAME = re.compile(r"(?=.{1,253}$)\w[\w-]{0,62}(\.\w[\w-]{0,62})*", re.ASCII)
-_NODE_AUTHORITY, _CLIENT_AUTHORITY = "nodes", "clients"
+# The authority that signs the nodes' certificates.
+_NODE_AUTHORITY = "nodes"
+# The authority that signs the certificates of gateways and the administrator.
+_CLIENT_AUTHORITY = "clients"
 _CLIENT_KINDS = (PeerKind.GATEWAY, PeerKind.ADMIN)
 
 

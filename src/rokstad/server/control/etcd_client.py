@@ -14,7 +14,10 @@ import msgspec
 from rokstad.configuration.model import NodeInfo, format_url
 from rokstad.errors import UnavailableError
 
-_READ_HEDGE_SECONDS, _WRITE_HEDGE_SECONDS = 0.5, 1.5
+# The default wait before an unanswered request is also sent to another member.
+_READ_HEDGE_SECONDS = 0.5
+# The same wait for transactions, lease grants and membership changes.
+_WRITE_HEDGE_SECONDS = 1.5
 _MAX_ATTEMPTS = 10
 _MAX_OUTSTANDING_PER_MEMBER = 2
 _ATTEMPT_TIMEOUT_SECONDS = 8.0

@@ -11,8 +11,11 @@ _REVOCATION_INTERVAL_SECONDS = 60.0
 _SILENCE_VALIDITY_SECONDS = 3.0
 # A count, not a duration: it takes 15 s on an idle machine, and longer on an overloaded one.
 _MAX_FAILED_CHECKS = 60
-# A resumed member that never had a leader answers nothing, so each check runs to its timeout.
-_MAX_STALL_SECONDS, _MIN_STALLED_CHECKS = 25.0, 6
+# After this long without a success, fewer failed checks suffice. A resumed member that never had a
+# leader answers nothing, so each check runs to its timeout.
+_MAX_STALL_SECONDS = 25.0
+# The failed checks that suffice after _MAX_STALL_SECONDS.
+_MIN_STALLED_CHECKS = 6
 
 
 class LeaseTracker:

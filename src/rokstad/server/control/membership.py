@@ -22,12 +22,16 @@ from rokstad.server.control.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lea
 
 _REFRESH_CHANNEL = "membership.refresh"
 _PING = Call("membership.ping", type(None), type(None))
-_POLL_SECONDS, _FAST_POLL_SECONDS = 1.0, 0.25
+# The usual interval between reads of the state in etcd.
+_POLL_SECONDS = 1.0
+# The interval after a sign of a failure, and while this node has no lease.
+_FAST_POLL_SECONDS = 0.25
 # Polling is fast for this long after a sign of a failure, so that an expiry is seen at once.
 _FAST_POLL_DURATION_SECONDS = 2 * LEASE_TTL_SECONDS
-# After etcd has lost every lease, elections wait this long after the latest registration, and at
-# most this long after the first.
-_REGISTRATION_SECONDS, _MAX_REGISTRATION_SECONDS = 3.0, 15.0
+# After etcd has lost every lease, elections wait this long after the latest registration.
+_REGISTRATION_SECONDS = 3.0
+# They wait at most this long after the first registration.
+_MAX_REGISTRATION_SECONDS = 15.0
 # A node gets links from live owners only after it has been live for this long. By then, links
 # have caught up with the outage, which another change of owner would prolong.
 _STABLE_SECONDS = 300.0

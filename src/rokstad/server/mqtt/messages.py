@@ -21,8 +21,10 @@ MAX_MESSAGE_READINGS = 600
 # The columns that `PayloadEncoder` reads.
 FEED_SCHEMA = get_stream_schema(["is_invalid"])
 
-# Upper bounds for a value with its comma, and for a payload without its id, unit and values.
-_MAX_VALUE_BYTES, _MAX_FIXED_BYTES = 25, 120
+# An upper bound for a value with its comma.
+_MAX_VALUE_BYTES = 25
+# An upper bound for a payload without its id, unit and values.
+_MAX_FIXED_BYTES = 120
 _SAFE_PUNCTUATION = "".join(set(string.punctuation) - set("/+#%"))
 
 

@@ -23,7 +23,10 @@ from rokstad.protocol.link import MASTER_KEY_BYTES, LinkConfig
 from rokstad.simulation.field import LinkField
 from rokstad.simulation.runner import create_local_links
 
-_SENSOR_COUNT, _SECONDS = 12, 360
+# Sensors on the link that is simulated to compile the kernels.
+_SENSOR_COUNT = 12
+# The duration of that simulation.
+_SECONDS = 360
 _START = 1_000_000_000
 
 

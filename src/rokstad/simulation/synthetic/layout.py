@@ -12,10 +12,18 @@ from rokstad.arrays import FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.simulation.synthetic.settings import FieldSettings, Physics
 
-STRAIN, SEEPAGE, TEMPERATURE = "strain", "seepage", "temperature"
+# The kind of half of a link's sensors.
+STRAIN = "strain"
+# The kind of a quarter of them.
+SEEPAGE = "seepage"
+# The kind of the remaining quarter.
+TEMPERATURE = "temperature"
 HEIGHT_METRES = 40.0
 THICKNESS_METRES = 12.0
-MIN_LINK_SIZE, MAX_LINK_SIZE = 20, 450
+# The fewest sensors on a link of random size.
+MIN_LINK_SIZE = 20
+# The most sensors on a link of random size.
+MAX_LINK_SIZE = 450
 
 _CREST_METRES_PER_SENSOR = 0.2
 _UNITS = {STRAIN: "um/m", SEEPAGE: "L/min", TEMPERATURE: "degC"}

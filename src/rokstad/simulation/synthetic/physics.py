@@ -21,8 +21,10 @@ from rokstad.simulation.synthetic.layout import (
 )
 from rokstad.simulation.synthetic.settings import FieldSettings, Physics
 
-# Fractions of the duration.
-STORM_START, STORM_END = 0.35, 0.8
+# The start of the storm. This and the following times are fractions of the duration.
+STORM_START = 0.35
+# The end of the storm.
+STORM_END = 0.8
 GATE_OPENING_START = 0.5
 
 _STORM_GAIN = 4.0
