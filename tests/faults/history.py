@@ -242,7 +242,7 @@ class History:
     fault_periods: list[FaultPeriod] = field(default_factory=list)
     # The link time at which the last fault had ended.
     healed_second: int = 0
-    # Timeouts, unexpected process exits and undocumented HTTP statuses.
+    # Timeouts, unexpected process exits, logged exceptions and undocumented HTTP statuses.
     failures: list[str] = field(default_factory=list)
     # The history of the links with real devices, which has the next two fields.
     device_history: "History | None" = None

@@ -68,6 +68,15 @@ class Processes:
     def get_log_path(self, name: str) -> Path:
         return self._log_directory / f"{name}.log"
 
+    def list_tracebacks(self) -> list[str]:
+        """Return the end of each log entry that has a traceback, with its process's name."""
+        return [
+            f"{path.stem} logged an exception: {line[-400:]}"
+            for path in sorted(self._log_directory.iterdir())
+            for line in path.read_text(errors="replace").splitlines()
+            if "Traceback (most recent call last)" in line
+        ]
+
     def get_process_ids(self) -> dict[str, int]:
         return {name: process.pid for name, process in self._processes.copy().items()}
 

@@ -115,6 +115,7 @@ def run_faults(
             history.failures.append(str(error))
             if FIELD in cluster.processes.get_process_ids():
                 cluster.processes.terminate_process(FIELD)
+    history.failures += cluster.processes.list_tracebacks()
     assert (output_directory / "acks.parquet").exists(), history.failures
     history.acknowledgements = read_acknowledgements(workload, output_directory / "acks.parquet")
     history.schedules = read_schedules(control_directory)

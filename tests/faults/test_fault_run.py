@@ -17,3 +17,4 @@ def test_promises_hold_through_a_paused_owner_and_a_power_loss(tmp_path):
     assert min(receipt_times) <= history.audits[0].completed_at
     assert any(table.versions for table in history.rate_tables)
     assert history.stale_packets
+    assert {schedule.link for schedule in history.schedules} == {*history.workload.get_links()}
