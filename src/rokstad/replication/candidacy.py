@@ -10,7 +10,7 @@ from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.replication import messages
 from rokstad.replication.collector_driver import CollectorDriver, CollectorInputs
 from rokstad.replication.epochs import admits_epoch, choose_epoch
-from rokstad.replication.events import OwnershipEnded, ResignationReason, ResignationRequested
+from rokstad.replication.events import ResignationReason, ResignationRequested
 from rokstad.replication.owner import Owner
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
@@ -47,8 +47,7 @@ class Candidacy:
 
     def end_epoch(self) -> None:
         if owner := self.get_started_owner():
-            owner.publisher.owned.has_read_quorum = False
-            self._context.runtime.events.append(OwnershipEnded(self._context.link))
+            owner.publisher.end_ownership()
         self.owner = None
         self._restart_query()
 
@@ -78,7 +77,7 @@ class Candidacy:
         session = self.owner.driver.session if self.owner else None
         progress_time = session.progress_time if session else self._claim_time
         # The gateway is not the cause if the owner lacks a quorum or is still training its model.
-        is_starting = self.owner and session and self.owner.publisher.owned.collector is None
+        is_starting = self.owner is not None and self.owner.driver.is_starting
         is_explained = is_starting or self._find_fault() == "no_quorum"
         if is_explained or max(progress_time, self._claim_time) > self._stall_time:
             self._stall_time = self._clock.now
@@ -86,7 +85,7 @@ class Candidacy:
             self._request_resignation("gateway_unreachable")
 
     def advance_time(self) -> None:
-        is_steady = self.owner is not None and self.owner.publisher.owned.has_read_quorum
+        is_steady = self.owner is not None and self.owner.publisher.has_read_quorum
         if is_steady and not self._steady_timer.poll_expiry():
             return
         if self.owner and self.owner.driver.needs_new_epoch:

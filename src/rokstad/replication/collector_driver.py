@@ -68,18 +68,24 @@ class CollectorDriver:
         # Set if the collector's premises no longer hold. Its successor needs higher revisions.
         self.needs_new_epoch = False
 
+    @property
+    def is_starting(self) -> bool:
+        """Whether a gateway has sent ticks, but the collector does not exist yet."""
+        return self.session is not None and self._collector is None
+
     def begin_epoch(
         self, writer: QuorumWriter, publisher: Publisher, reconciler: Reconciler
     ) -> None:
         """Write through `writer` from now on, first what the previous epoch did not commit."""
         self._writer, self._reconciler = writer, reconciler
-        self._durable, self._owned = publisher.durable, publisher.owned
-        self._owned.sensors = self._inputs.config.sensors
+        self._durable, self._publisher = publisher.durable, publisher
+        publisher.set_sensors(self._inputs.config.sensors)
         for records, _ in self._pending_writes:
             writer.submit_write(records, self._confirm_write)
         if self._collector is None:
             return
-        self._owned.collector, self._owned.second = self._collector, self._collector.second
+        publisher.set_collector(self._collector)
+        publisher.set_second(self._collector.second)
 
     def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
         if self.session is None:
@@ -133,15 +139,16 @@ class CollectorDriver:
             return None
         self._repairing = self._reconciler.get_repairing_coverage()
         self._is_rate_table_complete = self._reconciler.has_complete_metadata
-        self._collector = self._owned.collector = self._inputs.create_collector(
+        self._collector = self._inputs.create_collector(
             replace(self._inputs.config, budget=session.budget),
-            epoch=self._owned.epoch,
+            epoch=self._publisher.owned.epoch,
             summary=copy_summary(self._durable),
             repairing=self._reconciler.get_repairing_coverage(),
             is_rate_table_complete=self._is_rate_table_complete,
             neighbourhood=neighbourhood,
             second=session.start_second,
         )
+        self._publisher.set_collector(self._collector)
         return self._collector
 
     def _get_rate_table_timeout(self, session: GatewaySession) -> float:
@@ -161,7 +168,7 @@ class CollectorDriver:
         link = self._context.link
         can_transmit = tick.second == session.current_second and not session.ticks
         step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
-        self._owned.second = tick.second
+        self._publisher.set_second(tick.second)
         records: list[Record] = []
         for record in step.records:
             if type(record) is LostRange:

@@ -17,7 +17,7 @@ ResignationReason = Literal["no_quorum", "local_replica_behind", "gateway_unreac
 
 @dataclass(eq=False, slots=True)
 class OwnedLink:
-    """A link under one epoch of this node. The data plane updates it in place."""
+    """A link under one epoch of this node. Its `Publisher` updates it in place."""
 
     link: str
     epoch: Epoch

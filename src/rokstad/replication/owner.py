@@ -93,7 +93,7 @@ class Owner:
                 self.writer.send_heartbeat()
         if (
             replica_set.is_settled
-            and self.publisher.owned.has_read_quorum
+            and self.publisher.has_read_quorum
             and (replica_set.joining is None or reachable.get(replica_set.joining))
             and self._change_timer.poll_expiry()
         ):
@@ -114,7 +114,7 @@ class Owner:
         barriers, self._barriers = self._barriers, []
         for barrier in barriers:
             if (
-                self.publisher.owned.has_read_quorum
+                self.publisher.has_read_quorum
                 and self.publisher.is_published(barrier.write_sequence)
                 and self.writer.has_read_quorum(barrier.heartbeat_sequence)
             ):

@@ -1,10 +1,13 @@
 """What an owner knows to be durable, and the part of it that consumers may read."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
+from rokstad.collector.link import LinkCollector
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, Record
-from rokstad.replication.events import OwnedLink, OwnershipStarted, RecordsCommitted
+from rokstad.replication.events import OwnedLink, OwnershipEnded, OwnershipStarted, RecordsCommitted
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import subtract_coverage
@@ -20,7 +23,7 @@ class _UnpublishedWrite:
 
 
 class Publisher:
-    """Maintains an `OwnedLink`.
+    """The only writer of an `OwnedLink`.
 
     Consumers read blocks from the owner's store, but a quorum need not include the owner. So a
     durable block is published only when the local replica has it too. Acknowledgements to sensors
@@ -37,6 +40,11 @@ class Publisher:
         self.is_started = False
         # Whether the local replica lacks durable blocks that only repair can supply.
         self.is_behind = False
+
+    @property
+    def has_read_quorum(self) -> bool:
+        """See `OwnedLink.has_read_quorum`."""
+        return self.owned.has_read_quorum
 
     def is_published(self, sequence: int) -> bool:
         """Return whether no committed write up to `sequence` waits for the local replica."""
@@ -61,6 +69,17 @@ class Publisher:
         if has_read_quorum != self.owned.has_read_quorum:
             self.owned.has_read_quorum = has_read_quorum
             self._emit_records([])
+
+    def set_sensors(self, sensors: Sequence[SensorInfo]) -> None:
+        """Publish the inventory with which this epoch collects."""
+        self.owned.sensors = sensors
+
+    def set_collector(self, collector: LinkCollector) -> None:
+        self.owned.collector = collector
+
+    def set_second(self, second: int) -> None:
+        """Publish the link time that the collector has reached."""
+        self.owned.second = second
 
     def advance_time(self) -> None:
         for sequence, write in list(self._unpublished.items()):
@@ -90,6 +109,10 @@ class Publisher:
     def announce_ownership(self) -> None:
         self.is_started = True
         self._context.runtime.events.append(OwnershipStarted(self._context.link, self.owned))
+
+    def end_ownership(self) -> None:
+        self.owned.has_read_quorum = False
+        self._context.runtime.events.append(OwnershipEnded(self._context.link))
 
     def _publish_records(self, records: list[Record]) -> None:
         if records:
