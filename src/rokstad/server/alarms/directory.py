@@ -14,8 +14,10 @@ from rokstad.alarms.rules import Rule
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.selection import Selection
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.net.calls import Call
 from rokstad.server.context import NodeContext
 
+# The transport channel of every `Operation`.
 CHANNEL = "alarms"
 # For a listing of alarms, which an owner has in memory.
 _LISTING_TIMEOUT_SECONDS = 2.0
@@ -77,6 +79,11 @@ class Response(msgspec.Struct, Generic[_Result]):
 
     links: list[str]
     result: _Result
+
+
+def create_call(response_type: type[Response[_Result]]) -> Call[Request, Response[_Result]]:
+    """Return the channel of all operations, with the `response_type` of one of them."""
+    return Call(CHANNEL, Request, response_type)
 
 
 class AlarmDirectory:
@@ -156,11 +163,11 @@ class AlarmDirectory:
                 links_by_owner[owner].append(link)
         replies = await asyncio.gather(
             *(
-                self._send_request(owner, Request(owned, operation))
+                self._send_request(owner, Request(owned, operation), response_type)
                 for owner, owned in links_by_owner.items()
             )
         )
-        responses = [msgspec.msgpack.decode(data, type=response_type) for data in replies if data]
+        responses = [reply for reply in replies if reply is not None]
         missing = sorted(set(links).difference(*(response.links for response in responses)))
         if missing and not is_partial:
             raise UnavailableError(
@@ -169,14 +176,14 @@ class AlarmDirectory:
             )
         return [response.result for response in responses], missing
 
-    async def _send_request(self, owner: str, request: Request) -> bytes | None:
+    async def _send_request(
+        self, owner: str, request: Request, response_type: type[Response[_Result]]
+    ) -> Response[_Result] | None:
         is_listing = isinstance(request.operation, ListAlarms)
+        timeout_seconds = _LISTING_TIMEOUT_SECONDS if is_listing else _DISK_TIMEOUT_SECONDS
         try:
-            return await self._context.transport.send_request(
-                owner,
-                CHANNEL,
-                msgspec.msgpack.encode(request),
-                timeout_seconds=_LISTING_TIMEOUT_SECONDS if is_listing else _DISK_TIMEOUT_SECONDS,
+            return await create_call(response_type).send_request(
+                self._context.transport, owner, request, timeout_seconds
             )
         except UnavailableError:
             return None

@@ -16,6 +16,7 @@ from rokstad.alarms.channels import EmailChannel
 from rokstad.alarms.digest import Digest, merge_digests
 from rokstad.alarms.rate_limit import EmailRateLimit
 from rokstad.errors import UnavailableError
+from rokstad.net.calls import Call
 from rokstad.net.transport import Transport
 from rokstad.server.alarms.senders import (
     SEND_TIMEOUT_SECONDS,
@@ -26,7 +27,6 @@ from rokstad.server.alarms.senders import (
 # The digests that reach the relay within this time share one email.
 WINDOW_SECONDS = 1.0
 
-_TRANSPORT_CHANNEL = "alarms.email"
 _RELAY_TIMEOUT_SECONDS = WINDOW_SECONDS + SEND_TIMEOUT_SECONDS + 1
 
 
@@ -43,6 +43,9 @@ class EmailResult(msgspec.Struct, frozen=True):
     deferred_recipients: list[str] = []
 
 
+_SUBMIT = Call("alarms.email", _Submission, EmailResult)
+
+
 class Mailer:
     """Submits this node's digests to the relay, and acts as the relay when asked."""
 
@@ -55,7 +58,7 @@ class Mailer:
         self._transport, self._sender, self._get_live_nodes = transport, sender, get_live_nodes
         self._rate_limits: dict[EmailChannel, EmailRateLimit] = {}
         self._windows: dict[EmailChannel, tuple[list[Digest], asyncio.Task[EmailResult | str]]] = {}
-        transport.register_request_handler(_TRANSPORT_CHANNEL, self._handle_submission)
+        _SUBMIT.register_handler(transport, self._handle_submission)
 
     async def submit_digest(self, channel: EmailChannel, digest: Digest) -> EmailResult:
         """Send `digest`, unless the rate limit delays it.
@@ -65,19 +68,13 @@ class Mailer:
         relay = min(self._get_live_nodes(), default=self._transport.name)
         if relay != self._transport.name:
             with contextlib.suppress(UnavailableError):
-                response = await self._transport.send_request(
-                    relay,
-                    _TRANSPORT_CHANNEL,
-                    msgspec.msgpack.encode(_Submission(channel, digest)),
-                    timeout_seconds=_RELAY_TIMEOUT_SECONDS,
+                return await _SUBMIT.send_request(
+                    self._transport, relay, _Submission(channel, digest), _RELAY_TIMEOUT_SECONDS
                 )
-                return msgspec.msgpack.decode(response, type=EmailResult)
         return await self._join_window(channel, digest)
 
-    async def _handle_submission(self, _peer: str, data: bytes) -> bytes:
-        submission = msgspec.msgpack.decode(data, type=_Submission)
-        result = await self._join_window(submission.channel, submission.digest)
-        return msgspec.msgpack.encode(result)
+    async def _handle_submission(self, submission: _Submission) -> EmailResult:
+        return await self._join_window(submission.channel, submission.digest)
 
     async def _join_window(self, channel: EmailChannel, digest: Digest) -> EmailResult:
         if channel not in self._windows:

@@ -4,8 +4,6 @@ import asyncio
 import time
 from collections.abc import Iterable
 
-import msgspec
-
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
 from rokstad.alarms.model import Acknowledgement, Condition, Shelf
@@ -16,13 +14,13 @@ from rokstad.processes import run_concurrently
 from rokstad.replication.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.server.alarms.archive import LogArchive
 from rokstad.server.alarms.directory import (
-    CHANNEL,
     AcknowledgeAlarms,
     ListAlarms,
     RecordOutage,
     Request,
     Response,
     ShelveAlarms,
+    create_call,
 )
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.senders import NotificationSender
@@ -33,8 +31,6 @@ from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.link_tasks import LinkTasks
-
-_REQUEST_DECODER = msgspec.msgpack.Decoder(Request)
 
 
 class AlarmService:
@@ -59,7 +55,7 @@ class AlarmService:
         context.add_listener(self._wake_workers)
         self._tasks = LinkTasks(collection, self._run_worker)
         collection.add_listener(self._handle_event)
-        context.transport.register_request_handler(CHANNEL, self._handle_request)
+        create_call(Response[object]).register_handler(context.transport, self._handle_request)
 
     async def run(self) -> None:
         """Run the workers until cancelled."""
@@ -101,8 +97,7 @@ class AlarmService:
         get_second = self._delivery.served.links[owned.link].estimate_second
         await self.workers[owned.link].run(get_second)
 
-    async def _handle_request(self, peer: str, data: bytes) -> bytes:
-        request = _REQUEST_DECODER.decode(data)
+    async def _handle_request(self, request: Request) -> Response[object]:
         workers, operation = self._find_current_workers(request.links), request.operation
         result: object = None
         if isinstance(operation, ListAlarms):
@@ -121,7 +116,7 @@ class AlarmService:
                 for each in await self._apply_response(link, worker, operation)
             ]
         links = [link for link, worker in workers.items() if self.workers.get(link) is worker]
-        return msgspec.msgpack.encode(Response(links, result))
+        return Response(links, result)
 
     async def _list_alarms(
         self, workers: dict[str, LinkWorker], operation: ListAlarms
