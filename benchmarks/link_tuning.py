@@ -27,7 +27,7 @@ SCENARIOS = {
     "MAX_WAIT_SECONDS": ("operating", "split"),
     "LATE_SHARE": ("irregular", "hardware"),
     "OVERFLOW_FRAMES": ("earthquake", "lossy"),
-    "CALM_SECONDS": ("narrow", "outages"),
+    "OVERFLOW_FREE_SECONDS": ("narrow", "outages"),
     "MAX_RETRY_UTILIZATION": ("narrow", "lossy"),
     "BACKLOG_FRAME_BYTES": ("narrow", "outages"),
     "COPY_PRICE": ("lossy", "hardware"),
@@ -52,7 +52,7 @@ SCENARIOS = {
     "DEMAND_SPREAD": ("operating", "irregular"),
     "INCREMENT_DEVIATIONS": ("storm", "irregular"),
     "INCREMENT_STEP_BITS": ("irregular", "earthquake"),
-    "FIXED_SIZE_PREMIUM": ("split", "quiet"),
+    "FIXED_SIZE_PENALTY": ("split", "quiet"),
 }
 # The heading of each compared figure.
 COLUMNS = {

@@ -22,7 +22,7 @@ _SETUP_BURST_SECONDS = 8
 # Tokens give way to blocks for this many block lengths.
 _MAX_SETUP_DELAY_BLOCKS = 10
 # A series report follows each time that this many tokens have been sent to one address.
-_DOUBTFUL_TOKENS = 4
+_TOKENS_PER_SERIES_REPORT = 4
 # The size of an acknowledgement's list of ranges is at most this.
 _MAX_ACKNOWLEDGED_RANGES = 16
 # After the first command, further ones may fill this share of the largest beacon.
@@ -218,7 +218,7 @@ class ControlTraffic:
         """Ask which device is at an address that keeps needing its token."""
         if grant.token is not None:
             self._token_counts[grant.address] += 1
-            if self._token_counts[grant.address] % _DOUBTFUL_TOKENS == 0:
+            if self._token_counts[grant.address] % _TOKENS_PER_SERIES_REPORT == 0:
                 self.request_report(grant.address, GrantKind.SERIES_REPORT, second)
 
     def _get_setup_credit(self, second: int) -> float:

@@ -31,10 +31,10 @@ _SLOPE_PRIOR_VARIANCE = 10.0
 
 
 class Forecast(NamedTuple):
-    """A block's entropy in bits, and its error from the model's youth, in natural deviations."""
+    """A block's entropy in bits, and the model's estimation error, in natural deviations."""
 
     bits: float
-    youth: float
+    estimation_error: float
 
 
 class Average:
@@ -156,7 +156,7 @@ class SensorCosts:
         """Note the code length of `count` blocks whose grant was sized from `forecast`."""
         kind = self.kind
         error = cost_bits - forecast.bits - count * self.excess_bits
-        weight = 1 / (1 + forecast.youth) ** 2
+        weight = 1 / (1 + forecast.estimation_error) ** 2
         self.excess_bits += weight * _MEAN_GAIN * (error / count - kind.grant_error.mean)
         if self.jump_probability:
             return

@@ -38,7 +38,7 @@ _BRIDGED_BITS = 8
 # What a grant saves if it repeats the terms of another one in its beacon.
 _REPETITION_BITS = 8.0
 # This many of a kind's syndromes may be undecoded at once by chance.
-_CHANCE_FAILURES = 3
+_MAX_RANDOM_FAILURES = 3
 # A planned block counts as a known neighbour of later ones for this many seconds.
 _EXPECTED_SECONDS = 24
 
@@ -144,7 +144,8 @@ class GrantPlanner:
         self, block: BlockId, progress: SyndromeProgress | None, context: FrameContext
     ) -> Grant:
         """Return the next grant of a block that has no markers before its samples."""
-        (entropies, youth), option = self._compute_entropies(block, context, progress), None
+        entropies, estimation_error = self._compute_entropies(block, context, progress)
+        option = None
         if self._is_model_outdated(block.address):
             entropies = None
         if progress and entropies is not None:
@@ -154,7 +155,7 @@ class GrantPlanner:
             if self._costs[block.address].is_slow:
                 option = self._plan_adaptive_syndrome(block, float(entropies.sum()), context)
             else:
-                option = self._plan_syndrome(block, entropies, youth, context)
+                option = self._plan_syndrome(block, entropies, estimation_error, context)
         if option:
             return Grant(block.address, block.end, *option)
         return self.plan_message(block, block.end - block.start, context, GrantKind.MESSAGE)
@@ -165,7 +166,8 @@ class GrantPlanner:
         count = sum(self._costs[block.address].kind is kind for block in self._unexplained)
         return (
             count
-            >= _CHANCE_FAILURES + tuning.OUTDATED_MODEL_SECONDS * kind.sensor_count / self._length
+            >= _MAX_RANDOM_FAILURES
+            + tuning.OUTDATED_MODEL_SECONDS * kind.sensor_count / self._length
         )
 
     def _get_span(self, block: BlockId) -> int:
@@ -174,7 +176,7 @@ class GrantPlanner:
     def _compute_entropies(
         self, block: BlockId, context: FrameContext, progress: SyndromeProgress | None
     ) -> tuple[FloatArray | None, float]:
-        """Return each symbol's bits and the model's youth. Later blocks will expect `block`."""
+        """Return each symbol's bits and the estimation error. Later blocks will expect `block`."""
         group, index = self._side_information.find_group(block)
         if group is None:
             return None, 1.0
@@ -188,14 +190,14 @@ class GrantPlanner:
                 if other < block and other.end > block.start and other.address != block.address
             ]
             entropies = group.compute_entropies(index, block.start, block.end, expected)
-        youth = (tuning.YOUNG_MODEL_ROWS / max(group.row_count, 1)) ** 2
-        forecast = None if entropies is None else Forecast(float(entropies.sum()), youth)
+        estimation_error = (tuning.SMALL_SAMPLE_ROWS / max(group.row_count, 1)) ** 2
+        forecast = None if entropies is None else Forecast(float(entropies.sum()), estimation_error)
         count, previous = progress.increment_count if progress else 0, plans.get(block)
         first_forecast = (previous.forecast if previous else None) if progress else forecast
         if previous and count > previous.increment_count:
             self.record_increment(block.address, count, has_failed=True)
         plans[block] = _Plan(context.second, index, first_forecast, count)
-        return entropies, youth
+        return entropies, estimation_error
 
     def _suspects_corruption(self, progress: SyndromeProgress) -> bool:
         """Return whether a second syndrome is more likely to decode than not."""
@@ -204,9 +206,11 @@ class GrantPlanner:
     def _get_demand(
         self, costs: SensorCosts, error: Average, forecast: Forecast, span: int
     ) -> Demand:
-        young_bits = span * forecast.youth * NATURAL_DEVIATION * math.sqrt(self._length)
-        deviation = math.hypot(error.deviation * math.sqrt(span), young_bits)
-        bits = forecast.bits + span * error.mean + young_bits
+        estimation_bits = (
+            span * forecast.estimation_error * NATURAL_DEVIATION * math.sqrt(self._length)
+        )
+        deviation = math.hypot(error.deviation * math.sqrt(span), estimation_bits)
+        bits = forecast.bits + span * error.mean + estimation_bits
         return create_demand(bits, deviation, span * self._length, costs.kind.grant_caution)
 
     def _is_message_cheaper(self, costs: SensorCosts, syndrome_bits: float, span: int) -> bool:
@@ -233,19 +237,21 @@ class GrantPlanner:
         return Terms(GrantKind.ADAPTIVE_SYNDROME, span, tag_bits, 0, parameter), size
 
     def _plan_syndrome(
-        self, block: BlockId, entropies: FloatArray, youth: float, context: FrameContext
+        self, block: BlockId, entropies: FloatArray, estimation_error: float, context: FrameContext
     ) -> tuple[Terms, int] | None:
         """Return a syndrome of a fixed size, or None if a message is cheaper."""
         costs, span = self._costs[block.address], self._get_span(block)
         tag_bits = self.choose_tag_bits(Mode.SYNDROME)
         bits = float(entropies.sum()) + span * costs.excess_bits
-        demand = self._get_demand(costs, costs.kind.grant_error, Forecast(bits, youth), span)
+        demand = self._get_demand(
+            costs, costs.kind.grant_error, Forecast(bits, estimation_error), span
+        )
         # A longer or less certain block needs a larger increment.
         retry_bits = self._prices.retry_bits + 2 * demand.spread_bits
         bit_count = demand.get_best_bits(retry_bits)
         # A message sizes itself. That saves bits but no airtime, which is reserved in full.
-        premium = 1 + tuning.FIXED_SIZE_PREMIUM * (1 - context.airtime_price)
-        if self._is_message_cheaper(costs, premium * bit_count + demand.spread_bits, span):
+        penalty_factor = 1 + tuning.FIXED_SIZE_PENALTY * (1 - context.airtime_price)
+        if self._is_message_cheaper(costs, penalty_factor * bit_count + demand.spread_bits, span):
             return None
         size = get_packet_size(bit_count, tag_bits)
         penalties = compute_penalties(entropies, count_syndrome_bits(size, tag_bits))

@@ -80,9 +80,12 @@ class Pacer:
         """Whether frames have overflowed lately, or a cold start is about to make them."""
         return self.airtime_price > 0.5
 
-    def is_calm(self, second: int) -> bool:
+    def is_overflow_free(self, second: int) -> bool:
         """Return whether no frame has overflowed for a while."""
-        return not self._overflow_count and second - self._overflow_second >= tuning.CALM_SECONDS
+        return (
+            not self._overflow_count
+            and second - self._overflow_second >= tuning.OVERFLOW_FREE_SECONDS
+        )
 
     def restart_counts(self, second: int) -> None:
         """Judge only the frames from `second` on."""
@@ -106,8 +109,8 @@ class Pacer:
 
     def choose_frame_seconds(self, *, has_slots: bool) -> int:
         """Return a frame's length. A longer one saves beacons, but delays its retries."""
-        is_unhurried = self._overflow_count if has_slots else self.wait_seconds > 2
-        min_seconds = BEACON_PERIOD_SECONDS * (2 if is_unhurried else 1)
+        allows_long_frames = self._overflow_count if has_slots else self.wait_seconds > 2
+        min_seconds = BEACON_PERIOD_SECONDS * (2 if allows_long_frames else 1)
         return max(min(_round_to_period(self.lag_seconds / 2), self.max_frame_seconds), min_seconds)
 
     def choose_shape(

@@ -15,7 +15,7 @@ from rokstad.collector.sizing import Demand, compute_penalties, create_demand
 from rokstad.protocol.rates import Coding, Mode
 
 # A rate is next reviewed when its loss, plus this many bits per block, has paid for a command.
-_UNFORESEEN_LOSS_BITS = 0.5
+_LOSS_MARGIN_BITS = 0.5
 # The most blocks between two reviews.
 _MAX_SKIPPED_BLOCKS = 24
 # A failed syndrome brings the next review forward by this many blocks.
@@ -38,7 +38,7 @@ _MAX_CAUTION = 1.5
 _ERRATIC_CAUTION = 1.5
 
 
-class _Outlook(msgspec.Struct, frozen=True, gc=False):
+class _CostModel(msgspec.Struct, frozen=True, gc=False):
     """The code length at the sensor's mean activity, its slope, and each profile's penalty."""
 
     cost_bits: float
@@ -94,27 +94,27 @@ class RateReviewer:
     ) -> Coding | None:
         """Return a better coding if the `current` one has cost more than a command would."""
         costs, review = self._costs[address], self._reviews[address]
-        outlook = None if entropies is None else self._create_outlook(costs, entropies)
-        best, best_cost = self._find_best_coding(costs, outlook)
+        cost_model = None if entropies is None else self._create_cost_model(costs, entropies)
+        best, best_cost = self._find_best_coding(costs, cost_model)
         earlier_blocks, review.unreviewed_blocks = review.unreviewed_blocks - 1, 0
         if current is None:
             return best
         # A short tag spends risk that longer tags elsewhere must save.
         shortfall_bits = self._risk.get_required_bits(current.mode) - current.tag_bits
-        loss_bits = self._estimate_cost(costs, current, outlook) - best_cost
+        loss_bits = self._estimate_cost(costs, current, cost_model) - best_cost
         loss_bits += max(2**shortfall_bits - 1, 0.0) - tuning.IGNORED_LOSS * costs.get_deviation()
         earlier_bits = earlier_blocks * min(loss_bits, max(review.loss_bits, _ADEQUATE_LOSS_BITS))
         review.regret_bits = max(review.regret_bits + earlier_bits + loss_bits, 0.0)
         review.loss_bits = loss_bits
         remaining_bits = self._prices.command_bits - review.regret_bits
-        due_blocks = remaining_bits / (max(loss_bits, 0.0) + _UNFORESEEN_LOSS_BITS)
+        due_blocks = remaining_bits / (max(loss_bits, 0.0) + _LOSS_MARGIN_BITS)
         review.skipped_blocks = min(int(due_blocks), _MAX_SKIPPED_BLOCKS)
         if best == current or loss_bits < remaining_bits:
             return None
         review.regret_bits = 0.0
         return best
 
-    def _create_outlook(self, costs: SensorCosts, entropies: FloatArray) -> _Outlook:
+    def _create_cost_model(self, costs: SensorCosts, entropies: FloatArray) -> _CostModel:
         forecast = float(entropies.sum())
         slope = costs.get_slope()
         # The forecast is for the present, and the sensor's last activity stands for that.
@@ -128,43 +128,45 @@ class RateReviewer:
         demand = create_demand(forecast + excess, costs.get_deviation(), self._length, 0.0)
         needs = entropies * (max(forecast + excess, 8.0) / forecast)
         bit_count = max(int(demand.get_best_bits(self._prices.retry_bits)), 16)
-        return _Outlook(cost_bits, slope, compute_penalties(needs, bit_count))
+        return _CostModel(cost_bits, slope, compute_penalties(needs, bit_count))
 
-    def _get_demand(self, costs: SensorCosts, outlook: _Outlook, weight: int) -> Demand:
+    def _get_demand(self, costs: SensorCosts, cost_model: _CostModel, weight: int) -> Demand:
         """Return the demand at the mean activity, for a syndrome of the activity `weight`."""
-        mismatch = (weight / WEIGHT_UNIT - outlook.slope) ** 2 * costs.get_activity_variance()
+        mismatch = (weight / WEIGHT_UNIT - cost_model.slope) ** 2 * costs.get_activity_variance()
         deviation = math.sqrt(costs.get_deviation() ** 2 + 2 / math.pi * mismatch)
         caution = costs.kind.periodic_caution + _ERRATIC_CAUTION * costs.is_erratic
-        return create_demand(outlook.cost_bits, deviation, self._length, caution)
+        return create_demand(cost_model.cost_bits, deviation, self._length, caution)
 
     def _find_best_coding(
-        self, costs: SensorCosts, outlook: _Outlook | None
+        self, costs: SensorCosts, cost_model: _CostModel | None
     ) -> tuple[Coding, float]:
         codings = [Coding(Mode.SELF_CONTAINED, 0, self._risk.get_tag_bits(Mode.SELF_CONTAINED))]
-        if outlook is not None:
+        if cost_model is not None:
             tag_bits = self._risk.get_tag_bits(Mode.SYNDROME)
-            profile = int(outlook.penalties.argmin())
-            weight = min(max(round(outlook.slope * WEIGHT_UNIT), 1), WEIGHT_UNIT)
-            demand = self._get_demand(costs, outlook, weight)
+            profile = int(cost_model.penalties.argmin())
+            weight = min(max(round(cost_model.slope * WEIGHT_UNIT), 1), WEIGHT_UNIT)
+            demand = self._get_demand(costs, cost_model, weight)
             bit_count = demand.get_best_bits(self._prices.retry_bits)
-            bit_count += outlook.penalties.item(profile)
+            bit_count += cost_model.penalties.item(profile)
             offset = round(bit_count - weight / WEIGHT_UNIT * costs.mean_activity)
             codings.append(Coding(Mode.SYNDROME, 0, tag_bits, profile, weight, offset))
-        options = ((coding, self._estimate_cost(costs, coding, outlook)) for coding in codings)
+        options = ((coding, self._estimate_cost(costs, coding, cost_model)) for coding in codings)
         return min(options, key=lambda option: option[1])
 
-    def _estimate_cost(self, costs: SensorCosts, coding: Coding, outlook: _Outlook | None) -> float:
+    def _estimate_cost(
+        self, costs: SensorCosts, coding: Coding, cost_model: _CostModel | None
+    ) -> float:
         """Return the expected bits of a block in a periodic slot, with its retries."""
         prices, weight = self._prices, coding.activity_weight
         message_bits = 2 + coding.tag_bits + costs.estimate_mean_body_bits()
         if coding.mode == Mode.SELF_CONTAINED:
             return message_bits
         bit_count = max(weight / WEIGHT_UNIT * costs.mean_activity + coding.activity_offset, 0.0)
-        if outlook is None:
+        if cost_model is None:
             return coding.tag_bits + bit_count + prices.retry_bits + message_bits
-        demand = self._get_demand(costs, outlook, weight)
+        demand = self._get_demand(costs, cost_model, weight)
         unmodelled_bits = costs.get_retry_bits() - _MODELLED_FAILURE_SHARE * prices.retry_bits
-        useful_bits = bit_count - outlook.penalties.item(coding.profile)
+        useful_bits = bit_count - cost_model.penalties.item(coding.profile)
         return (
             (1 + coding.tag_bits + bit_count)
             + tuning.UNTRIED_RATE_COMMANDS * prices.command_bits / (1 + costs.block_count) ** 2

@@ -260,7 +260,7 @@ class Receiver:
         yield from self._report_progress(block)
 
     def _can_verify(self, block: BlockId, reception: Reception) -> bool:
-        """Return whether the tag is affordable, and the sender is still the sensor's device."""
+        """Return whether the risk budget allows a test, and the sender is the sensor's device."""
         is_bound = self._rates[block.address].series_id in (0, reception.identity.series_id)
         return is_bound and self._decoder.can_test(reception.coding.tag_bits)
 

@@ -19,18 +19,18 @@ RISK_PER_READING = 1 / (60_000 * 100 * 365.25 * 86_400)
 RISK_UNIT = 2.0**-MAX_TAG_BITS
 STATE_KEY = "collector/risk/1"
 # The rest of the limit covers the overdraft and what an owner spends after it last saved.
-_EARNED_SHARE = 0.9
-# Tags are sized to spend at most this share of the earnings.
+_ALLOWANCE_SHARE = 0.9
+# Tags are sized to spend at most this share of the allowance.
 _TARGET_SHARE = 0.87
 # The balance may be negative by this many seconds of allowance.
-_OVERDRAFT_SECONDS = 4 * 3600
+_MAX_DEFICIT_SECONDS = 4 * 3600
 # The highest balance, in seconds of allowance.
-_SAVINGS_SECONDS = 24 * 3600
+_MAX_BALANCE_SECONDS = 24 * 3600
 # The balance is replicated once it has changed by this many seconds of allowance.
 _SAVE_AFTER_SECONDS = 120
 # From this balance on, in seconds of allowance, tag lengths are rounded down the most.
-_AMPLE_SAVINGS_SECONDS = 900
-_AFFORDABLE_TESTS = 4
+_FULL_ROUNDING_SECONDS = 900
+_MIN_AVAILABLE_TESTS = 4
 _MEMORY_BLOCKS = 2000
 # (wrong candidates, blocks) assumed before any are counted, by mode.
 _PRIORS = ((0.03, 30.0), (36.0, 120.0))
@@ -40,8 +40,8 @@ class RiskBudget:
     """One link's balance, and the tag lengths that keep it positive."""
 
     def __init__(self, sensor_count: int, block_length: int, saved: bytes | None) -> None:
-        self._income = _EARNED_SHARE * RISK_PER_READING * sensor_count
-        self._block_income = _EARNED_SHARE * RISK_PER_READING * block_length
+        self._allowance = _ALLOWANCE_SHARE * RISK_PER_READING * sensor_count
+        self._block_allowance = _ALLOWANCE_SHARE * RISK_PER_READING * block_length
         self.balance, self._counts = 0.0, [list(prior) for prior in _PRIORS]
         if saved is not None:
             state_type = tuple[float, list[list[float]]]
@@ -51,12 +51,14 @@ class RiskBudget:
 
     def accrue_allowance(self, seconds: int) -> None:
         """Add the link's share for `seconds` of link time."""
-        self.balance = min(self.balance + seconds * self._income, _SAVINGS_SECONDS * self._income)
+        self.balance = min(
+            self.balance + seconds * self._allowance, _MAX_BALANCE_SECONDS * self._allowance
+        )
         self._required_bits.clear()
 
     def can_test(self, tag_bits: int) -> bool:
         """Return whether the link can pay for one more wrong candidate."""
-        return (self.balance + _OVERDRAFT_SECONDS * self._income) * (1 << tag_bits) >= 1
+        return (self.balance + _MAX_DEFICIT_SECONDS * self._allowance) * (1 << tag_bits) >= 1
 
     def record_test(self, mode: Mode, tag_bits: int, *, is_match: bool) -> None:
         """Account for one comparison with a tag."""
@@ -76,24 +78,24 @@ class RiskBudget:
 
     def _compute_required_bits(self, mode: Mode) -> float:
         wrong_count, block_count = self._counts[mode]
-        ratio = max(wrong_count / block_count, 1e-6) / (_TARGET_SHARE * self._block_income)
+        ratio = max(wrong_count / block_count, 1e-6) / (_TARGET_SHARE * self._block_allowance)
         # Each 5 minutes of debt adds a bit.
-        debt_bits = min(max(-self.balance / (300 * self._income), 0.0), 8.0)
+        debt_bits = min(max(-self.balance / (300 * self._allowance), 0.0), 8.0)
         # The whole overdraft of a small link may not pay for one test against a short tag.
-        available = max(self.balance + _OVERDRAFT_SECONDS * self._income, RISK_UNIT)
-        affordable_bits = math.log2(_AFFORDABLE_TESTS / available)
-        return min(max(math.log2(ratio) + debt_bits, affordable_bits, MIN_TAG_BITS), MAX_TAG_BITS)
+        available = max(self.balance + _MAX_DEFICIT_SECONDS * self._allowance, RISK_UNIT)
+        budget_bits = math.log2(_MIN_AVAILABLE_TESTS / available)
+        return min(max(math.log2(ratio) + debt_bits, budget_bits, MIN_TAG_BITS), MAX_TAG_BITS)
 
     def get_tag_bits(self, mode: Mode) -> int:
         """Return the tag length for new codings of `mode`."""
         required_bits = self.get_required_bits(mode)
-        # Savings pay for rounding down.
-        savings = min(max(self.balance / (_AMPLE_SAVINGS_SECONDS * self._income), 0.0), 1.0)
-        return math.ceil(required_bits - 0.6 * savings)
+        # A positive balance allows rounding down.
+        surplus = min(max(self.balance / (_FULL_ROUNDING_SECONDS * self._allowance), 0.0), 1.0)
+        return math.ceil(required_bits - 0.6 * surplus)
 
     def save_if_changed(self) -> bytes | None:
         """Return the state to replicate, if the balance has moved far from the saved one."""
-        if abs(self.balance - self._saved_balance) < _SAVE_AFTER_SECONDS * self._income:
+        if abs(self.balance - self._saved_balance) < _SAVE_AFTER_SECONDS * self._allowance:
             return None
         self._saved_balance = self.balance
         return msgspec.msgpack.encode((self.balance, self._counts))

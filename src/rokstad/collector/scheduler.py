@@ -85,29 +85,29 @@ class State(enum.Enum):
 class Condition(enum.Enum):
     """What the scheduler observes before it plans a frame."""
 
-    NOBODY_PRESENT = enum.auto()
-    SOMEBODY_PRESENT = enum.auto()
-    EVERYBODY_CALLED = enum.auto()
+    NONE_PRESENT = enum.auto()
+    ANY_PRESENT = enum.auto()
+    ALL_CALLED = enum.auto()
     # Frames keep overflowing, or no slot level leaves room for the retries.
-    SLOTS_UNAFFORDABLE = enum.auto()
+    SLOTS_INFEASIBLE = enum.auto()
     # No frame has overflowed for a while, and some slot level leaves room for the retries.
-    SLOTS_AFFORDABLE = enum.auto()
+    SLOTS_FEASIBLE = enum.auto()
 
 
 # In each state, the first condition that holds decides.
 TRANSITIONS = {
     State.SLOTTED: {
-        Condition.NOBODY_PRESENT: State.SILENT,
-        Condition.SLOTS_UNAFFORDABLE: State.POLLED,
+        Condition.NONE_PRESENT: State.SILENT,
+        Condition.SLOTS_INFEASIBLE: State.POLLED,
     },
     State.POLLED: {
-        Condition.NOBODY_PRESENT: State.SILENT,
-        Condition.SLOTS_AFFORDABLE: State.SLOTTED,
+        Condition.NONE_PRESENT: State.SILENT,
+        Condition.SLOTS_FEASIBLE: State.SLOTTED,
     },
-    State.SILENT: {Condition.SOMEBODY_PRESENT: State.ROLL_CALL},
+    State.SILENT: {Condition.ANY_PRESENT: State.ROLL_CALL},
     State.ROLL_CALL: {
-        Condition.NOBODY_PRESENT: State.SILENT,
-        Condition.EVERYBODY_CALLED: State.POLLED,
+        Condition.NONE_PRESENT: State.SILENT,
+        Condition.ALL_CALLED: State.POLLED,
     },
 }
 
@@ -321,16 +321,16 @@ class Scheduler:
 
     def _is_met(self, condition: Condition) -> bool:
         match condition:
-            case Condition.NOBODY_PRESENT:
+            case Condition.NONE_PRESENT:
                 return self.roster.is_empty
-            case Condition.SOMEBODY_PRESENT:
+            case Condition.ANY_PRESENT:
                 return not self.roster.is_empty
-            case Condition.EVERYBODY_CALLED:
+            case Condition.ALL_CALLED:
                 return not self._filter_callable(self.roster.list_uncalled())
-            case Condition.SLOTS_UNAFFORDABLE:
+            case Condition.SLOTS_INFEASIBLE:
                 return self._pacer.is_overflowing or not self._level
-            case Condition.SLOTS_AFFORDABLE:
-                return self._pacer.is_calm(self._second) and self._level > 0
+            case Condition.SLOTS_FEASIBLE:
+                return self._pacer.is_overflow_free(self._second) and self._level > 0
 
     def _review_level(self) -> None:
         self._level_second, addresses = self._second, range(len(self._series))
@@ -560,8 +560,8 @@ class Scheduler:
         for address in addresses:
             series, sampled_until = self._series[address], self._demand.sampled_until.get(address)
             if series.start is None:
-                is_unguessable = self._demand.origin is None or series.known or sampled_until
-                if is_unguessable and sampled_until != reports.NEVER_SAMPLED:
+                needs_series_report = self._demand.origin is None or series.known or sampled_until
+                if needs_series_report and sampled_until != reports.NEVER_SAMPLED:
                     self._control.request_report(address, GrantKind.SERIES_REPORT, self._second)
             elif self._second - max(series.known_end, self._newest_seconds[address]) < interval:
                 self._control.close_report(address, GrantKind.NEWEST_REPORT)

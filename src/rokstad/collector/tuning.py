@@ -9,7 +9,7 @@ LATE_SHARE = 0.007
 # Periodic slots stop after this many consecutive frames that could not hold the overdue blocks.
 OVERFLOW_FRAMES = 3
 # Periodic slots resume after this many seconds without such a frame.
-CALM_SECONDS = 16
+OVERFLOW_FREE_SECONDS = 16
 # Periodic slots are used only if retries need at most this share of the remaining airtime.
 MAX_RETRY_UTILIZATION = 0.7
 # A backlog's frames are long enough for about this many bytes.
@@ -55,7 +55,7 @@ REVIEW_SECONDS = 15
 # A sensor gets its first rate once its model has been fitted to this many seconds.
 MIN_RATE_ROWS = 60
 # A model of this many rows understates a block's code length by its natural deviation.
-YOUNG_MODEL_ROWS = 32
+SMALL_SAMPLE_ROWS = 32
 # What a syndrome rate is charged, in commands, until its sensor's code lengths are known.
 UNTRIED_RATE_COMMANDS = 1.2
 # A model has failed once this many seconds' worth of its blocks are undecoded, without a cause.
@@ -69,4 +69,4 @@ INCREMENT_DEVIATIONS = 1.9
 # Each further increment adds this many bits, times the square root of the block's length.
 INCREMENT_STEP_BITS = 7.0
 # With ample airtime, a syndrome of a fixed size must be this much smaller than a message.
-FIXED_SIZE_PREMIUM = 0.15
+FIXED_SIZE_PENALTY = 0.15

@@ -140,7 +140,11 @@ class Sensor:
             return None
         is_displaced = self.settings.admission == Admission.DISPLACED
         if rate.coding is None or is_displaced:
-            is_due = self._draw_chance(second, 4) if is_displaced else self._is_overlooked(second)
+            is_due = (
+                self._draw_bernoulli(second, 4)
+                if is_displaced
+                else self._is_admission_overdue(second)
+            )
             return Packet(self.clock.to_local_time(start_us), b"\0") if is_due else None
         start, width = second + 1 - self._provisioning.rotation.block_length, self._plan.width
         symbols = self._flash.read_block(start, second + 1)
@@ -173,7 +177,7 @@ class Sensor:
         if self.settings.admission == Admission.DISPLACED:
             return None
         # Nothing reports a collision, so the probability falls until the contenders are few.
-        if not self._draw_chance(second, max(second - crossing.second, 1)):
+        if not self._draw_bernoulli(second, max(second - crossing.second, 1)):
             return None
         payload = self._encoder.encode_alert(second, crossing)
         return Packet(self.clock.to_local_time(start_us), payload)
@@ -192,12 +196,12 @@ class Sensor:
         payload = self._encoder.encode_alert(second, crossing)
         return payload if is_ready and len(payload) <= max_size else None
 
-    def _draw_chance(self, second: int, divisor: int) -> bool:
+    def _draw_bernoulli(self, second: int, divisor: int) -> bool:
         """Return true with probability 1 / `divisor`, independently of other devices."""
         message = second.to_bytes(8, signed=True)
         return self._encoder.identity.compute_tag(b"draw/2", message, 16) % divisor == 0
 
-    def _is_overlooked(self, second: int) -> bool:
+    def _is_admission_overdue(self, second: int) -> bool:
         """Return whether the collector should have admitted or displaced this device by now."""
         deadline = (
             self._session_second + _ADMISSION_BLOCKS * self._provisioning.rotation.block_length
@@ -207,9 +211,13 @@ class Sensor:
     def _may_answer(self, grant: Grant | None, second: int) -> bool:
         """A device that may be a duplicate leaves half of its calls to the other one."""
         if self.settings.admission != Admission.DISPLACED:
-            return bool(grant) or not self._is_overlooked(second) or self._draw_chance(second, 2)
+            return (
+                bool(grant)
+                or not self._is_admission_overdue(second)
+                or self._draw_bernoulli(second, 2)
+            )
         is_identifying = grant is None or grant.terms.kind == GrantKind.SERIES_REPORT
-        return is_identifying and self._draw_chance(second, 2)
+        return is_identifying and self._draw_bernoulli(second, 2)
 
     def _is_newer(self, beacon: Beacon) -> bool:
         # A greater epoch is newer whatever its time, so a gateway clock that was once far ahead

@@ -10,7 +10,7 @@ from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 
 # A bare majority may never recover and confirm the state, so the wait for that is bounded.
-_VOUCH_TIMEOUT_SECONDS = 3.0
+_READ_QUORUM_TIMEOUT_SECONDS = 3.0
 # The period at which a new owner checks whether its state is current.
 _POLL_SECONDS = 0.05
 
@@ -19,7 +19,7 @@ async def wait_for_current_state(context: NodeContext, owned: OwnedLink) -> None
     """Wait until the configuration is current, and briefly until `owned` has a read quorum."""
     while not context.is_configuration_current:  # noqa: ASYNC110
         await asyncio.sleep(_POLL_SECONDS)
-    deadline = time.monotonic() + _VOUCH_TIMEOUT_SECONDS
+    deadline = time.monotonic() + _READ_QUORUM_TIMEOUT_SECONDS
     while not owned.has_read_quorum and time.monotonic() < deadline:  # noqa: ASYNC110
         await asyncio.sleep(_POLL_SECONDS)
 
