@@ -10,5 +10,10 @@ The alternatives were not built.
 | Plotly has no time zones | A linear axis in Unix seconds, with our own ticks | Shifting the timestamps, which folds the line back for an hour each autumn |
 | A preview can become outdated while it is read | Fetch it again on *Save*, and ask again if it differs | The rule's revision alone, which misses a change of a broader rule |
 
+## What the browser showed
+- We expected Plotly's hover title to accept a trace's `customdata`. It showed a dash, so each trace's label now has the time.
+- A vertical label on a replacement's line was struck through by the step in the readings. It is now horizontal, at the top.
+- A note drawn as a dark bar looked like a second series. It is now a pale strip behind the data.
+
 ## The linter
 It must install with only Python and make. ESLint needs Node and npm. Biome is on conda-forge, which would need an installer script. Deno's authors publish a wheel (95 MB installed), so it is one line in the test extra. On the 25 scripts, `deno lint` found 2 problems. `deno check` also resolves names and imports, in 2.8 s of CPU.

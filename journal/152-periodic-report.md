@@ -14,4 +14,6 @@ The alternatives were not built.
 | A row per installation | A row per sensor | A replacement can change the error bound and the zero. |
 | Open alarms, and the log from the period's start until now | The period's events | An alarm that lasts through the whole period has no event in it. |
 
+`benchmarks/report.py` took 6.4, 2.5 and 3.6 s for 30 days of 80 sensors, on two cores with a load average of about 15.
+
 Queries count no second outside a sensor's series. Summing their counts would have made a sensor that died on the 2nd look complete. The report counts the remainder as *before first reading* or *not received*.

@@ -27,7 +27,7 @@ export function createLineTrace(sensor, rows, line) {
       : "lines",
     marker: { size: values.map((_, index) => (isIsolated(index) ? 5 : 0)), line: { width: 0 } },
     line,
-    yhoverformat: `.${countDecimals(sensor)}f`,
+    hovertemplate: `%{y:.${countDecimals(sensor)}f} at %{customdata}`,
   };
 }
 

@@ -2,7 +2,7 @@
 // repeats when summer time ends. This axis is linear in seconds, with labels in the displayed zone.
 
 import { AXIS } from "./plotting.js";
-import { convertFromLocal, convertToLocal, DAY, formatInstant, HOUR } from "./time.js";
+import { convertFromLocal, convertToLocal, DAY, formatInstant, getTimeZone, HOUR } from "./time.js";
 
 const MIN_TICK_SPACING_PIXELS = 110;
 const TICK_SECONDS = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800]
@@ -59,6 +59,7 @@ export function createTimeAxis(range, widthPixels) {
     range: [start, end],
     tickvals: ticks,
     ticktext: formatTicks(ticks, step),
-    unifiedhovertitle: { text: "%{customdata}" },
+    // The title could only show Unix seconds, so each trace gives the time itself.
+    unifiedhovertitle: { text: getTimeZone() },
   };
 }
