@@ -141,8 +141,8 @@ class SensorGroup:
         columns = np.array([self.columns.get(address, -1) for address in reference.addresses])
         table, slots = self.short, self.short.list_slots()
         slots = slots[table.rows[slots] >= start // table.row_seconds]
-        slots = slots[~np.isnan(table.values[slots, columns[0]])][-2 * RETURN_ROWS :]
-        values = np.where(columns >= 0, table.values[slots[:, None], columns], np.nan)
+        slots = slots[~np.isnan(table.compute_means(slots, columns[0]))][-2 * RETURN_ROWS :]
+        values = np.where(columns >= 0, table.compute_means(slots[:, None], columns), np.nan)
         # Only the rows with nearly all the neighbours that still report give a precise residual.
         counts = np.isfinite(values).sum(axis=1)
         is_complete = 4 * counts >= 3 * counts.max(initial=0)
@@ -153,7 +153,7 @@ class SensorGroup:
     def _find_sudden_candidates(self, window: Window, newest_row: int) -> list[Candidate]:
         detector, table = self.detector, self.short
         has_advanced = newest_row // _CATCH_UP_ROWS > self.newest_row // _CATCH_UP_ROWS
-        self.newest_row, values = newest_row, table.values
+        self.newest_row, values = newest_row, table.compute_means()
         if self._short_ranges.size:
             values = np.where(_mark_ranges(table, self._short_ranges), np.nan, values)
         detector.evaluate_rows(window, values, table.is_modified, newest_row)
@@ -192,12 +192,13 @@ class SensorGroup:
             return []
         self._analyzed_row, slots = end_row, table.list_slots()
         slots = slots[table.rows[slots] < end_row]
-        counts = np.isfinite(table.values[slots]).sum(axis=1)
+        means = table.compute_means(slots)
+        counts = np.isfinite(means).sum(axis=1)
         is_excluded = _mark_ranges(table, self._long_ranges)[slots]
         is_used = 2 * counts > counts[-GUARD_ROWS:].max(initial=0)
         ages = end_row - table.rows[slots]
         is_used &= (ages <= _DENSE_ROW_COUNT) | (table.rows[slots] % _SPARSE_ROW_STRIDE == 0)
-        values = np.where(is_excluded, np.nan, table.values[slots])[is_used]
+        values = np.where(is_excluded, np.nan, means)[is_used]
         rows, segments = table.rows[slots][is_used], is_excluded.cumsum(axis=0)[is_used]
         self._analysis = analyze_trends(rows, values, segments, self._steps)
         candidates = []
@@ -226,7 +227,7 @@ class SensorGroup:
 def _mark_ranges(table: MeanTable, ranges: IntArray) -> BoolArray:
     """Return which cells overlap `ranges`, each row of which is a column, a start and an end."""
     columns, starts, ends = ranges.T
-    rows, is_marked = table.rows[:, None], np.zeros(table.values.shape, np.bool_)
+    rows, is_marked = table.rows[:, None], np.zeros(table.shape, np.bool_)
     slots, indices = np.nonzero(
         (rows >= starts // table.row_seconds) & (rows <= (ends - 1) // table.row_seconds)
     )

@@ -1,5 +1,7 @@
 """Means of a group's readings per interval, in a ring buffer."""
 
+from types import EllipsisType
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,9 +17,9 @@ class MeanTable:
     """Row `r` covers the `row_seconds` from second `r * row_seconds`, and has a column per sensor.
 
     A row is stored in slot `r % capacity` until a newer row needs that slot, so the rows before
-    an outage outlast it. `values` is NaN for an incomplete cell. `is_modified` marks the slots
-    that have gained a mean, until their reader resets it. Magnitudes are clipped to each column's
-    element of `limits`, so that their squares are finite.
+    an outage outlast it. `is_modified` marks the slots that have gained a mean, until their reader
+    resets it. Magnitudes are clipped to each column's element of `limits`, so that their squares
+    are finite. A node has tens of millions of cells, so the means themselves are not stored.
     """
 
     def __init__(
@@ -25,11 +27,11 @@ class MeanTable:
     ) -> None:
         self.row_seconds, self.capacity = row_seconds, capacity
         self.rows = np.full(capacity, _UNUSED_ROW)
-        self.values = np.full((capacity, len(limits)), np.nan)
+        self.shape = capacity, len(limits)
         self.is_modified = np.zeros(capacity, np.bool_)
         self._limits = limits
-        self._sums = np.zeros(self.values.shape)
-        self._counts = np.zeros(self.values.shape, np.int32)
+        self._sums = np.zeros(self.shape)
+        self._counts = np.zeros(self.shape, np.uint16)
         self._min_count = _MIN_SAMPLE_FRACTION * row_seconds / interval_seconds
 
     def add_runs(self, runs: IntArray, values: FloatArray) -> None:
@@ -39,7 +41,7 @@ class MeanTable:
         """
         _accumulate_runs(
             runs, values, self.row_seconds, self._min_count, self._limits,
-            self.rows, self._sums, self._counts, self.values, self.is_modified,
+            self.rows, self._sums, self._counts, self.is_modified,
         )  # fmt: skip
 
     def load_means(self, first_row: int, means: FloatArray, counts: IntArray) -> None:
@@ -50,7 +52,13 @@ class MeanTable:
         means = np.clip(means, -self._limits, self._limits)
         self.rows[slots], self._counts[slots], self.is_modified[slots] = rows, counts, True
         self._sums[slots] = np.where(counts > 0, means * counts, 0.0)
-        self.values[slots] = np.where(counts >= self._min_count, means, np.nan)
+
+    def compute_means(
+        self, slots: IntArray | EllipsisType = ..., columns: IntArray | slice = slice(None)
+    ) -> FloatArray:
+        """Return the means of the cells `[slots, columns]`, with NaN for an incomplete cell."""
+        counts = self._counts[slots, columns]
+        return self._sums[slots, columns] / np.where(counts >= self._min_count, counts, np.nan)
 
     def list_slots(self) -> IntArray:
         """Return the used slots in time order."""
@@ -67,8 +75,7 @@ def _accumulate_runs(
     limits: FloatArray,
     rows: IntArray,
     sums: FloatArray,
-    counts: NDArray[np.int32],
-    means: FloatArray,
+    counts: NDArray[np.uint16],
     is_modified: BoolArray,
 ) -> None:
     for index in range(len(runs)):
@@ -81,7 +88,7 @@ def _accumulate_runs(
             if row > rows[slot]:
                 rows[slot], is_modified[slot] = row, True
                 for other in range(sums.shape[1]):
-                    sums[slot, other], counts[slot, other], means[slot, other] = 0.0, 0, np.nan
+                    sums[slot, other], counts[slot, other] = 0.0, 0
             total, count = sums[slot, column], counts[slot, column]
             for second in range(max(start, row * row_seconds), min(end, (row + 1) * row_seconds)):
                 if not np.isnan(values[second - origin]):
@@ -89,4 +96,4 @@ def _accumulate_runs(
                     count += 1
             sums[slot, column], counts[slot, column] = total, count
             if count >= min_count:
-                means[slot, column], is_modified[slot] = total / count, True
+                is_modified[slot] = True
