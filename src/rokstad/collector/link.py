@@ -17,7 +17,7 @@ from rokstad.collector import events, risk
 from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import Refusal
-from rokstad.collector.identity import RivalDevices
+from rokstad.collector.identity import UnboundDevices
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.receiver import Receiver
@@ -98,7 +98,7 @@ class LinkCollector:
         if saved_memory:
             self._memory = msgspec.msgpack.decode(saved_memory.value, type=_LinkMemory)
         duplicates = (address for address in self._memory.duplicates if address < sensor_count)
-        self._rivals = RivalDevices(length, duplicates, second)
+        self._unbound = UnboundDevices(length, duplicates, second)
 
         side_information = SideInformation(config, neighbourhood)
         table = RateTable(
@@ -188,7 +188,7 @@ class LinkCollector:
 
     def list_duplicate_addresses(self) -> list[int]:
         """Return the addresses whose status has `has_duplicate_device`."""
-        return list(filter(self._rivals.has_duplicate, range(len(self._series))))
+        return list(filter(self._unbound.has_duplicate, range(len(self._series))))
 
     def _get_sensor_status(self, address: int) -> SensorStatus:
         entry, known = self.rate_controller.table.entries[address], self._series[address].known
@@ -204,7 +204,7 @@ class LinkCollector:
             mode=mode,
             rate_version=version_text,
             newest_second=known[-1][1] - 1 if known else None,
-            has_duplicate_device=self._rivals.has_duplicate(address),
+            has_duplicate_device=self._unbound.has_duplicate(address),
         )
 
     def _get_revision(self) -> Revision:
@@ -246,7 +246,7 @@ class LinkCollector:
             if isinstance(event, events.BlockDecoded):
                 self._record_block(event)
             elif isinstance(event, events.PacketRefused) and event.reason is Refusal.SHARED_SLOT:
-                self._rivals.record_suspicion(event.address, self.second)
+                self._unbound.record_suspicion(event.address, self.second)
             self.rate_controller.handle_event(event)
             self.scheduler.handle_event(event)
             if isinstance(event, events.ReportVerified):
@@ -265,7 +265,7 @@ class LinkCollector:
         address, start = event.block.address, event.block.start
         if not self.rate_controller.table.entries[address].series_id:
             self.rate_controller.bind_series(address, event.series_id)
-        self._rivals.record_bound_device(address, self.second)
+        self._unbound.record_bound_device(address, self.second)
         self._add_records(self._series[address].record_symbols(address, start, event.symbols))
         if event.symbols.item(-1) == OVERWRITTEN:
             self.scheduler.handle_event(events.ReportNeeded(address, GrantKind.SERIES_REPORT))
@@ -274,7 +274,7 @@ class LinkCollector:
         if isinstance(report, reports.SeriesReport):
             self._record_series(address, report)
             return
-        self._rivals.record_bound_device(address, self.second)
+        self._unbound.record_bound_device(address, self.second)
         if isinstance(report, reports.Reading):
             symbols = np.array([report.symbol], np.int64)
             self._add_records(self._series[address].record_symbols(address, report.second, symbols))
@@ -285,10 +285,10 @@ class LinkCollector:
         series = self._series[address]
         series_id = self.rate_controller.table.entries[address].series_id
         if series_id == report.series_id:
-            self._rivals.record_bound_device(address, self.second)
+            self._unbound.record_bound_device(address, self.second)
         elif not series_id:
             self.rate_controller.bind_series(address, report.series_id)
-        elif self._rivals.record_rival(address, report, series, self.second):
+        elif self._unbound.record_unbound_device(address, report, series, self.second):
             self.scheduler.replace_device(address)
             self.rate_controller.bind_series(address, report.series_id)
         else:
@@ -305,7 +305,7 @@ class LinkCollector:
         scheduler = self.scheduler
         self.rate_controller.review_rates(self.second, are_slots_useful=scheduler.are_slots_useful)
         self._forward_rate_outputs()
-        for address in self._rivals.list_due(self.second):
+        for address in self._unbound.list_due(self.second):
             scheduler.handle_event(events.ReportNeeded(address, GrantKind.SERIES_REPORT))
         beacon = scheduler.plan_frame()
         return self._encode_copies(beacon) if beacon else []
@@ -325,7 +325,7 @@ class LinkCollector:
     def _save_state(self) -> None:
         if (saved_risk := self._risk.save_if_changed()) is not None:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
-        plan, duplicates = self.scheduler.plan, tuple(self._rivals.list_duplicates())
+        plan, duplicates = self.scheduler.plan, tuple(self._unbound.list_duplicates())
         if (memory := _LinkMemory(plan.level, plan.has_alerts, duplicates)) != self._memory:
             self._memory, value = memory, msgspec.msgpack.encode(memory)
             self._records.append(StateRecord(MEMORY_KEY, self._get_revision(), value))

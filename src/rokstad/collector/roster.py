@@ -48,7 +48,7 @@ class Roster:
         self.loss, self.is_airtime_scarce = _INITIAL_LOSS, False
         self._members = [_Member(answer_count=int(each)) for each in has_delivered]
         self._heard_count = sum(member.answer_count for member in self._members)
-        self._block_length, self._audible_since = block_length, second
+        self._block_length, self._reachable_since = block_length, second
         self._slot_count = _INITIAL_LOSS_SLOTS
         self._unanswered_count, self._unanswered_since = 0, second
 
@@ -82,9 +82,9 @@ class Roster:
         if absent_since is None:
             return False
         if self.is_empty:
-            self._audible_since = frame_second
+            self._reachable_since = frame_second
         del self.absences[address]
-        return second - max(absent_since, self._audible_since) > 2 * self._block_length
+        return second - max(absent_since, self._reachable_since) > 2 * self._block_length
 
     @property
     def is_empty(self) -> bool:
@@ -107,9 +107,9 @@ class Roster:
 
     def is_absent_alone(self, address: int, second: int) -> bool:
         """Return whether the sensor has been absent for a while, although the link kept working."""
-        since = self.absences.get(address, self._audible_since)
+        since = self.absences.get(address, self._reachable_since)
         is_known = self._members[address].answer_count > 0
-        is_lasting = self._audible_since < since < second - self._block_length // 2
+        is_lasting = self._reachable_since < since < second - self._block_length // 2
         return is_known and is_lasting and not self.is_empty
 
     def is_silent_since(self, second: int) -> bool:
@@ -122,8 +122,8 @@ class Roster:
         return address in self.absences or (member.miss_count > 2 and not member.has_heard_session)
 
     def list_uncalled(self) -> list[int]:
-        """Return the absent sensors that have not been called since the link became audible."""
-        since = self._audible_since
+        """Return the absent sensors that have not been called since the link became reachable."""
+        since = self._reachable_since
         return [each for each in self.list_absent() if self.get_called_second(each) < since]
 
     def list_absent(self) -> list[int]:
@@ -139,7 +139,7 @@ class Roster:
         since, called_second = self.absences[address], self._members[address].called_second
         if called_second < since:
             return math.inf
-        backoff = tuning.CALL_BACKOFF * (second - max(since, self._audible_since))
+        backoff = tuning.CALL_BACKOFF * (second - max(since, self._reachable_since))
         # A sensor on a weak path needs several calls per answer.
         backoff = min(backoff, self._block_length) / (1 + self._members[address].mean_misses)
         return (second - called_second) / max(backoff, 1.0)

@@ -20,7 +20,7 @@ from rokstad.collector.grants import FrameContext
 from rokstad.collector.pacing import Pacer
 from rokstad.collector.placement import MODEL_KINDS, BlockPlacer, GrantSizer
 from rokstad.collector.roster import Roster
-from rokstad.collector.slot_levels import LoadEstimator, has_room_for_beacons
+from rokstad.collector.slot_levels import LoadEstimator, has_capacity_for_beacons
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import SYNC_BEACON_BYTES, Beacon
 from rokstad.protocol.grants import (
@@ -275,9 +275,9 @@ class Scheduler:
     def can_plan(self, second: int) -> bool:
         """Return whether a frame can start in the second after `second`."""
         # If nobody answers, a burst has hidden the beacon, and the rest of its frame is free.
-        is_unheard = self._unanswered_probability < tuning.ABSENCE_PROBABILITY
-        is_unheard &= self.roster.is_silent_since(self._pacer.beacon_second)
-        is_free = second + 1 >= self._frame_end or (is_unheard and self.state is State.POLLED)
+        is_beacon_lost = self._unanswered_probability < tuning.ABSENCE_PROBABILITY
+        is_beacon_lost &= self.roster.is_silent_since(self._pacer.beacon_second)
+        is_free = second + 1 >= self._frame_end or (is_beacon_lost and self.state is State.POLLED)
         return is_free and (second + 1) % BEACON_PERIOD_SECONDS == 0
 
     def plan_frame(self) -> Beacon | None:
@@ -341,7 +341,7 @@ class Scheduler:
         # A new owner keeps the level until it knows what the blocks take.
         is_inherited = self.state is State.SLOTTED and not self._load.has_estimate
         plan = self._create_plan(self.plan.level, self._has_alerts)
-        if not has_room_for_beacons(self._create_plan(self._level, self._has_alerts)):
+        if not has_capacity_for_beacons(self._create_plan(self._level, self._has_alerts)):
             self._level = 0
         if is_inherited or not is_active.any():
             return
@@ -567,11 +567,11 @@ class Scheduler:
                 self._control.close_report(address, GrantKind.NEWEST_REPORT)
             elif self._is_active(address) and self._control.is_bound(address):
                 stale.append(address)
-        has_room = self._load.has_room_for_newest(
+        has_capacity = self._load.has_capacity_for_newest(
             self.roster.present_count, len(addresses) / interval
         )
         for address in sorted(stale, key=lambda each: self._grid.positions[each]):
-            if has_room:
+            if has_capacity:
                 self._control.request_report(address, GrantKind.NEWEST_REPORT, self._second)
             else:
                 self._control.close_report(address, GrantKind.NEWEST_REPORT)

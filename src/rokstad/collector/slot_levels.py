@@ -39,7 +39,7 @@ _INITIAL_EFFICIENCY = 0.75
 _EFFICIENCY_SECONDS = 100
 
 
-def has_room_for_beacons(plan: SlotPlan) -> bool:
+def has_capacity_for_beacons(plan: SlotPlan) -> bool:
     """Return whether the slots of `plan` fit, and leave most seconds room for a sync beacon."""
     beacon_us = plan.airtime.get_cell(SYNC_BEACON_BYTES) + plan.airtime.delay_us
     return plan.is_valid and plan.get_free_airtime()[1] >= beacon_us
@@ -85,7 +85,7 @@ class LoadEstimator:
         """Whether the blocks of about half of the sensors have been observed."""
         return 2 * self._block_count >= len(self._sizes)
 
-    def has_room_for_newest(self, present_count: int, report_rate: float) -> bool:
+    def has_capacity_for_newest(self, present_count: int, report_rate: float) -> bool:
         """Return whether `report_rate` newest readings per second fit beside the usual load.
 
         The backlog then still drains, since its long blocks take less than the usual ones.
@@ -123,7 +123,7 @@ class LoadEstimator:
     ) -> float:  # fmt: skip
         """Return the granted airtime per second, raised for its queueing delay."""
         airtime, length = self._airtime, self._grid.block_length
-        if plan.width < _MIN_WIDTH or not has_room_for_beacons(plan):
+        if plan.width < _MIN_WIDTH or not has_capacity_for_beacons(plan):
             return math.inf
         sizes, peaks = self._sizes[is_active], self._peaks[is_active]
         # The probability that a block exceeds the width. Its tail is heavy, for gusts.
