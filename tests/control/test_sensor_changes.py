@@ -88,6 +88,8 @@ def test_provisional_start_moves_back_with_its_predecessors(is_provisional, seco
     actual = [(each.valid_from, each.valid_until) for each in installations]
     assert actual == [(None, expected[0]), expected, (expected[1], None)]
     assert not installations[-1].is_start_provisional
+    is_redated = [expected[0] < 100, expected[1] < 200, False]
+    assert [each.is_end_redated for each in installations] == is_redated
 
 
 def test_key_rotation_affects_one_link():

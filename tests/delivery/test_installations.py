@@ -111,6 +111,30 @@ def test_waiting_stream_follows_a_boundary_that_moves_back():
     assert list_states(rows + harness.drain_stream(stream)) == expand_states((0, 12, "ok"))
 
 
+@pytest.mark.parametrize("old_end", [4, 17, 20])
+def test_stream_and_query_follow_a_replacement_that_is_repeated_after_a_restore(old_end):
+    harness = DeliveryHarness([OLD, NEW])
+    commit_series(harness, OLD, 0, 10)
+    commit_series(harness, NEW, 10, 14, 2.0)
+    stream = open_stream(harness)
+    rows = harness.drain_stream(stream)
+
+    # The restored cluster has collected the old device until `old_end`.
+    repeated = replace(OLD, valid_until=20), replace(NEW, valid_from=20)
+    harness = DeliveryHarness(repeated)
+    commit_series(harness, OLD, 0, old_end)
+    harness.commit_records("y", SeriesStart(0, 10), create_block(0, 20, [2.0] * 5, NEW.error_bound))
+    stream = change_inventory(harness, stream, *repeated)
+    rows += harness.drain_stream(stream)
+
+    stream = change_inventory(harness, stream, replace(OLD, is_end_redated=True), NEW)
+    commit_series(harness, OLD, 0, 10)
+    commit_series(harness, NEW, 10, 20, 2.0)
+    assert list_states(rows + harness.drain_stream(stream)) == expand_states((0, 25, "ok"))
+    for result in (harness.read_rows(), harness.drain_stream(open_stream(harness))):
+        assert [round(row[2]) for row in result] == [1] * 10 + [2] * 15
+
+
 @pytest.mark.parametrize("has_new_readings", [False, True])
 def test_latest_begins_in_the_newest_installation_that_has_readings(has_new_readings):
     harness = DeliveryHarness([OLD, NEW])

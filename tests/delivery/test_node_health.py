@@ -1,7 +1,11 @@
+from unittest.mock import Mock
+
 import pytest
 
 from rokstad.delivery.health import NodeHealth, add_health
 from rokstad.delivery.overview import build_cluster_view
+from rokstad.server.alarms.worker import LinkWorker
+from rokstad.server.health import HealthReporter
 from tests.support.configurations import build_configuration
 
 CONFIGURATION = build_configuration(3, link_count=1)
@@ -30,3 +34,8 @@ def test_verdict_follows_the_reports(reports, is_healthy, last_problem):
         node.is_reachable = True
     add_health(view, CONFIGURATION, dict(zip(CONFIGURATION.nodes, reports, strict=False)))
     assert (view.is_healthy, [None, *view.problems][-1]) == (is_healthy, last_problem)
+
+
+def test_notifications_are_healthy_while_a_new_owner_loads_its_alarms():
+    alarms = Mock(workers={"link": LinkWorker(Mock(), Mock())})
+    assert HealthReporter(Mock(), Mock(), alarms, Mock())._check_notifications() is None

@@ -44,7 +44,7 @@ def check_device_samples(history: History) -> Iterator[str]:
     for device in history.devices:
         for sample_time in device.sample_times:
             second = stored_seconds.get((device.index, sample_time), round(sample_time))
-            if not _is_required(device, second):
+            if not _is_required(history, device, second):
                 continue
             description = f"the sample of {device.name} at {sample_time:.2f}"
             if state := denials.get((device.sensor, second)):
@@ -59,9 +59,21 @@ def check_device_samples(history: History) -> Iterator[str]:
             yield f"{history.workload.sensor_ids[sensor]}: second {second} is lost without a cause"
 
 
-def _is_required(device: Device, second: int) -> bool:
-    is_collectable = second < device.end and not device.is_abandoned
-    return is_collectable or any(ack.start <= second < ack.end for ack in device.acknowledgements)
+def _is_required(history: History, device: Device, second: int) -> bool:
+    if second < device.end and not device.is_abandoned:
+        return True
+    # A restored cluster collects a replaced device again, until the replacement is repeated. The
+    # successor's samples are required for those seconds.
+    successors = (
+        each for each in history.devices[device.index + 1 :] if each.sensor == device.sensor
+    )
+    is_replaced = any(round(each.sample_times[0]) <= second for each in successors)
+    receipt_times = (
+        history.get_receipt_time(ack)
+        for ack in device.acknowledgements
+        if ack.start <= second < ack.end
+    )
+    return any(not (is_replaced and history.overlaps_restore(at, at)) for at in receipt_times)
 
 
 def _find_sample(history: History, sensor: int, value: float) -> tuple[int, float] | None:

@@ -34,6 +34,7 @@ def history():
     return History(
         Workload(["a", "b"], ["link", "link"], 0, samples, 250, first_seconds={0: 5, 1: 5}),
         audits=[Audit("the last fault", math.inf, np.array(ROWS, READING_DTYPE))],
+        tick_times={"link": np.arange(10) + 1.0},
         devices=[
             Device(0, 0, np.array([5.0, 6.0, 7.0]), [Acknowledgement(0, 5, 6, 9)], end=7),
             Device(1, 0, np.array([8.99])),
@@ -82,6 +83,14 @@ def test_hidden_sample_violates_device_samples(history):
 def test_acknowledgement_after_the_installation_violates_device_samples(history):
     history.devices[0].acknowledgements.append(Acknowledgement(0, 6, 8, 9))
     assert list_failed_checkers(history) == ["device_samples"]
+
+
+@pytest.mark.parametrize(("restore_end", "expected"), [(9.5, []), (8.5, ["device_samples"])])
+def test_acknowledged_sample_is_replaced_only_after_a_restore(history, restore_end, expected):
+    history.devices[0].sample_times = np.array([5.0, 6.0, 9.0])
+    history.devices[0].acknowledgements.append(Acknowledgement(0, 9, 10, 9))
+    history.restore_periods.append((8.0, restore_end))
+    assert list_failed_checkers(history) == expected
 
 
 @pytest.mark.parametrize(("second", "expected"), [(6, []), (5, ["device_samples"])])

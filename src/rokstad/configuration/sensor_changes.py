@@ -89,7 +89,12 @@ def redate_installation(
                 None if bound is None else min(bound, second)
                 for bound in (earlier.valid_from, earlier.valid_until)
             )
-            updated.append(replace(earlier, valid_from=valid_from, valid_until=valid_until))
+            if valid_until != earlier.valid_until:
+                updated.append(
+                    replace(
+                        earlier, valid_from=valid_from, valid_until=valid_until, is_end_redated=True
+                    )
+                )
     return _update_installations(configuration, updated)
 
 
@@ -180,6 +185,7 @@ def _begin_installation(
         valid_from=valid_from,
         valid_until=None,
         is_abandoned=False,
+        is_end_redated=False,
         is_start_provisional=is_provisional,
         changes=(),
     )

@@ -99,6 +99,7 @@ class EndReport(_Message):
     stored_end: int
     now: int
     has_backlog: bool
+    first_sample: int | None
 
 
 class GapReport(_Message):

@@ -2,14 +2,15 @@
 
 An installation's series begins at `valid_from`, or without one at the device's first sample. It
 includes every stored reading, also those after `valid_until` that were acknowledged before the
-owner learned of that end. The seconds from `valid_from` to the first sample have no reading.
+owner learned of that end, unless a redated successor provides those seconds. The seconds from
+`valid_from` to the first sample have no reading.
 """
 
 from dataclasses import dataclass
 
 from rokstad.delivery.messages import GapReport
 from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.times import MIN_SECOND, format_time
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
@@ -48,16 +49,20 @@ class StoredSeries:
         self.sensor = sensor
         self.covered = summary.covered.get(sensor.address, [])
         self._lost = summary.lost.get(sensor.address, [])
-        self._first_sample = summary.series_starts.get(sensor.address)
+        if sensor.is_end_redated:
+            later = [(get_installed_range(sensor)[1], MAX_SECOND)]
+            self.covered = subtract_ranges(self.covered, later)
+            self._lost = subtract_ranges(self._lost, later)
+        self.first_sample = summary.series_starts.get(sensor.address)
         self._horizon = max(MIN_SECOND, get_horizon(summary))
 
     def get_start(self) -> int | None:
         """Return the first second, or None until the device has reported its first sample."""
         if self.sensor.valid_from is not None:
             return max(self.sensor.valid_from, self._horizon)
-        if self._first_sample is None and self.sensor.is_abandoned:
+        if self.first_sample is None and self.sensor.is_abandoned:
             return self._estimate_start()
-        return self._first_sample
+        return self.first_sample
 
     def get_stored_end(self) -> int:
         """Return the end of the last covered or lost range, or MIN_SECOND."""
@@ -69,8 +74,8 @@ class StoredSeries:
         if start < self._horizon:
             raise UnavailableError("the readings expired while the request was running")
         sampled = uncovered = find_gaps(self.covered, start, end)
-        if self._first_sample is not None and start < self._first_sample:
-            sampled = find_gaps(self.covered, self._first_sample, end)
+        if self.first_sample is not None and start < self.first_sample:
+            sampled = find_gaps(self.covered, self.first_sample, end)
         undecoded = [] if self.sensor.is_abandoned else subtract_ranges(sampled, self._lost)
         if (valid_until := self.sensor.valid_until) is not None and valid_until < end:
             # No collector requests a second after the end of the installation.
@@ -102,8 +107,8 @@ class StoredSeries:
 
     def is_fully_covered(self, start: int, end: int) -> bool:
         """Return whether the answer for `[start, end)` is independent of any further record."""
-        if self._first_sample is not None:
-            start = max(start, self._first_sample)
+        if self.first_sample is not None:
+            start = max(start, self.first_sample)
         return not find_gaps(self.covered, start, end)
 
     def list_gaps(self, start: int, end: int, now: int = MIN_SECOND) -> list[GapReport]:

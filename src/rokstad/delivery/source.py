@@ -99,7 +99,9 @@ class LinkSource:
         for address, end in self._installation_ends.items():
             if address >= positions.size or positions[address] == LATEST:
                 continue
-            if address in poll.superseded or self.sensors[address].is_abandoned:
+            if self.sensors[address].is_end_redated:
+                ends[address] = end
+            elif address in poll.superseded or self.sensors[address].is_abandoned:
                 ends[address] = max(end, ends[address])
             if (
                 address in poll.superseded

@@ -6,7 +6,7 @@ of a batch resumes the stream with no gap or repeat. A completed installation ha
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -63,6 +63,7 @@ class OrderedStream:
         self._chains: dict[str, list[SensorInfo]] = {}
         for sensor in sorted(bounded, key=get_installed_range):
             self._chains.setdefault(sensor.sensor_id, []).append(sensor)
+        self._reopen_predecessors()
         self._select_installations()
 
     @property
@@ -142,6 +143,15 @@ class OrderedStream:
         successor = chain[chain.index(sensor) + 1]
         self._set_position(successor, max(map(self._get_position, (sensor, successor))))
         self._set_position(sensor, MAX_SECOND)
+
+    def _reopen_predecessors(self) -> None:
+        """Return to a completed installation whose end a restore has moved past the position."""
+        for chain in self._chains.values():
+            for sensor, predecessor in pairwise(reversed(chain)):
+                position = self._get_position(sensor)
+                is_early = self._start < position < get_installed_range(sensor)[0]
+                if is_early and self._get_position(predecessor) == MAX_SECOND:
+                    self._set_position(predecessor, position)
 
     def _skip_predecessors(self, sensor: SensorInfo) -> None:
         chain = self._chains.get(sensor.sensor_id, [sensor])

@@ -85,6 +85,8 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     is_abandoned: bool = False
     # No time was given for `valid_from`, so it moves back to an earlier first sample of the device.
     is_start_provisional: bool = False
+    # A successor's start has moved back to `valid_until`, and its readings replace any later ones.
+    is_end_redated: bool = False
     changes: tuple[Change, ...] = ()
 
 

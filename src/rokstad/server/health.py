@@ -77,7 +77,7 @@ class HealthReporter:
         return "has no lease in etcd, so it cannot take over links"
 
     def _check_notifications(self) -> str | None:
-        workers = self._alarms.workers.values()
+        workers = (worker for worker in self._alarms.workers.values() if worker.is_loaded)
         if names := {name for worker in workers for name in worker.notifier.failing_channels}:
             return f"cannot send alarms to the channel(s) {', '.join(sorted(names))}"
         return None

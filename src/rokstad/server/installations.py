@@ -98,7 +98,13 @@ class InstallationService:
             catalog = await self._delivery.get_catalog()
             installations = catalog.select_installations(Selection((sensor.sensor_id,)))
             earlier = [each for each in installations if get_installed_range(each)[0] < valid_from]
-            ends = [report.stored_end for _, report in await _survey_ends(self._context, earlier)]
+            # A device that began after a predecessor had replaced it before the restore. Any other
+            # has a predecessor's flash, whose stored readings stay with that predecessor.
+            ends = [
+                report.stored_end
+                for _, report in await _survey_ends(self._context, earlier)
+                if report.first_sample is None or report.first_sample >= first_sample
+            ]
             await self._context.update_configuration(
                 partial(
                     sensor_changes.redate_installation,

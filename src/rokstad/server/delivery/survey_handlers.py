@@ -71,7 +71,9 @@ class SurveyHandlers:
         async for link, served in self._iterate_answerable(replace(request, is_partial=True)):
             now = served.estimate_second()
             reports[link] = {
-                each.sensor.address: EndReport(each.get_stored_end(), now, each.has_backlog(now))
+                each.sensor.address: EndReport(
+                    each.get_stored_end(), now, each.has_backlog(now), each.first_sample
+                )
                 for each in map(served.source.get_series, request.addresses[link])
             }
         return reports
