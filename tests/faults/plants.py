@@ -82,14 +82,14 @@ def accept_stale_version() -> None:
 
 
 def overfill_beacon_seconds() -> None:
-    """A beacon has the most copies, whatever airtime the periodic slots leave."""
+    """A beacon has the most copies, each of which may fill a second."""
     choose_shape = Pacer.choose_shape
 
     def choose_most_copies(*arguments, **options):
         return MAX_COPY_COUNT, choose_shape(*arguments, **options)[1]
 
     Pacer.choose_shape = choose_most_copies
-    scheduler.get_max_beacon_size = lambda plan, _second, count: plan.airtime.max_size // count
+    scheduler.get_max_beacon_size = lambda plan, *_: plan.airtime.max_size
 
 
 def trust_gateway_clock() -> None:
