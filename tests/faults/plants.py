@@ -55,8 +55,8 @@ def swap_delivered_readings() -> None:
     """The first two readings on each stream connection are exchanged."""
     apply_deltas = OrderedStream.apply_deltas
 
-    def apply_and_swap(self, deltas):
-        batch = apply_deltas(self, deltas)
+    def apply_and_swap(self, *arguments):
+        batch = apply_deltas(self, *arguments)
         if batch.num_rows < 2 or hasattr(self, "has_swapped"):
             return batch
         self.has_swapped = True
