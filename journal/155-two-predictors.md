@@ -58,3 +58,5 @@ On the bridge, one truck made the third rule forget all earlier trucks. Centers 
 
 ## Trials
 Starting a regression takes 3 to 6 ms. At first a cold start of `operating` made 106 selections in an hour and added a third to the predictor's CPU time, for no bit. Trials now wait for 56 rows, and are rarer on cheap blocks: 18 selections.
+
+That starved small groups. With short bursts the factor model kept restarting, never reached 56 rows, and took its sensors back at each restart: 3.44 bits instead of under 1.6. Small groups now start as many trials as one of 75 sensors, and a factor model that keeps restarting for 10 minutes loses both privileges. No regression is put on trial while the cost is rising.

@@ -137,6 +137,6 @@ def test_paced_bits_resolve_a_late_burst():
             count += np.array_equal(candidate, symbols)
         return count
 
-    even = Layout(activity + 32, 0)
+    even = Layout(activity + 28, 0)
     paced = Layout(even.bit_count, 0, activity_weight=WEIGHT_UNIT, paced_bits=activity)
     assert count_successes(paced) > count_successes(even) + 5

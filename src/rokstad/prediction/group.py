@@ -121,9 +121,7 @@ class Group:
             self._history.record_cost(cost / len(symbols))
             if prediction.is_regression and self._regression_share > _MAX_FAULTY_SHARE:
                 self._factors.weigh_trace(index, trace)
-            if self._trials.is_running(index) or self._trials.claim_trial(
-                index, cost, len(symbols)
-            ):
+            if self._needs_trial(index, cost, len(symbols)):
                 self._run_trial(index, start, symbols, cost)
         else:
             cost, trace = None, create_trace(symbols)
@@ -147,20 +145,26 @@ class Group:
         is_needed = trials.usual_regression_share <= 0.5
         if self._factors.review_model(uses_regression, is_needed=is_needed):
             trials.raise_rates()
+        if history.head > regime_start + DISTURBANCE_SECONDS:
+            self._disturbance_end = None
         if history.regime_start != regime_start:
             self._disturbance_end = self._disturbance_end or history.head + DISTURBANCE_SECONDS
             # The factors learn a new regime sooner, since all sensors' readings train them.
-            for index in trials.restore_factors():
+            for index in () if self._is_unstable else trials.restore_factors():
                 self._regressions.remove_sensor(index)
         is_stationary = self._factors.row_count >= CONVERGED_ROWS and history.is_steady
         self._review_second = history.head + _REVIEW_SECONDS[is_stationary]
         if not history.is_rising and history.head >= (self._disturbance_end or history.head):
-            self._disturbance_end = None
             trials.save_choices()
         self._regressions.shape.review_costs()
         self._regression_share = sum(uses_regression) / len(uses_regression)
         is_majority = self._regression_share > 0.5
         self._regression_rows = self._regressions.count_rows() if is_majority else 0
+
+    @property
+    def _is_unstable(self) -> bool:
+        """Whether the factor model has kept restarting for longer than a disturbance lasts."""
+        return self._disturbance_end is not None and self._history.head >= self._disturbance_end
 
     def _prepare_predictor(self, index: int, end: int) -> FactorPredictor | RegressionPredictor:
         """Return a sensor's predictor, with its windows extended to `end`."""
@@ -175,11 +179,18 @@ class Group:
             self._history.move_to(readings.head)
             self._factors.move_to(readings.head)
 
+    def _needs_trial(self, index: int, cost: float, length: int) -> bool:
+        trials = self._trials
+        # A regression that is discarded during a change would be fitted again to the old regime.
+        if trials.uses_regression[index] and self._history.is_rising:
+            return False
+        return trials.is_running(index) or trials.claim_trial(index, cost, length)
+
     def _run_trial(self, index: int, start: int, symbols: IntArray, cost: float) -> None:
         """Code a block with the predictor that its sensor does not use, and compare the costs."""
         trials, regressions = self._trials, self._regressions
         has_regression = trials.uses_regression[index] or trials.is_running(index)
-        is_trial_eligible = self._factors.row_count >= _MIN_TRIAL_ROWS
+        is_trial_eligible = self._factors.row_count >= _MIN_TRIAL_ROWS or self._is_unstable
         if not (has_regression or (is_trial_eligible and regressions.add_sensor(index, start))):
             return
         other = self._factors if trials.uses_regression[index] else regressions

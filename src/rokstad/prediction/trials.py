@@ -16,6 +16,8 @@ _MIN_RATES = (1 / 20_000, 1 / 2000)
 _FULL_RATE_BITS = 3.0
 # After a new start of the factor model.
 _INITIAL_RATE = 1 / 1500
+# A smaller group starts as many trials per second as one of this size.
+_FULL_GROUP_SENSORS = 75
 # At this rate, nearly every block starts a trial.
 _MAX_RATE = 1 / 5
 # Multiplies a rate after a successful trial.
@@ -30,6 +32,7 @@ class Trials:
     def __init__(self, sensor_count: int) -> None:
         self.uses_regression = [False] * sensor_count
         self._usual_choices = self.uses_regression.copy()
+        self._size_factor = max(_FULL_GROUP_SENSORS / sensor_count, 1.0)
         self._savings: dict[int, float] = {}
         # Both are indexed by `uses_regression`.
         self._rates, self._credits = [_INITIAL_RATE] * 2, [0.0] * 2
@@ -64,7 +67,7 @@ class Trials:
     def claim_trial(self, index: int, cost_bits: float, reading_count: int) -> bool:
         """Count a block of a sensor without a trial, and return whether it should start one."""
         choice = self.uses_regression[index]
-        weight = min(cost_bits / reading_count / _FULL_RATE_BITS, 1.0) ** 2
+        weight = self._size_factor * min(cost_bits / reading_count / _FULL_RATE_BITS, 1.0) ** 2
         credit = self._credits[choice] + weight * reading_count * self._rates[choice]
         self._credits[choice] = credit % 1
         return credit >= 1
