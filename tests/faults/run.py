@@ -118,7 +118,7 @@ def run_faults(
     history.failures += cluster.processes.list_tracebacks()
     assert (output_directory / "acks.parquet").exists(), history.failures
     history.acknowledgements = read_acknowledgements(workload, output_directory / "acks.parquet")
-    history.schedules = read_schedules(control_directory)
+    history.schedules = read_schedules(control_directory, workload.get_links())
     if cluster.devices:
         cluster.devices.read_logs()
     history.stale_packets = read_stale_packets(control_directory, workload)

@@ -65,8 +65,13 @@ def _iterate_uplinks(
             yield start_us, ALERT_BYTES
 
 
-def read_schedules(directory: Path) -> list[Schedule]:
+def read_schedules(directory: Path, links: list[str]) -> list[Schedule]:
+    """Return the schedules of `links`. The field also runs a link to compile its kernels."""
     transmissions = defaultdict(list)
     for *key, entries in map(json.loads, (directory / _LOG_FILE).read_text().splitlines()):
         transmissions[tuple(key)] += map(tuple, entries)
-    return [Schedule(link, second, each) for (link, second, _), each in transmissions.items()]
+    return [
+        Schedule(link, second, each)
+        for (link, second, _), each in transmissions.items()
+        if link in links
+    ]
