@@ -69,7 +69,8 @@ def measure_case(simulator: Simulator, task: tuple[str, int, int]) -> Result:
         if result["status"] != "ok":
             raise RuntimeError(f"{task}: {result}")
         delays = dict.fromkeys(crossings, np.inf)
-        for event in pq.read_table(Path(name, "run", "alarms.parquet")).to_pylist():
+        alarms_path = Path(name, "run", "alarms.parquet")
+        for event in pq.read_table(alarms_path).to_pylist() if crossings else ():
             if event["rule"] == "critical" and event["type"] == "raised":
                 delay = (event["recorded_at"] - crossings[event["sensor_id"]]).total_seconds()
                 delays[event["sensor_id"]] = min(delays[event["sensor_id"]], delay)

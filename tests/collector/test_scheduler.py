@@ -113,7 +113,7 @@ def test_excessive_sensors_get_only_what_the_others_leave():
     for address in range(20):
         bench.series[address].start, bench.sizes[address] = -20_000, 100
     blocks = [each for at, each in bench.run_until(900).blocks if at > 300 and each.address < 20]
-    assert np.percentile(bench.list_delays(300, range(20, SENSOR_COUNT)), 99) <= 4
+    assert np.percentile(bench.list_delays(200, range(20, SENSOR_COUNT)), 99) <= 4
     assert count_bytes(blocks, 100) >= 0.4 * 250 * 600
 
 

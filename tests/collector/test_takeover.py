@@ -27,7 +27,8 @@ def test_failover_adds_at_most_a_tenth_of_the_budget():
         ]
         assert byte_counts[1] - byte_counts[0] < 0.1 * 60 * 250
     assert np.percentile(run.ages[400:570], 99) <= 62
-    assert len({each[0] for each in run.acknowledgements if each[2] > START + 420}) > 270
+    acknowledgements = run.run_until(760).acknowledgements
+    assert len({each[0] for each in acknowledgements if each[2] > START + 420}) == 300
 
 
 def test_new_collector_requests_the_first_blocks_that_its_predecessor_lost():

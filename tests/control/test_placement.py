@@ -101,10 +101,10 @@ def test_owner_leaves_a_moving_replica_set_last():
 @pytest.mark.parametrize("dead_nodes", [(), ("node-01",)])
 def test_replacement_moves_only_the_replicas_of_its_predecessor(dead_nodes):
     before = build_configuration(20)
-    added = build_nodes(range(22, 23), state="joining", predecessor="node-01")
+    added = build_nodes(range(20, 21), state="joining", predecessor="node-01")
     after = converge_placement(node_changes.add_nodes(before, added), dead_nodes)[-1]
     for link, replicas in before.placements.items():
-        expected = {"node-22" if name == "node-01" else name for name in replicas.members}
+        expected = {"node-20" if name == "node-01" else name for name in replicas.members}
         assert set(after.placements[link].members) == expected
         assert after.placements[link].version <= replicas.version + 2
     assert not node_changes.count_assignments(after, "node-01")

@@ -137,6 +137,10 @@ class BlockDemand:
                 positions[address] = following.end
             elif not requests and self._series[address].start is not None:
                 self.addresses.remove(address)
+        # While most sensors are current, the backlog of a few does not move the frontier back.
+        if 2 * sum(each not in excluded for each in self.addresses) < present_count:
+            oldest = second - _BURST_BLOCKS * self._grid.block_length
+            self._demoted.update(address for address, end in positions.items() if end < oldest)
         ends = (end for address, end in positions.items() if address not in self._demoted)
         frontier, priorities = min([second, *ends]), {}
         for address in [each for each in self._demoted if each not in excluded]:

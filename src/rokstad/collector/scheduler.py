@@ -553,9 +553,12 @@ class Scheduler:
 
     def _request_reports(self, excluded: set[int]) -> None:
         """Ask for the start of unknown series, and for the newest reading of lagging ones."""
-        interval = 2 * self._max_age - min(
-            tuning.NEWEST_LEAD_SECONDS / (1 - self.roster.loss) ** 2, 0.7 * self._max_age
-        )
+        miss_probability = max(self.roster.get_miss_probability(1), 0.01)
+        attempt_count = math.log(tuning.NEWEST_LATE_PROBABILITY, miss_probability)
+        # A report waits for a frame to begin, and a retry can miss the next one.
+        frame_seconds = self._pacer.max_frame_seconds
+        lead_seconds = frame_seconds + attempt_count * (frame_seconds + 2 * BEACON_PERIOD_SECONDS)
+        interval = 2 * self._max_age - min(lead_seconds, 0.7 * self._max_age)
         addresses, stale = self._demand.addresses - excluded, []
         for address in addresses:
             series, sampled_until = self._series[address], self._demand.sampled_until.get(address)

@@ -24,8 +24,8 @@ ABSENCE_PROBABILITY = 0.001
 CALL_BACKOFF = 0.125
 # A link is silent after this many seconds of unanswered slots.
 SILENCE_SECONDS = 20
-# Newest readings are requested this many seconds before they are twice `max_age` old.
-NEWEST_LEAD_SECONDS = 22
+# Newest readings are requested so early that loss delays this share beyond twice `max_age`.
+NEWEST_LATE_PROBABILITY = 0.003
 
 # Receiver
 
