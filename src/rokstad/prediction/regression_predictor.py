@@ -34,6 +34,11 @@ _SCALE_OFFSET_GAIN = 0.15
 _ENERGIES = slice(ENERGY, RELEVANT_ENERGY + 1)
 
 
+def _pool_energies(side: FloatArray) -> FloatArray:
+    """Return the geometric mean of each energy over a block."""
+    return np.asarray(np.exp(np.log(side[:, _ENERGIES]).sum(axis=0) / len(side)))
+
+
 class _Sensor:
     """A sensor's regression, and its path model after the block that ends at `state_second`."""
 
@@ -43,6 +48,8 @@ class _Sensor:
         self.state[path.PREVIOUS] = path.AFTER_INLIER
         self.parameters = np.array(gaps.INITIAL_COSTS + _INITIAL_TERM_WEIGHTS)
         self.gap_counts = np.zeros(gaps.COUNT_FIELDS)
+        # Those of the last block stand for the seconds at which no neighbour is known yet.
+        self.energies: FloatArray = np.ones(2)
 
 
 class RegressionPredictor:
@@ -115,6 +122,7 @@ class RegressionPredictor:
         )  # fmt: skip
         if start + length > sensor.state_second or sensor.state_second > self._readings.head:
             sensor.state, sensor.state_second = prediction.state, start + length
+        sensor.energies = _pool_energies(prediction.side)
         sensor.scale_offset += _SCALE_OFFSET_GAIN * scale_excess
         # One step of Fisher scoring on the log weights.
         self._term_information *= math.exp(-length / _TERM_MEMORY_READINGS)
@@ -160,7 +168,12 @@ class RegressionPredictor:
         if (known_ends < expected_ends).any():
             known = sensor.regression.build_side(start, end, known_ends, has_context=True)
             side[:, _ENERGIES] = known[:, _ENERGIES]
+            first, last = (
+                ends[1 : -kernels.OWN_COUNT].max(initial=start) - start
+                for ends in (known_ends, expected_ends)
+            )
+            side[first:last, _ENERGIES] = sensor.energies
         if is_pooled:
-            side[:, _ENERGIES] = np.exp(np.log(side[:, _ENERGIES]).sum(axis=0) / len(side))
+            side[:, _ENERGIES] = _pool_energies(side)
         self._complete_side(sensor, start, side, sensor.state)
         return sensor_model.compute_entropies(side, get_table(self.shape.index), math.nan)
