@@ -11,7 +11,10 @@ from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 24 * HOUR_SECONDS
-MIN_SECOND, MAX_SECOND = -(1 << 40), 1 << 40
+# The earliest start of a stored block.
+MIN_SECOND = -(1 << 40)
+# The latest end of a stored block.
+MAX_SECOND = 1 << 40
 
 # Sorted, disjoint ranges by address.
 Coverage = dict[int, list[Range]]

@@ -26,7 +26,10 @@ from rokstad.storage.files import evict_cached_pages, sync_path
 DATABASE_NAME = "log.sqlite"
 DATABASE_VERSION = 1
 
-_WRITE_VERSION_OFFSET, _WAL_WRITE_VERSION = 18, 2
+# The offset of the write version in SQLite's file header.
+_WRITE_VERSION_OFFSET = 18
+# The write version of a database in WAL mode.
+_WAL_WRITE_VERSION = 2
 _SCHEMA = "CREATE TABLE log (id INTEGER PRIMARY KEY, data BLOB)"
 # The sqlite3 module releases the GIL at every step, and a busy thread can then hold it for 5 ms.
 # So each statement handles many rows in one step.

@@ -23,9 +23,20 @@ from rokstad.storage.errors import StorageError
 _FieldType = tuple[int, object]
 
 _MAGIC = b"PAR1"
-# Values of Parquet's enumerations.
-_INT64, _REQUIRED, _DELTA_BINARY_PACKED, _ZSTD = 2, 0, 5, 6
-_I32, _I64, _STRING = (TType.I32, None), (TType.I64, None), (TType.STRING, "UTF8")
+# A value of Parquet's enumeration `Type`.
+_INT64 = 2
+# A value of Parquet's enumeration `FieldRepetitionType`.
+_REQUIRED = 0
+# A value of Parquet's enumeration `Encoding`.
+_DELTA_BINARY_PACKED = 5
+# A value of Parquet's enumeration `CompressionCodec`.
+_ZSTD = 6
+# Thrift's 32-bit integer.
+_I32 = (TType.I32, None)
+# Thrift's 64-bit integer.
+_I64 = (TType.I64, None)
+# Thrift's text string.
+_STRING = (TType.STRING, "UTF8")
 _PROTOCOL = TCompactProtocolAcceleratedFactory()
 
 

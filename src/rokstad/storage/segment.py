@@ -31,7 +31,12 @@ TILE_ADDRESSES = 32
 PAGE_ROWS = 4 * HOUR_SECONDS
 OFFSET_TYPE = "<i8"
 MILLISECONDS = 1000
-READINGS_SUFFIX, ROLLUPS_SUFFIX, INDEX_SUFFIX = ".readings.parquet", ".rollups.parquet", ".index"
+# The suffix of a segment's file of symbols.
+READINGS_SUFFIX = ".readings.parquet"
+# The suffix of its file of statistics per interval.
+ROLLUPS_SUFFIX = ".rollups.parquet"
+# The suffix of its file of coverage, page offsets and checksums.
+INDEX_SUFFIX = ".index"
 
 # (first address, first second)
 Tile = tuple[int, int]
