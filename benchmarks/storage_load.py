@@ -79,6 +79,7 @@ def measure_store(store: Store, workload: Workload, link_count: int, hour_count:
     for hour in range(1, hour_count + 1):
         while store.get_time_bounds(links[-1])[1] < hour * HOUR_SECONDS + _SEAL_DELAY_SECONDS:
             store.write(next(writes))
+            store.merge_summaries()  # A node's archiver does this between its seals.
         time_writes(f"hour {hour}", store, writes, lambda: time.sleep(1))
         if hour == hour_count:
             time_writes("rebuild", store, writes, lambda: store.rebuild_coverage(links[0]))

@@ -13,6 +13,7 @@ from rokstad.codec.quantizer import ABSENT
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LostRange, StateRecord
 from rokstad.storage import archiver
+from rokstad.storage.batches import pack_records
 from rokstad.storage.compressed_rows import CompressedRows
 from rokstad.storage.database import Database
 from rokstad.storage.row_id_set import RowIdSet
@@ -22,6 +23,7 @@ from tests.support.storage import (
     LINK,
     START,
     check_covered_symbols,
+    create_block,
     generate_symbols,
     read_rollups,
     run_maintenance,
@@ -152,3 +154,16 @@ def test_drop_neither_commits_nor_syncs_nor_reads_an_index(store, monkeypatch):
     monkeypatch.delattr(os, "fsync")
     store.drop_link(LINK)
     assert store.get_links() == ["other"]
+
+
+@pytest.mark.parametrize("has_archiver", [False, True])
+def test_write_merges_a_summary_only_without_an_archiver(store, monkeypatch, has_archiver):
+    batch = pack_records(create_block(address, START, SYMBOLS[0, :1]) for address in range(1000))
+    merged_links = []
+    for _ in range(20):
+        with monkeypatch.context() as patch:
+            patch.setattr(StoredLink, "build_summary", lambda link: merged_links.append(link))
+            store.write({"dense": batch})
+        if has_archiver:
+            archiver.Archiver(store).run_pass({}, now=0)
+    assert bool(merged_links) != has_archiver

@@ -78,6 +78,7 @@ class Archiver:
         """
         with self._isolate_failure(None):
             self._delete_dropped_directories()
+        self._store.merge_summaries()
         links = [link for link in self._store.get_links() if link in inventory]
         with suppress(_StoppedError):
             for link in links:

@@ -212,6 +212,12 @@ class Store:
             query.add_symbols(runs, require_complete(self.read_ranges(link, runs), link))
         return query.compute_result()
 
+    def merge_summaries(self) -> None:
+        """Merge the summaries that have many new entries, so that no write has to."""
+        for link in self.get_links():
+            if self._get_link(link).is_merge_due:
+                self.get_summary(link)
+
     def rewrite_metadata(self, link: str) -> None:
         """Replace the link's metadata entries by one entry."""
         with self._track_rebuild(link):

@@ -15,6 +15,8 @@ from rokstad.storage.summary import get_horizon, get_newest_second, merge_hour, 
 _MAX_UNMERGED_HEADER_BYTES = 1 << 16
 # About 600 rate records.
 _MAX_UNMERGED_RECORD_BYTES = 1 << 15
+# At this multiple of either size a write merges, which bounds a store that has no archiver.
+_FORCED_MERGE_FACTOR = 4
 _ARRAY_32_MARKER = b"\xdd"
 
 _decoder = msgspec.msgpack.Decoder(LinkSummary)
@@ -37,6 +39,7 @@ class StoredLink:
         "_unmerged_record_count",
         "_unmerged_records",
         "epoch",
+        "is_merge_due",
         "newest_second",
     )
 
@@ -98,8 +101,8 @@ class StoredLink:
         headers.append_rows(batch.headers)
         if batch.end > self.newest_second:
             self.newest_second = batch.end
-        if headers.byte_count * len(self._unmerged_headers) > _MAX_UNMERGED_HEADER_BYTES:
-            self.build_summary()
+        header_bytes = headers.byte_count * len(self._unmerged_headers)
+        self._check_backlog(header_bytes, _MAX_UNMERGED_HEADER_BYTES)
 
     def _add_metadata(self, entry: MetadataEntry) -> None:
         for record in entry.records:
@@ -108,15 +111,21 @@ class StoredLink:
             else:
                 self._unmerged_records.append_rows(_encoder.encode(record))
                 self._unmerged_record_count += 1
-        if self._unmerged_records.byte_count > _MAX_UNMERGED_RECORD_BYTES:
-            self.build_summary()
+        self._check_backlog(self._unmerged_records.byte_count, _MAX_UNMERGED_RECORD_BYTES)
         if entry.epoch is not NO_EPOCH:
             self.epoch = max(self.epoch, entry.epoch)
+
+    def _check_backlog(self, byte_count: int, max_byte_count: int) -> None:
+        if byte_count > _FORCED_MERGE_FACTOR * max_byte_count:
+            self.build_summary()
+        elif byte_count > max_byte_count:
+            self.is_merge_due = True
 
     def _encode_summary(self, summary: LinkSummary) -> None:
         self._set_summary(_encoder.encode(msgspec.structs.replace(summary, states={})))
 
     def _set_summary(self, encoded_summary: bytes) -> None:
+        self.is_merge_due = False
         self._encoded_summary = encoded_summary
         self._unmerged_headers: dict[int, CompressedRows] = {}
         # The elements of a MessagePack array.
