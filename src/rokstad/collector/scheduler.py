@@ -312,6 +312,7 @@ class Scheduler:
     def _update_state(self) -> None:
         if self._second - self._level_second >= _LEVEL_REVIEW_SECONDS:
             self._review_level()
+            self._request_series_ids()
         for _ in State:
             transitions = TRANSITIONS[self.state]
             if (condition := next(filter(self._is_met, transitions), None)) is None:
@@ -350,6 +351,16 @@ class Scheduler:
         self.are_slots_useful = not self._pacer.is_overflowing and bool(
             self._level or self._load.choose_level(plan, is_active, is_active, self.roster.loss)
         )
+
+    def _request_series_ids(self) -> None:
+        """Ask the unbound devices that send no more blocks, so that they can be acknowledged.
+
+        A migrated flash has stored readings, but a series id that no block has stated yet.
+        """
+        for address, series in enumerate(self._series):
+            is_unbound = series.known and not self._control.is_bound(address)
+            if is_unbound and not (address in self.roster.absences or self._is_active(address)):
+                self._control.request_report(address, GrantKind.SERIES_REPORT, self._second)
 
     # Events
 
