@@ -5,8 +5,15 @@ PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint constraints.
 DENO := DENO_NO_UPDATE_CHECK=1 $(BIN)/deno
 # Without cached bytecode, every node and command would compile its modules again.
 unexport PYTHONDONTWRITEBYTECODE
+PYTEST := $(BIN)/pytest --numprocesses 2 --dist loadfile --no-loadscope-reorder
+# Keep their CPU time below three minutes, which is under two minutes on 2 cores.
+FAST_TESTS := alarms codec delivery formats gateway importer prediction protocol release report \
+	sensor server storage $(addprefix collector/,test_devices.py test_rate_versions.py) \
+	$(addprefix cluster/,test_failover.py test_history_validators.py test_quorums.py) \
+	$(addprefix control/,test_election.py test_placement.py test_sensor_changes.py) \
+	$(addprefix devices/,test_components.py test_file_flash.py)
 
-.PHONY: install demo lint kernels test
+.PHONY: install demo lint kernels test test-fast
 
 install: .venv/compiled
 
@@ -27,7 +34,10 @@ kernels: .venv/installed
 
 test: .venv/installed-test
 	$(MAKE) --no-print-directory --jobs 2 lint kernels
-	$(BIN)/pytest --numprocesses 2 --dist loadfile --no-loadscope-reorder
+	$(PYTEST)
+
+test-fast: .venv/installed-test
+	$(PYTEST) -m 'not processes' $(addprefix tests/,$(FAST_TESTS))
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

@@ -9,9 +9,24 @@ settings.register_profile(
 )
 settings.load_profile("deterministic")
 
-_PROCESS_STARTERS = {"start_cluster", "start_preloaded_cluster", "run_command", "run_faults"}
+# A test module that imports one of these starts `rokstad` processes.
+_PROCESS_STARTERS = {
+    "start_cluster",
+    "start_cluster_with_records",
+    "start_preloaded_cluster",
+    "ProcessCluster",
+    "run_command",
+    "run_faults",
+}
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "processes: its module starts a cluster or a command")
 
 
 def pytest_collection_modifyitems(items):
-    """Run the slow modules first, so that the parallel workers finish at the same time."""
-    items.sort(key=lambda item: _PROCESS_STARTERS.isdisjoint(vars(item.module)))
+    """Mark the slow modules and run them first, so that parallel workers finish together."""
+    for item in items:
+        if not _PROCESS_STARTERS.isdisjoint(vars(item.module)):
+            item.add_marker("processes")
+    items.sort(key=lambda item: item.get_closest_marker("processes") is None)
