@@ -1,0 +1,153 @@
+"""Compares a cluster with the true samples, and with the last snapshot of release 0.1.0."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+
+from benchmarks.upgrade.site import Site
+from benchmarks.upgrade.snapshot import (
+    iterate_changes,
+    list_changed_settings,
+    read_rows,
+    read_stream,
+    take_snapshot,
+)
+from rokstad.codec.quantizer import ERROR_BOUND
+from rokstad.delivery.times import parse_time
+from rokstad.errors import InvalidInputError
+from tests.release import workload
+
+# Only the dashboard used this route.
+_REMOVED_NAMES = ["DELETE /api/v1/session "]
+
+
+class Checker:
+    """Prints the result of each check. `old` is the snapshot, with what consumers had received."""
+
+    def __init__(self, old: dict) -> None:
+        self.failure_count = 0
+        self._old = old
+
+    def check_equal(self, description: str, actual: object, expected: object) -> None:
+        if actual == expected:
+            print(f"ok      {description}")
+        else:
+            self.failure_count += 1
+            print(f"FAILED  {description}: expected {expected!r:.500}, got {actual!r:.2000}")
+
+    def check_stored_data(self, site: Site, expected_changes: list[str]) -> None:
+        old, new = self._old, take_snapshot(site)
+        self.check_equal("settings", list_changed_settings(old, new), expected_changes)
+        for path, name in (("alarms", "alarms"), ("alarms/events", "events")):
+            expected, actual = (each["responses"][path][name] for each in (old, new))
+            # The wording of an open drift alarm has changed. Logged events keep theirs.
+            expected, actual = (
+                [row | {"message": ""} for row in rows] for rows in (expected, actual)
+            )
+            changes = list(iterate_changes(expected, actual, path))
+            self.check_equal(f"{len(expected)} {name}", changes, [])
+        expected = {tuple(row) for row in old["rows"] if row[3] != "undecoded"}
+        missing = sorted(expected - set(map(tuple, new["rows"])))
+        self.check_equal(f"{len(expected):,} stored rows", missing, [])
+        self.check_equal("aggregates", new["aggregates"], old["aggregates"])
+        accepted = [name for name, secret in old["secrets"].items() if _is_accepted(site, secret)]
+        self.check_equal("accepted tokens", accepted, ["kari"])
+
+    def check_readings(self, site: Site) -> None:
+        rows, samples = read_rows(site), workload.list_samples(site.directory / "old/devices")
+        values = {(row[0], row[1]): row[2] for row in rows if row[3] == "ok"}
+        lost = {(row[0], row[1]) for row in rows if row[3] in ("lost", "undecoded")}
+        self.check_equal(
+            "only the abandoned device has gaps", {key[0] for key in lost}, {"destroyed"}
+        )
+        self.check_equal("no sample is missing", sorted(samples.keys() - values.keys() - lost), [])
+        addresses = {sensor_id: address for address, sensor_id in enumerate(workload.DEVICE_IDS)}
+        for sensor_id, address in addresses.items():
+            keys = sorted(key for key in values.keys() - samples.keys() if key[0] == sensor_id)
+            expected = workload.create_new_device_values(address)
+            self.check_equal(f"new readings of {sensor_id!r}", len(keys), len(expected))
+            samples.update(zip(keys, expected, strict=False))
+        expected = [samples.get(key, np.nan) for key in values]
+        matches = np.isclose(list(values.values()), expected, rtol=0, atol=ERROR_BOUND)
+        wrong = [key for key, is_match in zip(values, matches, strict=True) if not is_match]
+        self.check_equal(f"none of {len(values):,} readings is wrong", wrong, [])
+
+    def check_streams(self, site: Site, messages: list) -> None:
+        """Check the stream that resumes from the old cursor, and the MQTT `messages`."""
+        expected = _group_rows(read_rows(site))
+        streamed_rows = self._old["streamed_rows"] + read_stream(site, self._old["cursor"])[0]
+        published = {}
+        for _, message in self._old["messages"] + messages:
+            for second, value in enumerate(
+                message["values"], parse_time("start", message["start"])
+            ):
+                row = [message["sensor_id"], second, value and float(value), message["state"]]
+                published.setdefault((row[0], second), row)
+        for name, rows in (("stream", streamed_rows), ("MQTT feed", published.values())):
+            actual = _group_rows(rows)
+            differences = [
+                (key, len(actual[key]), len(expected[key]))
+                for key in expected
+                if actual[key] != expected[key]
+            ]
+            self.check_equal(f"the {name} has every row in order", differences, [])
+        first_second = min(parse_time("start", message["start"]) for _, message in messages)
+        self.check_equal("the MQTT feed resumes", first_second > workload.START, True)
+
+    def check_names(self, site: Site) -> None:
+        names = self._old["names"]
+        missing = sorted(set(names) - set(take_snapshot(site)["names"]))
+        self.check_equal(
+            f"{len(names)} routes, parameters, fields and metrics", missing, _REMOVED_NAMES
+        )
+
+    def check_alarms(self, site: Site, webhook_events: list[dict]) -> None:
+        def list_limit_alarms(sensor_id):
+            alarms = site.call_api("GET", f"alarms?sensor={sensor_id}")["alarms"]
+            fields = "condition", "is_active", "occurrence_count", "acknowledged_by"
+            rows = sorted(tuple(alarm[name] for name in fields) for alarm in alarms)
+            return [row for row in rows if row[0] in ("high", "high_high")]
+
+        logged = self._old["responses"]["alarms/events"]["events"]
+        changes = iterate_changes(logged, self._old["webhook_events"] + webhook_events, "events")
+        self.check_equal("the webhook has received every old event", list(changes), [])
+        expected = [("high", True, 1, "admin")]
+        self.check_equal(
+            "acknowledged alarms continue; HH is off", list_limit_alarms("måler-1"), expected
+        )
+        expected = [("high", False, 1, None), ("high_high", False, 1, None)]
+        self.check_equal("active alarms clear", list_limit_alarms("måler-2"), expected)
+        is_raised = ("high", True, 1, None) in list_limit_alarms("running")
+        self.check_equal("an old rule raises a new alarm", is_raised, True)
+
+    def check_drift_alarms(self, site: Site) -> None:
+        """Check that the old drift alarms last until they are accepted."""
+        old = _select_drift_alarms(self._old["responses"]["alarms"])
+        current = _select_drift_alarms(site.call_api("GET", "alarms"))
+        self.check_equal(f"{len(old)} drift alarms continue", old - current, set())
+        site.call_api("POST", "drift/acceptances", sensor=[alarm[0] for alarm in old])
+        site.wait_until(lambda: not old & _select_drift_alarms(site.call_api("GET", "alarms")))
+
+
+def _select_drift_alarms(response: dict) -> set[tuple]:
+    return {
+        (alarm["sensor_id"], alarm["id"], alarm["acknowledged_by"])
+        for alarm in response["alarms"]
+        if alarm["condition"] == "drift" and alarm["is_active"]
+    }
+
+
+def _group_rows(rows: Iterable[list]) -> dict[str, list]:
+    groups = defaultdict(list)
+    for row in rows:
+        groups[row[0]].append(row)
+    return groups
+
+
+def _is_accepted(site: Site, token: str) -> bool:
+    with site.create_client(token) as client:
+        try:
+            return client.send_request("GET", "/api/v1/links").is_success
+        except InvalidInputError:
+            return False
