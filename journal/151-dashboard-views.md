@@ -17,3 +17,6 @@ The alternatives were not built.
 
 ## The linter
 It must install with only Python and make. ESLint needs Node and npm. Biome is on conda-forge, which would need an installer script. Deno's authors publish a wheel (95 MB installed), so it is one line in the test extra. On the 25 scripts, `deno lint` found 2 problems. `deno check` also resolves names and imports, in 2.8 s of CPU.
+
+## A year of readings
+On an archive of 370 days of one sensor at 1 Hz, the sensor's page opened in 1.0 s with a month (744 points) and in 1.9 s with a year (730 points). That is one run each, on two cores with a load average of 7. A first attempt wrote a year into the log instead of the archive, and its query exceeded the page's timeout of 15 s.
