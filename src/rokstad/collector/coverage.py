@@ -23,13 +23,20 @@ def has_markers(symbols: IntArray) -> bool:
     return not {ABSENT, OVERWRITTEN}.isdisjoint(symbols.tolist())
 
 
+def _count_seconds(ranges: Sequence[Range]) -> int:
+    return sum(end - start for start, end in ranges)
+
+
 class Series:
     """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
 
     `start` is the device's first second, which may precede the installation.
     """
 
-    __slots__ = ("durable", "is_start_durable", "known", "start", "valid_from", "valid_until")
+    __slots__ = (
+        "_known_count", "durable", "is_start_durable", "known", "start",
+        "valid_from", "valid_until",
+    )  # fmt: skip
 
     def __init__(
         self, sensor: SensorInfo, summary: LinkSummary, repairing: Sequence[Range]
@@ -46,6 +53,7 @@ class Series:
         self.known = list(self.durable)
         for repairing_range in repairing:
             add_range(self.known, *repairing_range)
+        self._known_count = _count_seconds(self.known)
 
     @property
     def known_end(self) -> int:
@@ -65,12 +73,15 @@ class Series:
             second = max(second, self.known[index - 1][1])
         return second if second < self.valid_until else UNBOUNDED
 
-    def find_outstanding(self, end: int) -> list[Range]:
-        """Return the unknown parts of the series before `end`."""
+    def count_outstanding(self, end: int) -> int:
+        """Return the number of unknown seconds of the series before `end`."""
         start, known = self.start, self.known
         if start is None or (known and known[0][0] <= start and end <= known[0][1]):
-            return []
-        return self.find_unknown(start, end)
+            return 0
+        start, end = max(start, self.valid_from), min(end, self.valid_until)
+        # A backlog has many gaps, so the few outside it are subtracted from all unknown seconds.
+        outside = find_gaps(known, -UNBOUNDED, start) + find_gaps(known, max(start, end), UNBOUNDED)
+        return 2 * UNBOUNDED - self._known_count - _count_seconds(outside)
 
     def record_bounds(self, address: int, first_second: int, oldest_second: int) -> list[Record]:
         """Return the records that follow from a device's first and oldest timestamps."""
@@ -103,7 +114,7 @@ class Series:
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""
         add_range(self.durable, start, end)
-        add_range(self.known, start, end)
+        self._add_known(find_gaps(self.known, start, end))
 
     def confirm_start(self, start: int) -> None:
         """Note that the series start `start` is on a majority of replicas."""
@@ -123,9 +134,13 @@ class Series:
     def _claim_unknown(self, start: int, end: int) -> list[Range]:
         """Mark `[start, end)` as known, and return the parts that were not."""
         gaps = self.find_unknown(start if self.start is None else max(start, self.start), end)
-        for gap in gaps:
-            add_range(self.known, *gap)
+        self._add_known(gaps)
         return gaps
+
+    def _add_known(self, gaps: Sequence[Range]) -> None:
+        for start, end in gaps:
+            add_range(self.known, start, end)
+            self._known_count += end - start
 
 
 def load_series(

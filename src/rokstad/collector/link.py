@@ -173,7 +173,7 @@ class LinkCollector:
         due_before = self.second - self._config.max_age
         for address, interval in enumerate(self._statistics.intervals):
             end = min(due_before, self.scheduler.get_series_end(address))
-            count = sum(high - low for low, high in self._series[address].find_outstanding(end))
+            count = self._series[address].count_outstanding(end)
             backlog += count / interval
             if address not in self.scheduler.roster.absences:
                 available_backlog += count / interval

@@ -40,10 +40,14 @@ class LinkSource:
         }
         # The end of the last covered or lost range. No position is below the initial value.
         self._series_ends = np.full(MAX_LINK_ADDRESSES, LATEST, np.int64)
+        # By address: a second at which a stream waits. Newest readings leave one in every series
+        # of a backlog, and few of those change between two polls.
+        self._undecoded_seconds: dict[int, int] = {}
         self.scan_summary()
 
     def scan_summary(self) -> None:
         """Take a change of the summary for which there are no records, such as a repair."""
+        self._undecoded_seconds.clear()
         for address, ranges in (*self._summary.covered.items(), *self._summary.lost.items()):
             if ranges:
                 self._series_ends[address] = max(self._series_ends[address], ranges[-1][1])
@@ -53,7 +57,9 @@ class LinkSource:
         series_ends = self._series_ends.data  # Faster than NumPy for single elements.
         for record in records:
             if not isinstance(record, (Block, LostRange)):
+                self._undecoded_seconds.clear()
                 continue
+            self._undecoded_seconds.pop(record.address, None)
             if record.end > series_ends[record.address]:
                 series_ends[record.address] = record.end
             if isinstance(record, Block) and record.end - record.start <= _MAX_CACHED_SECONDS:
@@ -115,6 +121,9 @@ class LinkSource:
             if row_count >= max_rows and position != LATEST:
                 delta.has_more = True
                 break
+            if self._undecoded_seconds.get(address) == position:
+                delta.waiting[address] = position
+                continue
             end = int(ends[address])
             start = end - 1 if position == LATEST else position
             if blocks := self._find_cached_blocks(address, start):
@@ -152,6 +161,8 @@ class LinkSource:
         if blocking[0][0] > start:
             return series.plan_span(start, blocking[0][0])
         delta.waiting[address] = None if start == MIN_SECOND else start
+        if start != MIN_SECOND and not series.sensor.is_abandoned:
+            self._undecoded_seconds[address] = start
         return None
 
     def _find_cached_blocks(self, address: int, start: int) -> list[Block]:
