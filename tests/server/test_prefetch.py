@@ -7,7 +7,8 @@ from rokstad.errors import UnavailableError
 from rokstad.server.api.responses import _MAX_CHUNK_BYTES, prefetch_chunks
 
 
-def test_error_is_raised_after_the_chunks_before_it():
+@pytest.mark.parametrize("max_bytes", [1, 12 * _MAX_CHUNK_BYTES])
+def test_error_is_raised_after_the_chunks_before_it(max_bytes):
     received = []
 
     async def generate_chunks():
@@ -16,7 +17,7 @@ def test_error_is_raised_after_the_chunks_before_it():
         raise UnavailableError("no owner")
 
     async def consume_chunks():
-        async for chunk in prefetch_chunks(generate_chunks(), 12 * _MAX_CHUNK_BYTES):
+        async for chunk in prefetch_chunks(generate_chunks(), max_bytes):
             received.append(chunk)
 
     with pytest.raises(UnavailableError, match="no owner"):

@@ -107,6 +107,7 @@ class ArrowEncoder:
     ) -> Iterator[Chunk]:
         metadata = {CHECKPOINT_KEY: msgspec.json.encode(checkpoint)} if checkpoint else None
         self._writer.write_batch(batch, custom_metadata=metadata)
+        del batch  # This frame lives until the consumer has accepted the chunk.
         yield self._sink.drain_bytes()
 
     def encode_end(self) -> bytes:

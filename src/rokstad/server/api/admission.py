@@ -39,9 +39,7 @@ class Admission:
         """Return how many bytes of the result may be encoded ahead of its consumer."""
         if row_count > limits.LARGE_RESULT_ROWS:
             reservations.enter_context(self._large_queries.reserve_units())
-            if self._large_queries.used_count == 1:
-                return limits.EXCLUSIVE_PREFETCH_BYTES
-        return limits.PREFETCH_BYTES
+        return limits.SHARED_PREFETCH_BYTES // self._queries.used_count
 
     async def admit_query(
         self, reservations: ExitStack, scope: DamScope, parameters: SelectionParameters

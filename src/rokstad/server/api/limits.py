@@ -8,11 +8,12 @@ from fastapi import HTTPException, status
 MAX_CONNECTIONS = 512
 MAX_STREAMS = 128
 MAX_QUERIES = 128
-# A query with a large result holds about 10 MB until its consumer has accepted them.
+# A query with a large result holds about 5 MB until its consumer has accepted them.
 MAX_LARGE_QUERIES = 32
 LARGE_RESULT_ROWS = 100_000
-# A large query that begins alone may buffer a page of JSON, so it sends while the next is read.
-PREFETCH_BYTES, EXCLUSIVE_PREFETCH_BYTES = 3 << 20, 12 << 20
+# A page of JSON, so that a query sends while its next page is read. A query gets this amount
+# divided by the number of queries that are running when it begins.
+SHARED_PREFETCH_BYTES = 12 << 20
 # The sum over running queries of the sensors that each selects, which their memory follows.
 MAX_QUERIED_SENSORS = 250_000
 # The number of sensors in one edit of the register, each of which gets a log entry.

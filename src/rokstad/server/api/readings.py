@@ -157,9 +157,9 @@ async def _encode_result(
 ) -> AsyncGenerator[formats.Chunk, None]:
     async with aclosing(delivery.execute_query(plan)) as batches:
         async for batch in batches:
-            async for chunk in _iterate_in_worker(
-                delivery.query_workers, encoder.encode_batch(batch)
-            ):
+            chunks = encoder.encode_batch(batch)
+            del batch  # A stalled consumer must not pin both a batch and its encoding.
+            async for chunk in _iterate_in_worker(delivery.query_workers, chunks):
                 yield chunk
     yield await delivery.query_workers.run_function(encoder.encode_end)
 

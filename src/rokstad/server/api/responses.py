@@ -1,6 +1,7 @@
 """JSON and chunked responses."""
 
 import asyncio
+import math
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from contextlib import aclosing
 
@@ -56,9 +57,9 @@ class ChunkedResponse(StreamingResponse):
 async def prefetch_chunks(
     chunks: AsyncGenerator[Chunk, None], max_bytes: int
 ) -> AsyncGenerator[Chunk, None]:
-    """Produce up to `max_bytes` ahead, while the earlier chunks are being sent."""
+    """Produce `max_bytes`, rounded up to whole chunks, ahead of the chunk that is being sent."""
     queue: asyncio.Queue[Chunk | None] = asyncio.Queue()
-    capacity = asyncio.Semaphore(max_bytes // _MAX_CHUNK_BYTES)
+    capacity = asyncio.Semaphore(math.ceil(max_bytes / _MAX_CHUNK_BYTES))
 
     async def produce_chunks() -> None:
         async with aclosing(chunks):
