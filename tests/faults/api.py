@@ -63,7 +63,9 @@ class Api:
             method, content = ("POST", json.dumps(body)) if body else (method or "GET", None)
             connection.request(method, urljoin("/api/v1/", route), content, self._headers)
             with connection.getresponse() as response:
-                if response.status not in (200, 201, 204):
+                # A revocation that is confirmed, but has yet to reach every node, has status 202.
+                is_incomplete_revocation = (method, response.status) == ("DELETE", 202)
+                if response.status not in (200, 201, 204) and not is_incomplete_revocation:
                     message = f"{node}: {route} returned {response.status}: {response.read()!r}"
                     if response.status != 503:
                         self._history.failures.append(message)

@@ -166,6 +166,7 @@ class Consumers:
 
     def _get_recovered_epochs(self, node: str) -> dict[str, int]:
         links = self._api.get_json(node, "links")["links"]
+        links = [link for link in links if link["link"] in self._links]
         return {link["link"]: link["epoch"] for link in links if link["is_recovered"]}
 
 
