@@ -195,7 +195,9 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
         second = self.sample.second if self.sample else int(self.wall_time)
         # An outage is sent from a temporary log, and keeps its id in that of the link.
         is_outage = self.sample and self.alarm.trigger.condition == "link_unavailable"
-        return f"{self.alarm.id}-{0 if is_outage else self.sequence}-{self.type}-{second}"
+        # Both numbers determine the sequence that a channel sees, and one id has only one of those.
+        position = f"{self.sequence}.{self.silent_count}" if self.silent_count else self.sequence
+        return f"{self.alarm.id}-{0 if is_outage else position}-{self.type}-{second}"
 
 
 @dataclass(frozen=True, slots=True)
