@@ -13,6 +13,7 @@ from rokstad.alarms.segments import (
     encode_segment_record,
     list_segments,
 )
+from rokstad.alarms.views import create_event_view
 from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.records import StateRecord
@@ -105,3 +106,18 @@ def test_uncommitted_event_is_not_visible():
     harness = MonitorHarness([])
     harness.add_values(0, [-7999])
     assert harness.state.log.get_committed_events() == [] != harness.get_events()
+
+
+def test_event_that_a_rollback_renumbers_gets_another_id():
+    views = []
+    for has_action in (False, True):
+        harness = create_harness(1, [])
+        log, table = harness.state.log, harness.state.table
+        if has_action:
+            log.append_action(OperatorAction(type="note", user="a", wall_time=1.0, message=""))
+        else:
+            table.raise_alarm(0, Trigger("invalid_value", "warning", "rule"), 1, now=NOW)
+        table.clear_alarm(0, "no_data", 2, now=NOW)
+        views.append(create_event_view(harness.get_events()[-1], harness.sensors))
+    assert views[0].sequence != views[1].sequence
+    assert views[0].id != views[1].id
