@@ -118,6 +118,7 @@ def test_event_that_a_rollback_renumbers_gets_another_id():
         else:
             table.raise_alarm(0, Trigger("invalid_value", "warning", "rule"), 1, now=NOW)
         table.clear_alarm(0, "no_data", 2, now=NOW)
-        views.append(create_event_view(harness.get_events()[-1], harness.sensors))
+        harness.commit_state()
+        views.append(create_event_view(log.get_committed_events()[-1], harness.sensors))
     assert views[0].sequence != views[1].sequence
     assert views[0].id != views[1].id
