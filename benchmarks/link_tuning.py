@@ -47,7 +47,6 @@ SCENARIOS = {
     "GRANTED_FAILURE_SHARE": ("narrow", "outages"),
     "REVIEW_SECONDS": ("irregular", "lossy"),
     "MIN_RATE_ROWS": ("operating",),
-    "OUTDATED_MODEL_SECONDS": ("irregular", "earthquake"),
     "YOUNG_MODEL_ROWS": ("hardware", "irregular"),
     "UNTRIED_RATE_COMMANDS": ("quiet", "irregular"),
     "OUTDATED_MODEL_SECONDS": ("irregular", "earthquake"),
