@@ -8,6 +8,8 @@
 #define CROSSING_GAP_SECONDS 30
 /* The greatest age of an alert in the alert slot. */
 #define MAX_ALERT_AGE 15
+/* An alert is repeated in at least one of this many alert slots, on average. */
+#define MAX_ALERT_DIVISOR 3
 /* The greatest age of an alert in the slot of a block. */
 #define MAX_SUBSTITUTED_ALERT_AGE 5
 
@@ -184,7 +186,9 @@ void transmit_due_packets(Sensor *sensor, int64_t start_us, int64_t end_us) {
     if (sensor->settings.admission == ADMISSION_DISPLACED) return;
     slot = find_alert_slot(sensor->own, &sensor->beacon, second);
     if (is_due(slot, interval) && sensor->crossing_second != NO_SECOND &&
-        draw_bernoulli(sensor, second, select_max(second - sensor->crossing_second, 1))) {
+        draw_bernoulli(sensor, second,
+                       select_min(select_max(second - sensor->crossing_second, 1),
+                                  MAX_ALERT_DIVISOR))) {
         send_alert(sensor, slot, MAX_ALERT_AGE);
     }
 }

@@ -33,6 +33,8 @@ from rokstad.sensor.settings import Admission, Settings, decode_settings
 # For this long after a crossing, an alert takes the airtime of the sensor's own block. Those
 # slots never collide, so the first alert is prompt however many sensors cross together.
 _SUBSTITUTION_SECONDS = 6
+# An alert is repeated in at least one of this many alert slots, on average, against losses.
+_MAX_ALERT_DIVISOR = 3
 # A device that has no admission after this many block lengths makes itself known.
 _ADMISSION_BLOCKS = 2
 
@@ -176,8 +178,9 @@ class Sensor:
             return None
         if self.settings.admission == Admission.DISPLACED:
             return None
-        # Nothing reports a collision, so the probability falls until the contenders are few.
-        if not self._draw_bernoulli(second, max(second - crossing.second, 1)):
+        # Nothing reports a collision, so the probability falls to separate the contenders.
+        divisor = min(max(second - crossing.second, 1), _MAX_ALERT_DIVISOR)
+        if not self._draw_bernoulli(second, divisor):
             return None
         payload = self._encoder.encode_alert(second, crossing)
         return Packet(self.clock.to_local_time(start_us), payload)
