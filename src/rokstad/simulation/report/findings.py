@@ -15,7 +15,7 @@ MAX_LATE_FRACTION = 0.01
 _MAX_STABLE_LOAD = 0.8
 # The share of the budget that is effective in a backfill, net of idle time and grants.
 # journal/063-report.md has its calibration.
-BACKFILL_BUDGET_SHARE = 0.65
+BACKFILL_BUDGET_SHARE = 0.8
 
 
 @dataclass(frozen=True)
