@@ -200,3 +200,32 @@ def test_report_of_the_button_and_of_the_command_accounts_for_every_second(page,
     assert [sum(row) for row in seconds] == [743 * HOUR] * 3
     assert seconds[0][0] + seconds[1][0] == 743
     assert seconds[2] == [718, 1, 719 * (HOUR - 1), 0, DAY, 0, 0, 0]
+
+
+def test_administrator_creates_and_revokes_a_limited_token(page, cluster):
+    def get_token():
+        tokens = send_request(cluster, "GET", "tokens")["tokens"]
+        return next((token for token in tokens if token["name"] == "guest"), None)
+
+    sign_in(page, cluster, "owner", "admin", route="#tokens?zone=Europe/Oslo")
+    page.get_by_role("button", name="New token").click()
+    dialog = page.get_by_role("dialog")
+    dialog.get_by_label("Name").fill("guest")
+    dialog.get_by_label("Dams").select_option(DAM)
+    dialog.get_by_label("Expires").fill("2001-01-01T12:00")
+    dialog.get_by_role("button", name="Create").click()
+    expect(dialog).to_contain_text("must be in the future")
+    dialog.get_by_label("Expires").fill("2099-01-01T12:00")
+    dialog.get_by_role("button", name="Create").click()
+    expect(page.get_by_label("Secret")).to_have_value(re.compile(r"\S{20}"))
+    dialog.get_by_role("button", name="Close").click()
+    assert (get_token()["dams"], get_token()["expires_at"]) == ([DAM], "2099-01-01T11:00:00Z")
+
+    row = page.get_by_label("Issued tokens").get_by_role("row", name="guest")
+    expect(row).to_contain_text(DAM)
+    row.get_by_role("button", name="Revoke").click()
+    confirm_dialog(page, "Revoke", "guest")
+    expect(page.get_by_label("Log").locator("tbody tr").first).to_contain_text(
+        re.compile("Revoked.*guest.*owner")
+    )
+    assert get_token() is None

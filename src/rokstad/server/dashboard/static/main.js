@@ -27,6 +27,7 @@ import { createLinksView, createLinkView } from "./views/link.js";
 import { createNodesView } from "./views/nodes.js";
 import { createRulesView } from "./views/rules.js";
 import { createSensorView } from "./views/sensor.js";
+import { createTokensView } from "./views/tokens.js";
 
 const POLL_INTERVAL_MS = 5000;
 const OUTDATED_AFTER_MS = 20000;
@@ -40,6 +41,7 @@ const VIEW_CONSTRUCTORS = {
   alarms: createAlarmsView,
   rules: createRulesView,
   nodes: createNodesView,
+  tokens: createTokensView,
 };
 
 const findElement = (selector) => document.querySelector(selector);
@@ -164,6 +166,9 @@ function checkUpdateAge() {
 const intervals = [setInterval(checkUpdateAge, 1000), setInterval(checkSession, POLL_INTERVAL_MS)];
 const applyTimeZone = attachTimeZoneSelect(findElement("#time-zone"), openRoute);
 findElement("#sign-out").onclick = signOut;
+if (session.role === "admin") {
+  findElement("nav").append(createElement("a", { href: "#tokens" }, "Tokens"));
+}
 findElement("nav").after(createSearch("Search", "Search dams, links and sensors"));
 addEventListener("unauthorized", () => hasSession() && location.assign(`/sign-in${location.hash}`));
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

@@ -43,6 +43,10 @@ function createTiles({ cluster: { links, nodes }, alarms: { counts } }, damCount
   ];
 }
 
+export function listDams(cluster) {
+  return [...new Set(cluster.links.flatMap((link) => link.dams))].sort();
+}
+
 export function createFleetView() {
   const tiles = createElement("div.tiles");
   const cards = createElement("div.cards");
@@ -51,7 +55,7 @@ export function createFleetView() {
   return {
     elements: [createElement("h1", {}, "Fleet"), tiles, cards, alarmList.element, linkList.element],
     refresh(fleet) {
-      const dams = [...new Set(fleet.cluster.links.flatMap((link) => link.dams))].sort();
+      const dams = listDams(fleet.cluster);
       patchChildren(tiles, createTiles(fleet, dams.length));
       patchChildren(cards, dams.map((dam) => createDamCard(dam, fleet)));
       alarmList.showAlarms(fleet.alarms);

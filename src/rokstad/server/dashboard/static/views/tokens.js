@@ -1,0 +1,129 @@
+// The API tokens and their log, for administrators.
+
+import { formatUrl, getResource, postResource, requestRefresh, sendRequest } from "../api.js";
+import {
+  createField,
+  createSelectField,
+  createTextField,
+  openDialog,
+  openNotice,
+} from "../dialog.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createErrorMessage,
+  createHeading,
+  createPanel,
+} from "../dom.js";
+import { formatLabel } from "../format.js";
+import { createTable, createTimeColumn } from "../table.js";
+import {
+  convertFromLocal,
+  convertToSeconds,
+  convertToTimestamp,
+  formatTime,
+  getTimeZone,
+} from "../time.js";
+import { listDams } from "./fleet.js";
+
+const ROLES = ["viewer", "operator", "admin"].map((role) => [role, role]);
+
+function formatDams({ dams }) {
+  return dams?.join(", ") ?? "All dams";
+}
+
+function formatExpiry({ expires_at: expiryTime }) {
+  return expiryTime ? formatTime(expiryTime) : "Never";
+}
+
+async function openTokenForm(dams) {
+  const fields = [
+    createTextField("Name", "name", null, { required: true }),
+    createSelectField("Role", "role", ROLES),
+    createTextField(`Expires (${getTimeZone()})`, "expires_at", null, { type: "datetime-local" }),
+    createField(
+      "Dams (all if none is selected)",
+      createElement(
+        "select",
+        { name: "dams", multiple: true },
+        dams.map((dam) => new Option(dam, dam)),
+      ),
+    ),
+  ];
+  let token = {};
+  const isCreated = await openDialog("New token", fields, "Create", async (form) => {
+    const data = new FormData(form);
+    const expiry = data.get("expires_at");
+    token = await postResource("tokens", {
+      name: data.get("name"),
+      role: data.get("role"),
+      expires_at: expiry
+        ? convertToTimestamp(convertFromLocal(convertToSeconds(`${expiry}Z`)))
+        : null,
+      dams: data.has("dams") ? data.getAll("dams") : null,
+    });
+  });
+  if (!isCreated) return;
+  requestRefresh();
+  const secret = createTextField("Secret, shown only now", "secret", token.token, {
+    readOnly: true,
+  });
+  await openNotice(`Token ${token.name}`, secret);
+}
+
+function confirmRevocation({ name }) {
+  const text = createElement("p", {}, "Its streams and dashboard sessions end at once.");
+  return openDialog(`Revoke ${name}`, text, "Revoke", async () => {
+    await sendRequest("DELETE", formatUrl(`tokens/${encodeURIComponent(name)}`));
+    requestRefresh();
+  });
+}
+
+const TOKEN_COLUMNS = [
+  { title: "Name", key: (token) => token.name },
+  { title: "Role", key: (token) => token.role },
+  { title: "Dams", key: formatDams },
+  {
+    title: "Expires",
+    render: (token) => token.is_expired ? createBadge("Expired") : formatExpiry(token),
+  },
+  { title: "", render: (token) => createButton("Revoke", () => confirmRevocation(token)) },
+];
+
+const EVENT_COLUMNS = [
+  createTimeColumn("Time", (event) => event.time),
+  { title: "Event", key: (event) => formatLabel(event.type) },
+  { title: "Token", key: ({ token }) => `${token.name} (${token.role})` },
+  { title: "Dams", key: ({ token }) => formatDams(token) },
+  { title: "Expires", key: ({ token }) => formatExpiry(token) },
+  { title: "By", key: (event) => event.user },
+];
+
+export function createTokensView() {
+  const table = createTable("tokens", TOKEN_COLUMNS, (token) => token.name);
+  const log = createTable("log", EVENT_COLUMNS, (event) => event.index);
+  const warning = createErrorMessage();
+  let dams = [];
+
+  async function refresh({ cluster }) {
+    const [listing, { events }] = await Promise.all(
+      ["tokens", "tokens/events"].map((name) => getResource(name)),
+    );
+    dams = listDams(cluster);
+    button.disabled = false;
+    table.setRows(listing.tokens);
+    log.setRows(events.map((event, index) => ({ ...event, index })));
+    warning.textContent = listing.incomplete_revocations.map((each) =>
+      `The revocation of ${each.name} has not reached ${each.unconfirmed_nodes.join(", ")}.`
+    ).join(" ");
+  }
+
+  const button = createButton("New token", () => openTokenForm(dams), { disabled: true });
+  const heading = createHeading("Tokens", warning, button);
+  const panels = [
+    createPanel("Issued tokens", null, table.element),
+    createPanel("Log", null, log.element),
+  ];
+  return { elements: [heading, ...panels], refresh };
+}
