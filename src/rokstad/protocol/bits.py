@@ -51,11 +51,6 @@ class BitReader:
         self._value = int.from_bytes(data)
         self.remaining_bits = 8 * len(data)
 
-    @property
-    def is_padding(self) -> bool:
-        """Whether all remaining bits are zero."""
-        return self._value == 0
-
     def read_bits(self, bit_count: int) -> int:
         """Return the next `bit_count` bits."""
         if bit_count > self.remaining_bits:
