@@ -1,25 +1,34 @@
 """What a link's collector reports about itself. Times are Unix seconds of link time."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
 
 
 class SensorStatus(msgspec.Struct, frozen=True, gc=False):
-    """One sensor's state. A duplicate device has its key, but is not stored."""
+    """One sensor's state. A duplicate device has its key, but is not stored.
+
+    `loss` is the fraction of its recent slots that stayed empty, and `airtime_share` the fraction
+    of the link's airtime that is reserved for it. The averages are None until they are measured.
+    """
 
     mode: Literal["syndrome", "self_contained", "polled", "unknown"]
     rate_version: str | None
     newest_second: int | None
     has_duplicate_device: bool
+    loss: float | None = None
+    retries_per_block: float | None = None
+    airtime_share: float | None = None
 
 
 @dataclass(frozen=True)
 class RadioHealth:
     """A link's health. Rates and fractions are averages over about five minutes.
 
-    `counters` are totals since this collector started.
+    `counters` are totals since this collector started. `saving` is the fraction of the bits of
+    self-contained coding that side information saves, and `spare_sensors` the number of further
+    sensors like the present ones that the airtime would carry.
     """
 
     budget_used: float
@@ -30,6 +39,8 @@ class RadioHealth:
     catch_up_seconds: float | None
     is_overloaded: bool
     counters: dict[str, int]
+    saving: float | None = field(default=None, kw_only=True)
+    spare_sensors: int | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)
