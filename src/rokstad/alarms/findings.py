@@ -17,6 +17,7 @@ from rokstad.alarms.triggers import LinkTriggers
 _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
     "clock_disagreement": "critical",
     "duplicate_device": "critical",
+    "duplicate_gateway": "warning",
     "backlog_wait": "warning",
 }
 

@@ -25,6 +25,7 @@ Condition = Literal[
     "link_change",
     "clock_disagreement",
     "duplicate_device",
+    "duplicate_gateway",
     "backlog_wait",
     "invalid_value",
     "link_unavailable",

@@ -18,14 +18,17 @@ class GatewayHost:
         nodes: Sequence[str],
         rng: random.Random,
         *,
+        name: str = "gateway",
         reports_commits: bool = False,
     ) -> None:
         """Create a gateway for each link of `budgets`. `rng` must differ between process starts.
 
+        `name` identifies the process to operators.
         With `reports_commits`, owners report each commit at once instead of with the next tick,
         so that accelerated link time can wait for `Gateway.uncommitted_count` to reach zero.
         """
         self._nodes = list(nodes)
+        self._name = name
         self._clock = Clock()
         self._outbox = Outbox()
         self.malformed_frame_count = 0
@@ -39,6 +42,7 @@ class GatewayHost:
         self.gateways[link] = Gateway(
             link,
             self._budgets[link],
+            name=self._name,
             outbox=self._outbox,
             clock=self._clock,
             rng=self._rng,

@@ -29,12 +29,14 @@ class Gateway:
         link: str,
         budget: RadioBudget,
         *,
+        name: str,
         outbox: Outbox,
         clock: Clock,
         rng: random.Random,
         reports_commits: bool,
     ) -> None:
         self._link = link
+        self._name = name
         self._budget = budget
         self._outbox = outbox
         self._clock = clock
@@ -50,6 +52,7 @@ class Gateway:
         # The incarnations that have neither answered the ticks nor reported their epoch's end.
         self._silent_owners: set[int] = set()
         self._newest_second: int | None = None
+        self._packet_counts: deque[int] = deque(maxlen=messages.RECENT_TICKS)
         self._progress_time = clock.now
         self._resend_timer = RetryTimer(clock, 0.4, 1.6)
         self._query_timer = RetryTimer(clock, 0.25)
@@ -84,6 +87,7 @@ class Gateway:
         if self._newest_second is not None and second <= self._newest_second:
             raise ValueError(f"second must be greater than {self._newest_second}, got {second}")
         self._newest_second = second
+        self._packet_counts.append(len(arrivals))
         if not self._unanswered:
             self._record_progress()
         if self.uncommitted_count >= MAX_BUFFERED_TICKS:
@@ -181,5 +185,7 @@ class Gateway:
                 ticks,
                 is_current=ticks[-1].second == self._newest_second,
                 reports_commits=self._reports_commits,
+                gateway_name=self._name,
+                recent_packet_count=sum(self._packet_counts),
             )
             self._outbox.add_message(owner, self._link, batch)

@@ -32,7 +32,6 @@ _RATE_TABLE_TIMEOUT_SECONDS = 2.0
 _UNKNOWN_RATE_BYTES = 45
 # If a recovered quorum appears later, a new collector is cheaper than asking for more rates.
 _MAX_UNKNOWN_RATES = 20
-_SESSION_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -88,14 +87,14 @@ class CollectorDriver:
         publisher.set_second(self._collector.second)
 
     def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
-        if self.session is None:
-            self.session = GatewaySession(self._context, peer, batch)
-        if batch.session == self.session.session:
+        selected = self._context.gateways.select_session(batch, now=self._clock.now)
+        if self.session and self.session.session != selected:
+            # Another gateway may have another budget, and an earlier link time.
+            self.needs_new_epoch = True
+        elif batch.session == selected:
+            self.session = self.session or GatewaySession(self._context, peer, batch)
             self.session.receive_batch(peer, batch)
             self.process_ticks()
-        elif self._clock.now - self.session.contact_time >= _SESSION_TIMEOUT_SECONDS:
-            # A restarted gateway may have another budget, and an earlier link time.
-            self.needs_new_epoch = True
 
     def process_ticks(self) -> None:
         """Process the waiting ticks. Without a quorum they stay in the gateway's buffer."""

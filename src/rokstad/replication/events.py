@@ -1,13 +1,14 @@
 """What the data plane tells the rest of a node."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Literal
 
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, Record
+from rokstad.replication.gateway_selection import GatewaySelector
 
 if TYPE_CHECKING:
     from rokstad.collector.link import LinkCollector
@@ -31,6 +32,7 @@ class OwnedLink:
     collector: "LinkCollector | None" = None
     # The inventory with which the link is collected. A change of it begins a new epoch.
     sensors: Sequence[SensorInfo] = ()
+    gateways: GatewaySelector = field(default_factory=GatewaySelector)
 
 
 @dataclass(frozen=True, slots=True)

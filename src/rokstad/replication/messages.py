@@ -20,6 +20,8 @@ CHANNEL = "collection"
 MAX_REQUEST_RANGES = 4096
 # The number of ticks that a gateway sends ahead of the owner's answers.
 TICK_WINDOW = 16
+# The number of ticks over which a gateway counts the packets that it receives.
+RECENT_TICKS = 30
 
 _Second = Annotated[int, msgspec.Meta(ge=MIN_SECOND, le=MAX_SECOND)]
 
@@ -193,6 +195,7 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
 
     `previous_second` is that of the preceding tick, or None if these are the gateway's oldest
     unanswered ticks. `is_current` tells whether the last one is the gateway's newest.
+    `recent_packet_count` covers the gateway's newest `RECENT_TICKS` ticks, sent or not.
     """
 
     budget: RadioBudget
@@ -200,6 +203,8 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
     ticks: Annotated[list[Tick], msgspec.Meta(min_length=1, max_length=TICK_WINDOW)]
     is_current: bool
     reports_commits: bool
+    gateway_name: Annotated[str, msgspec.Meta(max_length=100)]
+    recent_packet_count: int
 
     def __post_init__(self) -> None:
         _GatewayRequest.__post_init__(self)

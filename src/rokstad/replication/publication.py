@@ -36,7 +36,7 @@ class Publisher:
         self._unpublished: dict[int, _UnpublishedWrite] = {}
         self._refresh_timer = RetryTimer(self._clock, 0.25)
         self.durable = LinkSummary()
-        self.owned = OwnedLink(context.link, epoch, LinkSummary())
+        self.owned = OwnedLink(context.link, epoch, LinkSummary(), gateways=context.gateways)
         self.is_started = False
         # Whether the local replica lacks durable blocks that only repair can supply.
         self.is_behind = False

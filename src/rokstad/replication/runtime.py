@@ -11,6 +11,7 @@ from rokstad.protocol.records import LinkSummary
 from rokstad.replication.disk import DiskQueue
 from rokstad.replication.events import Event
 from rokstad.replication.frames import Outbox
+from rokstad.replication.gateway_selection import GatewaySelector
 from rokstad.replication.messages import NodeMessage
 from rokstad.replication.timers import Clock
 from rokstad.storage.store import Store
@@ -51,6 +52,7 @@ class LinkContext:
     runtime: Runtime
     link: str
     replica_set: ReplicaSet
+    gateways: GatewaySelector = field(default_factory=GatewaySelector)
 
     def get_local_summary(self) -> LinkSummary:
         """Return a copy of the summary of what is synced on this node's disk."""

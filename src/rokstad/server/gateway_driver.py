@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import random
+import socket
 import time
 from collections.abc import Callable, Mapping
 
@@ -28,8 +30,13 @@ class GatewayDriver:
         *,
         reports_commits: bool = False,
     ) -> None:
+        name = f"{socket.gethostname():.64} (process {os.getpid()})"
         self.host = GatewayHost(
-            budgets, list(session.nodes), random.Random(), reports_commits=reports_commits
+            budgets,
+            list(session.nodes),
+            random.Random(),
+            name=name,
+            reports_commits=reports_commits,
         )
         # Set whenever a node replies.
         self.reply_event = asyncio.Event()

@@ -16,6 +16,7 @@ from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift.service import DriftService
 from rokstad.server.duplicate_devices import DuplicateDevices
+from rokstad.server.duplicate_gateways import find_duplicate_gateways
 from rokstad.server.health import HealthReporter
 from rokstad.server.installations import InstallationService
 from rokstad.server.key_service import KeyService
@@ -30,6 +31,7 @@ def create_monitoring(
     alarms = AlarmService(context, collection, delivery)
     alarms.add_condition_source("clock_disagreement", ClockVoter(context).get_findings)
     alarms.add_condition_source("duplicate_device", DuplicateDevices(context).get_findings)
+    alarms.add_condition_source("duplicate_gateway", find_duplicate_gateways)
     mqtt = MqttService(context, collection, delivery)
     drift = DriftService(context, collection, delivery, alarms)
     keys = KeyService(context)

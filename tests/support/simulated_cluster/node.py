@@ -154,7 +154,7 @@ class SimulatedNode(Process):
         return status.state if status else None
 
     def receive_frame(self, sender: str, frame: bytes) -> None:
-        if sender == GATEWAY_NAME:
+        if sender.startswith(GATEWAY_NAME):
             self.plane.receive_gateway_frame(sender, frame)
         else:
             self.plane.receive_node_frame(sender, frame)
