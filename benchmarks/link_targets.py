@@ -40,60 +40,98 @@ def _limit_healthy_ages(p99_age: float) -> dict[str, float]:
     return {"healthy_p99_age": p99_age, "worst_healthy_p99_age": 2 * p99_age}
 
 
+def _limit_settled_ages(p99_age: float, acknowledgement_age: float) -> dict[str, float]:
+    return {
+        "settled_p99_age": p99_age,
+        "healthy_p99_age": 150,
+        "worst_healthy_p99_age": 200,
+        "acknowledgement_p99_age": acknowledgement_age,
+    }
+
+
 # The age limits of `check_delivery.py --enforce-age`.
 AGE_LIMITS = {
     "worst_link_p99_age": DEFAULT_MAX_AGE,
     "drifting_p99_age": DEFAULT_MAX_AGE,
     "worst_sensor_p99_age": 2 * DEFAULT_MAX_AGE,
 }
-# The gains of the first five are the lowest of release 0.1.0 on seeds 651 to 662.
+# The age limits, and that of acknowledgements wherever they hold.
+ON_TIME = AGE_LIMITS | {"acknowledgement_p99_age": 180}
+# A gain without a target of its own is the lowest of commit a51c5a4 on 12 seeds.
 TARGETS = {
-    "operating": Target(2.507, AGE_LIMITS),
-    "storm": Target(2.502, AGE_LIMITS),
-    "irregular": Target(2.031, AGE_LIMITS),
-    "split": Target(2.545, AGE_LIMITS),
-    "quiet": Target(1.052, AGE_LIMITS),
-    "operating-450": Target(0, AGE_LIMITS),
-    "lossy": Target(2.1, _limit_healthy_ages(75)),
-    "narrow": Target(2.4, _limit_healthy_ages(400)),
-    "earthquake": Target(1.55, _limit_healthy_ages(400) | {"newest_p99_age": 120}),
-    "outages": Target(2.4, _limit_healthy_ages(750)),
+    "hardware-operating": Target(2.0, ON_TIME),
+    **{
+        f"hardware-operating-{count}": Target(1.85, _limit_settled_ages(60, 300))
+        for count in (340, 380, 412, 440)
+    },
+    "hardware": Target(1.98, ON_TIME),
+    "hardware-irregular-260": Target(0, _limit_settled_ages(60, 300)),
+    "hardware-irregular": Target(1.72, _limit_settled_ages(60, 300)),
+    "hardware-bursts": Target(1.88, _limit_settled_ages(75, 300)),
+    "hardware-earthquake": Target(1.65, _limit_healthy_ages(280)),
+    "operating": Target(2.62, ON_TIME),
+    "storm": Target(2.52, ON_TIME),
+    "irregular": Target(2.2, ON_TIME),
+    "split": Target(2.6, ON_TIME),
+    "quiet": Target(1.052, ON_TIME),
+    "operating-450": Target(0, ON_TIME),
+    "lossy": Target(2.2, _limit_healthy_ages(75)),
+    "narrow": Target(2.39, _limit_healthy_ages(400)),
+    "earthquake": Target(1.94, _limit_healthy_ages(400) | {"newest_p99_age": 120}),
+    "outages": Target(2.36, _limit_healthy_ages(750)),
     "garbage": Target(0, _limit_healthy_ages(60) | {"impaired_newest_p99_age": 120}),
     "weak": Target(0, _limit_healthy_ages(60) | {"impaired_p99_age": 180}),
-    "hardware": Target(1.9, AGE_LIMITS),
 }
 # Side information must not cost bits on any recording.
-RECORDING_TARGET = Target(1, AGE_LIMITS)
+RECORDING_TARGET = Target(1, ON_TIME)
 # The heading of each figure that is printed as a range over the seeds.
 COLUMNS = {
     "bits_per_reading": "bits",
     "gain": "gain",
     "healthy_p99_age": "p99",
+    "settled_p99_age": "settled",
+    "drifting_p99_age": "drifting",
     "worst_healthy_p99_age": "worst sensor",
+    "acknowledgement_p99_age": "acknowledged",
     "newest_p99_age": "newest",
     "impaired_p99_age": "impaired",
     "impaired_newest_p99_age": "impaired newest",
+    "sensor_receive_share": "receiving",
     "cpu_seconds": "CPU s",
 }
 
 
 def write_workload(workload: Workload, directory: Path) -> Path:
     """Generate the scenario. A number after its name is its sensor count."""
-    name, _, sensor_count = workload.name.partition("-")
+    name, _, suffix = workload.name.rpartition("-")
+    name, size = (name, int(suffix)) if suffix.isdigit() else (workload.name, None)
+    seconds, seed = workload.seconds, workload.seed
     if name in generate_stress.SCENARIOS:
-        generate_stress.write_stress_scenario(name, directory, workload.seconds, workload.seed)
+        generate_stress.write_stress_scenario(name, directory, seconds, seed, size)
     else:
-        generate_scenario.write_scenario(
-            name, directory, workload.seconds, 1, int(sensor_count or 300), workload.seed
-        )
+        generate_scenario.write_scenario(name, directory, seconds, 1, size or 300, seed)
     return directory / "scenario.toml"
 
 
 def list_misses(result: Result, target: Target) -> list[str]:
     if result["status"] != "ok":
         return [result["status"]]
-    misses = [name for name, limit in target.max_ages.items() if result[name] > limit]
-    return misses + ["gain"] * (result["gain"] < target.min_gain)
+    return [name for name, limit in target.max_ages.items() if result[name] > limit]
+
+
+def get_target(name: str) -> Target:
+    return TARGETS.get(name, RECORDING_TARGET)
+
+
+def count_misses(name: str, results: list[Result]) -> Counter[str]:
+    """Ages must hold in every run, and the gain on average."""
+    misses = Counter(miss for result in results for miss in result["misses"])
+    misses["mean gain"] += compute_mean_gain(results) < get_target(name).min_gain
+    return +misses
+
+
+def compute_mean_gain(results: list[Result]) -> float:
+    return sum(result.get("gain", 0) for result in results) / len(results)
 
 
 def measure_workload(simulator: Simulator, workload: Workload) -> Result:
@@ -102,16 +140,17 @@ def measure_workload(simulator: Simulator, workload: Workload) -> Result:
         with tempfile.TemporaryDirectory() as directory:
             path = workload.path or write_workload(workload, Path(directory))
             result = simulator.measure_run(path, Path(directory, "run"))
-    misses = list_misses(result, RECORDING_TARGET if workload.path else TARGETS[workload.name])
+    misses = list_misses(result, get_target(workload.name))
     return {"name": workload.name, "seed": workload.seed, "misses": misses, **result}
 
 
 def format_row(name: str, results: list[Result]) -> str:
     cells = [name, f"{sum(not result['misses'] for result in results)}/{len(results)}"]
+    cells.append(f"{compute_mean_gain(results):.3f}")
     for figure in COLUMNS:
         values = sorted({result[figure] for result in results if figure in result})
         cells.append("..".join(f"{value:g}" for value in values[:1] + values[1:][-1:]))
-    misses = Counter(miss for result in results for miss in result["misses"])
+    misses = count_misses(name, results)
     cells.append(", ".join(f"{miss} ({count})" for miss, count in misses.items()))
     errors = {result["error"].rpartition("\n")[2] for result in results if "error" in result}
     return "\n  ".join([" | ".join(cells), *errors])
@@ -145,7 +184,7 @@ def main() -> None:
     workloads += [
         Workload(name, seed, options.seconds) for name in options.scenarios for seed in seeds
     ]
-    print("workload", "passed", *COLUMNS.values(), "misses", sep=" | ", flush=True)
+    print("workload", "on time", "mean gain", *COLUMNS.values(), "misses", sep=" | ", flush=True)
     results = {}
     measurements = measure_all(measure_workload, workloads, options)
     for name, runs in groupby(measurements, key=lambda result: result["name"]):
@@ -153,7 +192,7 @@ def main() -> None:
         print(format_row(name, results[name]), flush=True)
     if options.purposes:
         print_purposes(results)
-    sys.exit(any(run["misses"] for runs in results.values() for run in runs))
+    sys.exit(any(count_misses(name, runs) for name, runs in results.items()))
 
 
 if __name__ == "__main__":

@@ -71,6 +71,7 @@ class Simulator:
                 return result | {"status": "violation", "error": str(error)}
             result["summary"] = json.loads((output_directory / "summary.json").read_text())
             del result["summary"]["links"]
+            result["sensor_receive_share"] = result["summary"].get("sensor_receive_share", 1)
         return result
 
     def _run_process(self, scenario_path: Path, output_directory: Path, max_age: int) -> Result:
