@@ -51,3 +51,13 @@ def test_changed_limits_reach_every_sensor():
     run.collector.set_limits([(None, 9000 + address) for address in range(100)])
     limits = [device.sensor.settings.limits for device in run.run_until(350).field.devices]
     assert limits == [(None, 9000 + address) for address in range(100)]
+
+
+def test_backlog_stores_only_the_newest_reading_that_crossed_a_limit_as_a_block():
+    values = create_values(20, 1800)
+    values[800:, 7] += 900
+    run = start_run(values, radio=RadioSettings(64), events=[RadioOutage(LINK, 300, 1000)])
+    summary = run.run_until(1450).summary
+    assert min(each.second for each in summary.newest.values()) >= run.start + 1330
+    ahead = [each for each in run.blocks if each.start >= run.start + 1290]
+    assert [(each.address, each.end - each.start) for each in ahead] == [(7, 1)]

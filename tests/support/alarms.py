@@ -13,7 +13,7 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import add_range
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import Block, NewestReading
 
 NOW = 1_800_000_000.0
 
@@ -65,6 +65,10 @@ class MonitorHarness:
     def add_values(self, start: int, values: Sequence[float], address: int = 0) -> None:
         symbols = quantize_values(np.array(values, float), self.sensors[address].error_bound)
         self.add_blocks([Block(address, start, start + len(values), pack_symbols(symbols))])
+
+    def add_newest_reading(self, second: int, value: float, address: int = 0) -> None:
+        symbols = quantize_values(np.array([value], float), self.sensors[address].error_bound)
+        self._evaluate_blocks([NewestReading(address, second, symbols.item())])
 
     def add_blocks(self, blocks: list[Block], *, has_history: bool = True) -> None:
         self.blocks += blocks

@@ -52,6 +52,17 @@ class RangeBoundaries(msgspec.Struct, array_like=True):
         after = tail or self._find_boundary(ranges[index + 1 :])
         return bool(before and before.is_raised_at_end), after.first if after else None
 
+    def is_redundant(self, ranges: Sequence[Range], index: int) -> bool:
+        """Return whether the single reading `ranges[index]` only repeats the state before it."""
+        if (boundary := self._find_boundary([ranges[index]])) is None:
+            return True
+        before = self._find_boundary(reversed(ranges[:index]))
+        was_raised = bool(before and before.is_raised_at_end)
+        if not boundary.is_raised_at_end:
+            return not was_raised
+        # The last decisive reading keeps backfill from clearing an active alarm.
+        return was_raised and self._find_boundary(ranges[index + 1 :]) is not None
+
     def _pop_boundary(self, start: int) -> Boundary | None:
         return self.by_start.pop(start, create_clear_boundary(start))
 

@@ -10,16 +10,16 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import SymbolRecord
 from rokstad.protocol.validity import get_validity
 
 
 class BlockHistory:
     """Blocks of one link, whose `sensors` are indexed by address, as `ranges` is keyed."""
 
-    def __init__(self, blocks: Iterable[Block], sensors: Sequence[SensorInfo]) -> None:
+    def __init__(self, blocks: Iterable[SymbolRecord], sensors: Sequence[SensorInfo]) -> None:
         self._sensors = sensors
-        self._blocks: dict[int, list[Block]] = defaultdict(list)
+        self._blocks: dict[int, list[SymbolRecord]] = defaultdict(list)
         self.ranges: dict[int, list[Range]] = defaultdict(list)
         for block in blocks:
             self._blocks[block.address].append(block)

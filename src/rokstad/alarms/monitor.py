@@ -15,7 +15,7 @@ from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_runs
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import NewestReading, SymbolRecord
 from rokstad.storage.coverage import SensorRange
 
 
@@ -58,7 +58,7 @@ class LinkMonitor:
             for start, end in pending:
                 yield address, start, end
 
-    def find_history_ranges(self, blocks: Iterable[Block]) -> Iterator[SensorRange]:
+    def find_history_ranges(self, blocks: Iterable[SymbolRecord]) -> Iterator[SensorRange]:
         """Yield the stored ranges with which rate-of-change rules compare `blocks`."""
         for block in blocks if self._values.rate_triggers else ():
             trigger = self._values.rate_triggers.get(block.address)
@@ -71,7 +71,11 @@ class LinkMonitor:
                         yield block.address, start, end
 
     def evaluate_blocks(
-        self, blocks: Sequence[Block], history_blocks: Sequence[Block] = (), *, now: float
+        self,
+        blocks: Sequence[SymbolRecord],
+        history_blocks: Sequence[SymbolRecord] = (),
+        *,
+        now: float,
     ) -> None:
         """Evaluate the new seconds of `blocks`, which may overlap and come in any order.
 
@@ -110,6 +114,9 @@ class LinkMonitor:
             history = BlockHistory([*history_blocks, *blocks], self._sensors)
             for address in sorted(rate_triggers.keys() & history.ranges.keys()):
                 self._values.evaluate_changes(address, history, now=now)
+        for block in blocks:
+            if type(block) is NewestReading:
+                progress.replace_newest_reading(block.address, block.second)
 
     def apply_findings(
         self, condition: Condition, findings: Iterable[Finding], *, now: float

@@ -11,7 +11,7 @@ from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import ComparedRanges, LinkAlarmState
 from rokstad.alarms.triggers import list_value_triggers, resolve_link_triggers, select_triggers
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import SensorRange
 
 # (address, condition)
@@ -59,8 +59,8 @@ class RuleUpdate:
                 yield address, earlier - tolerance, earlier + tolerance + 1
             yield address, second, second + 1
 
-    def set_newest_blocks(self, blocks: Iterable[Block]) -> None:
-        """Supply the stored part of `find_newest_ranges`."""
+    def set_newest_blocks(self, blocks: Iterable[SymbolRecord]) -> None:
+        """Supply the stored part of `find_newest_ranges`, and the newest readings."""
         self._history = BlockHistory(blocks, self.sensors)
 
     def find_ending_alarms(self, alarms: Iterable[Alarm]) -> list[Alarm]:

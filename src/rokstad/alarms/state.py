@@ -4,6 +4,7 @@ The alarms, the evaluated ranges and the notification cursors are in one record,
 always loads a consistent checkpoint: it evaluates exactly the readings that the alarms lack.
 """
 
+from bisect import bisect_left
 from collections.abc import Mapping
 from typing import Literal
 
@@ -51,6 +52,8 @@ class Progress(msgspec.Struct, array_like=True):
     runs: dict[int, dict[Condition, list[Run]]] = {}
     # The first known value after the silence of a no-data alarm, until none can precede it.
     return_seconds: dict[int, int] = {}
+    # The second of the last `NewestReading` that was evaluated.
+    newest_seconds: dict[int, int] = {}
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""
@@ -62,6 +65,35 @@ class Progress(msgspec.Struct, array_like=True):
         if condition == "rate_of_change":
             return self.compared[address].ranges
         return self.evaluated.get(address, [])
+
+    def replace_newest_reading(self, address: int, second: int) -> None:
+        """Note that the newest reading of `second` is evaluated, and forget the previous one.
+
+        That one stays only if it raised or cleared a condition, so a backlog adds no other ranges.
+        """
+        previous = self.newest_seconds.get(address, second)
+        self.newest_seconds[address] = max(previous, second)
+        self._forget_second(address, previous, self.evaluated[address])
+        if compared := self.compared.get(address):
+            self._forget_second(address, previous, compared.ranges)
+
+    def _forget_second(self, address: int, second: int, ranges: list[Range]) -> None:
+        index = bisect_left(ranges, (second, second + 1))
+        if index + 1 >= len(ranges) or ranges[index] != (second, second + 1):
+            return
+        boundaries = [
+            each
+            for condition, each in self.boundaries.get(address, {}).items()
+            if self.get_ranges(address, condition) is ranges
+        ]
+        if not all(each.is_redundant(ranges, index) for each in boundaries):
+            return
+        del ranges[index]
+        for each in boundaries:
+            each.by_start.pop(second, None)
+        for condition, runs in self.runs.get(address, {}).items():
+            if self.get_ranges(address, condition) is ranges:
+                runs[:] = [run for run in runs if run.start != second]
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):

@@ -20,7 +20,7 @@ from rokstad.alarms.triggers import LinkTriggers, list_value_triggers, select_tr
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import SymbolRecord
 from rokstad.protocol.validity import get_validity
 
 
@@ -49,7 +49,7 @@ class ValueEvaluator:
         ]
 
     def find_abnormal_addresses(
-        self, blocks: Sequence[Block], values: FloatArray, offsets: list[int]
+        self, blocks: Sequence[SymbolRecord], values: FloatArray, offsets: list[int]
     ) -> set[int]:
         """Return the addresses for which `blocks`, at `offsets` in `values`, can matter."""
         starts = np.array(offsets)

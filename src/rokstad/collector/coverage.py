@@ -9,10 +9,18 @@ import numpy as np
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
-from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
+from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
+from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
-from rokstad.protocol.records import Block, LinkSummary, LostRange, Record, SeriesStart
+from rokstad.protocol.records import (
+    Block,
+    LinkSummary,
+    LostRange,
+    NewestReading,
+    Record,
+    SeriesStart,
+)
 
 # Stands for the missing end of an installation.
 UNBOUNDED = 1 << 62
@@ -21,6 +29,12 @@ UNBOUNDED = 1 << 62
 def has_markers(symbols: IntArray) -> bool:
     """Return whether a block has an ABSENT or OVERWRITTEN symbol."""
     return not {ABSENT, OVERWRITTEN}.isdisjoint(symbols.tolist())
+
+
+def _is_critical(symbol: int, limits: Limits) -> bool:
+    low, high = limits
+    is_beyond = (low is not None and symbol <= low) or (high is not None and symbol >= high)
+    return is_beyond and symbol != MISSING
 
 
 def _count_seconds(ranges: Sequence[Range]) -> int:
@@ -34,7 +48,7 @@ class Series:
     """
 
     __slots__ = (
-        "_known_count", "durable", "is_start_durable", "known", "start",
+        "_known_count", "durable", "is_start_durable", "known", "newest", "start",
         "valid_from", "valid_until",
     )  # fmt: skip
 
@@ -47,6 +61,7 @@ class Series:
             self.valid_until = -UNBOUNDED
         self.start = summary.series_starts.get(sensor.address)
         self.is_start_durable = self.start is not None
+        self.newest = summary.newest.get(sensor.address)
         self.durable: list[Range] = list(summary.covered.get(sensor.address, ()))
         for lost_range in summary.lost.get(sensor.address, ()):
             add_range(self.durable, *lost_range)
@@ -57,8 +72,9 @@ class Series:
 
     @property
     def known_end(self) -> int:
-        """The second after the newest known one."""
-        return self.known[-1][1] if self.known else -UNBOUNDED
+        """The second after the newest known one, or after the newest reading."""
+        end = self.known[-1][1] if self.known else -UNBOUNDED
+        return max(end, self.newest.end) if self.newest else end
 
     def find_unknown(self, start: int, end: int) -> list[Range]:
         """Return the parts of `[start, end)` that are in the installation and not yet known."""
@@ -110,6 +126,19 @@ class Series:
             elif high < start + len(symbols):
                 records += self.record_bounds(address, high, high)
         return records
+
+    def record_newest(self, reading: NewestReading, limits: Limits) -> list[Record]:
+        """Return the records for `reading`. One that crosses `limits` is also a block."""
+        end, previous = self.known_end, self.newest
+        is_new = max(end, self.valid_from) <= reading.second < self.valid_until
+        if not is_new or reading.symbol in (ABSENT, OVERWRITTEN):
+            return []
+        self.newest = reading
+        was_critical = previous and previous.end == end and _is_critical(previous.symbol, limits)
+        if was_critical or not _is_critical(reading.symbol, limits):
+            return [reading]
+        symbols = np.array([reading.symbol], np.int64)
+        return [reading, *self.record_symbols(reading.address, reading.second, symbols)]
 
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""

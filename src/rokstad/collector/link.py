@@ -29,7 +29,7 @@ from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import Beacon, encode_beacon
-from rokstad.protocol.grants import GrantKind, Limits
+from rokstad.protocol.grants import NO_LIMITS, GrantKind, Limits
 from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import Epoch, Mode, Session
@@ -37,6 +37,7 @@ from rokstad.protocol.records import (
     Block,
     LinkSummary,
     LostRange,
+    NewestReading,
     RateRecord,
     Record,
     Revision,
@@ -87,6 +88,7 @@ class LinkCollector:
         self.second, self._config, self._epoch = second, config, epoch
         sensor_count, length = len(config.sensors), get_block_length(config.max_age)
         self._records: list[Record] = []
+        self._limits: Sequence[Limits] = [NO_LIMITS] * sensor_count
         self._sequence = itertools.count()
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
@@ -145,6 +147,7 @@ class LinkCollector:
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Make each sensor report at once a symbol at or beyond its (low, high), by address."""
+        self._limits = limits
         self.scheduler.set_limits(limits)
 
     def confirm_records(self, records: Sequence[Record]) -> None:
@@ -191,7 +194,7 @@ class LinkCollector:
         return list(filter(self._unbound.has_duplicate, range(len(self._series))))
 
     def _get_sensor_status(self, address: int) -> SensorStatus:
-        entry, known = self.rate_controller.table.entries[address], self._series[address].known
+        entry, end = self.rate_controller.table.entries[address], self._series[address].known_end
         mode: Literal["syndrome", "self_contained", "polled", "unknown"] = "polled"
         version_text = None
         if version := entry.durable_version:
@@ -203,7 +206,7 @@ class LinkCollector:
         return SensorStatus(
             mode=mode,
             rate_version=version_text,
-            newest_second=known[-1][1] - 1 if known else None,
+            newest_second=end - 1 if end > -UNBOUNDED else None,
             has_duplicate_device=self._unbound.has_duplicate(address),
         )
 
@@ -227,6 +230,7 @@ class LinkCollector:
             statistics.record_arrival(self.second)
         for payload in () if alert_start is None else matched.get(alert_start, ()):
             if alert := self.receiver.receive_alert(second, payload):
+                self._record_alert(alert)
                 self._dispatch_events([alert])
             else:
                 statistics.record_packet("malformed", payload)
@@ -270,14 +274,21 @@ class LinkCollector:
         if event.symbols.item(-1) == OVERWRITTEN:
             self.scheduler.handle_event(events.ReportNeeded(address, GrantKind.SERIES_REPORT))
 
+    def _record_alert(self, alert: events.ReportVerified) -> None:
+        """A critical sample is a block, so that it outlasts newer readings and its sensor."""
+        address, reading = alert.address, alert.report
+        assert isinstance(reading, reports.Reading)
+        symbols = np.array([reading.symbol], np.int64)
+        self._add_records(self._series[address].record_symbols(address, reading.second, symbols))
+
     def _record_report(self, address: int, report: reports.Report) -> None:
         if isinstance(report, reports.SeriesReport):
             self._record_series(address, report)
             return
         self._unbound.record_bound_device(address, self.second)
         if isinstance(report, reports.Reading):
-            symbols = np.array([report.symbol], np.int64)
-            self._add_records(self._series[address].record_symbols(address, report.second, symbols))
+            reading = NewestReading(address, report.second, report.symbol)
+            self._add_records(self._series[address].record_newest(reading, self._limits[address]))
         else:
             self._dispatch_events(self.receiver.release_packets(address))
 

@@ -17,7 +17,7 @@ from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
 
 # A slow sensor's sample is reported until it is overdue by this long.
@@ -51,7 +51,9 @@ class LatestSamples:
         """
         found, plans, second_count = [], [], 0
         for series in map(self._source.get_series, addresses):
-            if not series.covered:
+            if series.newest:
+                self.examine_block(series.newest, ())
+            elif not series.covered:
                 continue
             for block in reversed(self._source.get_recent_blocks(series.sensor.address)):
                 if block.end > self._searches[block.address].second + 1:
@@ -63,7 +65,7 @@ class LatestSamples:
                 second_count += plan.end - plan.start
         return self._build_reports(found, now), plans
 
-    def examine_block(self, block: Block, covered: Iterable[Range]) -> None:
+    def examine_block(self, block: SymbolRecord, covered: Iterable[Range]) -> None:
         """Take the symbols of a span, of which `covered` are verified."""
         search, symbols = self._searches[block.address], unpack_symbols([block.payload])
         indices = np.flatnonzero((symbols < MISSING) | (symbols > LOST))
@@ -101,6 +103,7 @@ class LatestSamples:
 
 def _get_search_range(series: StoredSeries) -> Range:
     """A sensor that samples every second reports its newest second, even if that has no sample."""
-    interval, end = series.sensor.interval_seconds, series.covered[-1][1]
+    interval = series.sensor.interval_seconds
+    end = series.newest.end if series.newest else series.covered[-1][1]
     length = 1 if interval == 1 else interval + _MAX_OVERDUE_SECONDS
-    return max(end - length, series.covered[0][0]), end
+    return max(end - length, series.covered[0][0] if series.covered else end - 1), end

@@ -53,6 +53,13 @@ class StoredSeries:
             later = [(get_installed_range(sensor)[1], MAX_SECOND)]
             self.covered = subtract_ranges(self.covered, later)
             self._lost = subtract_ranges(self._lost, later)
+        # The newest reading of the installation, if it is ahead of the blocks.
+        self.newest = summary.newest.get(sensor.address)
+        if self.newest and (
+            self.newest.second >= get_installed_range(sensor)[1]
+            or (self.covered and self.newest.second < self.covered[-1][1])
+        ):
+            self.newest = None
         self.first_sample = summary.series_starts.get(sensor.address)
         self._horizon = max(MIN_SECOND, get_horizon(summary))
 
@@ -65,9 +72,9 @@ class StoredSeries:
         return self.first_sample
 
     def get_stored_end(self) -> int:
-        """Return the end of the last covered or lost range, or MIN_SECOND."""
-        ends = (ranges[-1][1] for ranges in (self.covered, self._lost) if ranges)
-        return max(ends, default=MIN_SECOND)
+        """Return the end of the last block, lost range or newest reading, or MIN_SECOND."""
+        ends = [ranges[-1][1] for ranges in (self.covered, self._lost) if ranges]
+        return max([*ends, self.newest.end if self.newest else MIN_SECOND])
 
     def plan_span(self, start: int, end: int) -> SpanPlan:
         """Return the state of the seconds `[start, end)`, which are within the series."""

@@ -12,7 +12,7 @@ from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
-from rokstad.protocol.records import Block, LinkSummary, LostRange, Record
+from rokstad.protocol.records import Block, LinkSummary, LostRange, NewestReading, Record
 from rokstad.storage.summary import get_horizon
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.
@@ -51,12 +51,14 @@ class LinkSource:
         for address, ranges in (*self._summary.covered.items(), *self._summary.lost.items()):
             if ranges:
                 self._series_ends[address] = max(self._series_ends[address], ranges[-1][1])
+        for address, newest in self._summary.newest.items():
+            self._series_ends[address] = max(self._series_ends[address], newest.end)
 
     def note_records(self, records: Iterable[Record]) -> None:
         """Take records that became durable on a majority."""
         series_ends = self._series_ends.data  # Faster than NumPy for single elements.
         for record in records:
-            if not isinstance(record, (Block, LostRange)):
+            if not isinstance(record, (Block, LostRange, NewestReading)):
                 self._undecoded_seconds.clear()
                 continue
             self._undecoded_seconds.pop(record.address, None)
@@ -64,8 +66,6 @@ class LinkSource:
                 series_ends[record.address] = record.end
             if isinstance(record, Block) and record.end - record.start <= _MAX_CACHED_SECONDS:
                 blocks = self._recent_blocks[record.address]
-                if blocks and blocks[-1].end - blocks[-1].start == 1:
-                    blocks.pop()  # Single readings must not evict the blocks that streams need.
                 blocks.append(record)
                 del blocks[:-_CACHED_BLOCK_COUNT]
 
@@ -105,6 +105,8 @@ class LinkSource:
         for address, end in self._installation_ends.items():
             if address >= positions.size or positions[address] == LATEST:
                 continue
+            # Unlike a block, a newest reading after the end does not extend the series.
+            ends[address] = min(ends[address], max(end, self.get_series(address).get_stored_end()))
             if self.sensors[address].is_end_redated:
                 ends[address] = end
             elif address in poll.superseded or self.sensors[address].is_abandoned:
@@ -135,6 +137,8 @@ class LinkSource:
                 plans.append(plan)
                 start, stop = plan.start, plan.end
             else:
+                if position == LATEST and address in delta.waiting:
+                    delta.blocks.append(Block(address, start, start, b""))  # Sets the position.
                 continue
             row_count += stop - start
             delta.has_more |= stop < end or address in poll.superseded

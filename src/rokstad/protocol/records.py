@@ -4,7 +4,9 @@ Records merge in any order with the same result, so replicas need no agreed log.
 """
 
 import msgspec
+import numpy as np
 
+from rokstad.codec.packing import pack_symbols
 from rokstad.protocol.rates import Rate
 
 # (epoch number, sequence number within the epoch)
@@ -58,7 +60,35 @@ class StateRecord(_Record, frozen=True, tag=4):
     value: bytes
 
 
-Record = Block | SeriesStart | LostRange | RateRecord | StateRecord
+class NewestReading(_Record, frozen=True, tag=6):
+    """A verified reading ahead of its sensor's blocks. The greatest second of a sensor wins.
+
+    It covers nothing: its second is requested, acknowledged and streamed as part of a block.
+    """
+
+    address: int
+    second: int
+    symbol: int
+
+    @property
+    def start(self) -> int:
+        """See `Block`."""
+        return self.second
+
+    @property
+    def end(self) -> int:
+        """See `Block`."""
+        return self.second + 1
+
+    @property
+    def payload(self) -> bytes:
+        """See `Block`."""
+        return pack_symbols(np.array([self.symbol], np.int64))
+
+
+# The records that hold symbols.
+SymbolRecord = Block | NewestReading
+Record = Block | SeriesStart | LostRange | RateRecord | StateRecord | NewestReading
 
 
 class LinkSummary(msgspec.Struct):
@@ -72,3 +102,4 @@ class LinkSummary(msgspec.Struct):
     series_starts: dict[int, int] = {}
     rates: dict[int, RateRecord] = {}
     states: dict[str, StateRecord] = {}
+    newest: dict[int, NewestReading] = {}

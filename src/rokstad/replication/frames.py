@@ -11,8 +11,8 @@ import msgspec
 from rokstad.errors import DECODE_ERRORS
 from rokstad.replication.messages import GatewayReply, GatewayRequest, Message, NodeMessage
 
-# Version 2 has several beacons in a tick reply, and the series id in a rate record.
-FORMAT_VERSION = 2
+# Version 3 has records of newest readings.
+FORMAT_VERSION = 3
 # The first byte of every frame.
 _HEADER = bytes([FORMAT_VERSION])
 # A larger frame is split, unless it has only one message.

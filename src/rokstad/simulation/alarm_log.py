@@ -15,7 +15,7 @@ from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.views import create_event_view
 from rokstad.delivery.schemas import TIMESTAMP_TYPE
 from rokstad.protocol.link import LinkConfig
-from rokstad.protocol.records import Block, Record
+from rokstad.protocol.records import Record, SymbolRecord
 from rokstad.simulation.runner import LocalLink
 
 _SCHEMA = pa.schema(
@@ -45,7 +45,8 @@ class LocalAlarms:
         findings: Mapping[Condition, Iterable[Finding]],
     ) -> None:
         """Evaluate the `records` that became durable at link time `second`."""
-        monitor, blocks = self._monitor, [each for each in records if isinstance(each, Block)]
+        monitor = self._monitor
+        blocks = [each for each in records if isinstance(each, SymbolRecord)]
         history = self._local.read_blocks(list(monitor.find_history_ranges(blocks)))
         monitor.evaluate_blocks(blocks, history, now=second)
         monitor.check_timeouts(second, now=second)

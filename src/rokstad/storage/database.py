@@ -24,7 +24,8 @@ from rokstad.storage.errors import (
 from rokstad.storage.files import evict_cached_pages, sync_path
 
 DATABASE_NAME = "log.sqlite"
-DATABASE_VERSION = 1
+# Version 2 only adds record types, which a reader of version 1 would delete as damage.
+DATABASE_VERSION = 2
 
 # The offset of the write version in SQLite's file header.
 _WRITE_VERSION_OFFSET = 18
@@ -163,9 +164,9 @@ class Database:
             self._writer.execute("PRAGMA auto_vacuum = FULL")
         for pragma in _WRITER_PRAGMAS:
             self._writer.execute(f"PRAGMA {pragma}").fetchall()
-        if is_new:
+        if version != DATABASE_VERSION:
             self._writer.executescript(
-                f"BEGIN; {_SCHEMA};"
+                f"BEGIN; {_SCHEMA if is_new else ''};"
                 f"PRAGMA user_version = {DATABASE_VERSION};"
                 f"PRAGMA application_id = {compute_application_id(DATABASE_VERSION)}; COMMIT"
             )
@@ -173,7 +174,7 @@ class Database:
     def _validate_file(self, version: int, application_id: int) -> None:
         if application_id != compute_application_id(version):
             raise CorruptDatabaseError(f"{self._name}: invalid {application_id=} for {version=}")
-        if version != DATABASE_VERSION:
+        if not 1 <= version <= DATABASE_VERSION:
             raise UnsupportedFormatError(self._name, version, DATABASE_VERSION)
         # A flipped bit can leave a valid schema in which `id` is no longer the primary key.
         schema = self._writer.execute("SELECT CAST(sql AS BLOB) FROM sqlite_master").fetchall()

@@ -11,6 +11,7 @@ from rokstad.protocol.records import (
     Block,
     LinkSummary,
     LostRange,
+    NewestReading,
     RateRecord,
     Record,
     SeriesStart,
@@ -65,6 +66,10 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
             rate = summary.rates.get(record.address)
             if rate is None or record.revision > rate.revision:
                 summary.rates[record.address] = record
+        elif isinstance(record, NewestReading):
+            newest = summary.newest.get(record.address)
+            if record.second >= (newest.end if newest else horizon):
+                summary.newest[record.address] = record
         else:
             _merge_state(summary, record)
             horizon = get_horizon(summary)
@@ -99,6 +104,7 @@ def copy_summary(summary: LinkSummary) -> LinkSummary:
         series_starts=summary.series_starts.copy(),
         rates=summary.rates.copy(),
         states=summary.states.copy(),
+        newest=summary.newest.copy(),
     )
 
 
@@ -107,6 +113,7 @@ def list_metadata_records(summary: LinkSummary) -> list[Record]:
     return [
         *summary.states.values(),
         *summary.rates.values(),
+        *summary.newest.values(),
         *(SeriesStart(address, start) for address, start in summary.series_starts.items()),
         *(LostRange(address, *lost) for address, ranges in summary.lost.items() for lost in ranges),
     ]
@@ -145,3 +152,4 @@ def _expire_seconds(summary: LinkSummary, horizon: int) -> None:
                 del coverage[address]
     for address, start in summary.series_starts.items():
         summary.series_starts[address] = max(start, horizon)
+    summary.newest = {key: each for key, each in summary.newest.items() if each.second >= horizon}

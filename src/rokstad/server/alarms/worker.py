@@ -26,7 +26,7 @@ from rokstad.errors import UnavailableError
 from rokstad.processes import wait_for_event
 from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block, Record, StateRecord
+from rokstad.protocol.records import Block, Record, StateRecord, SymbolRecord
 from rokstad.replication.events import LinkEvent, OwnedLink, RecordsCommitted
 from rokstad.server.alarms.archive import LogArchive
 from rokstad.server.alarms.commits import StateCommitter
@@ -139,7 +139,8 @@ class LinkWorker:
         ranges = list(update.find_newest_ranges())
         # A damaged block must not keep new rules from taking effect.
         with suppress(UnavailableError):
-            update.set_newest_blocks(await self._read_blocks(ranges, _count_readings(ranges)))
+            blocks = await self._read_blocks(ranges, _count_readings(ranges))
+            update.set_newest_blocks([*blocks, *self._owned.summary.newest.values()])
         return update
 
     def list_recent_entries(self) -> list[LogEntry]:
@@ -204,9 +205,10 @@ class LinkWorker:
         records, self._records = self._records, []
         if self._is_behind:
             records += self._owned.summary.states.values()
+            records += self._owned.summary.newest.values()
         states = [record for record in records if isinstance(record, StateRecord)]
         self.committer.acknowledgements.merge_records(states)
-        blocks = [record for record in records if isinstance(record, Block)]
+        blocks = [record for record in records if isinstance(record, SymbolRecord)]
         if self._is_behind:
             self._is_behind = False
             ranges = list(monitor.find_unevaluated_ranges(self._owned.summary.covered))
