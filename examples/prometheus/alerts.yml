@@ -103,6 +103,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Link {{ $labels.link }} loses {{ $value | humanizePercentage }} of its packets."
+      - alert: RokstadSensorWeak
+        expr: max by (link) (rokstad_link_weak_sensors) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} sensor(s) of {{ $labels.link }} lose far more packets than the others; `rokstad status` names them."
       - alert: RokstadCriticalAlarmUnacknowledged
         expr: max by (link) (rokstad_alarms_unacknowledged{severity="critical"}) > 0
         for: 10m

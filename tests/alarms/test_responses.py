@@ -69,6 +69,21 @@ def test_shelf_silences_recurrences_across_failover_until_it_expires():
     assert (alarm.is_active, alarm.acknowledgement, alarm.shelf) == (True, None, None)
 
 
+def test_second_operator_replaces_no_shelf_and_loses_no_comment():
+    harness, alarm_id = create_alarmed_link()
+    requests = [("kari", 60), ("ola", 900), ("kari", 120), ("kari", 0), ("ola", 0)]
+    outcomes = []
+    for index, (user, seconds) in enumerate(requests):
+        shelf = Shelf(Acknowledgement(user, NOW, f"comment {index}"), NOW + seconds)
+        outcomes += [each for _, each in harness.state.table.shelve_alarms({alarm_id}, shelf)]
+    assert outcomes == ["shelved", "already_shelved", "shelved", "unshelved", "not_shelved"]
+    harness.commit_state()
+    events = harness.state.log.get_committed_events()[1:]
+    views = [create_event_view(event, harness.sensors) for event in events]
+    assert [view.comment for view in views] == [f"comment {index}" for index in range(5)]
+    assert [view.shelf_seconds for view in views] == [60, None, 120, None, None]
+
+
 def test_reminders_are_for_critical_alarms_that_nobody_has_responded_to():
     harness = MonitorHarness([LimitRule(name="limit", high=5, high_high=10)], 3)
     for address in range(3):

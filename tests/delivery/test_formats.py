@@ -3,6 +3,7 @@
 import codecs
 import csv
 import io
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -15,6 +16,7 @@ from rokstad.delivery.batches import build_reading_batch
 from rokstad.delivery.formats import ParquetEncoder, ResultFormat, create_encoder
 from rokstad.delivery.schemas import READING_SCHEMA
 from rokstad.delivery.text import CsvDialect
+from rokstad.delivery.times import parse_time
 from tests.support.delivery import create_sensor, list_rows, parse_document
 
 
@@ -23,9 +25,13 @@ def create_batch(sensor_id, values, start=0):
     return build_reading_batch([(create_sensor(sensor_id, "x", 0), start, len(values))], symbols)
 
 
-def encode_document(batches, result_format, dialect="raw", is_ascii=True):
+def encode_document(batches, result_format, dialect="raw", is_ascii=True, zone=None):
     encoder = create_encoder(
-        ResultFormat(result_format), READING_SCHEMA, CsvDialect(dialect), is_ascii=is_ascii
+        ResultFormat(result_format),
+        READING_SCHEMA,
+        CsvDialect(dialect),
+        is_ascii=is_ascii,
+        zone=zone,
     )
     chunks = [chunk for batch in batches for chunk in encoder.encode_batch(batch)]
     return b"".join([*chunks, encoder.encode_end()])
@@ -88,6 +94,18 @@ def test_semicolon_dialect_keeps_numeric_ids_as_text():
     assert data == codecs.BOM_UTF8 + (
         b'sensor_id;timestamp;value;state\r\n"=""007""";1970-01-01 00:00:00;0,999;ok\r\n'
     )
+
+
+@pytest.mark.parametrize("date", ["2026-10-25", "2099-10-25"])
+def test_spreadsheet_has_local_times_whose_offsets_tell_the_repeated_hour_apart(date):
+    batches = [create_batch("s", [0, 0], parse_time("start", f"{date}T00:59:59Z"))]
+    zone = ZoneInfo("Europe/Oslo")
+    assert encode_document(batches, "csv", "excel", zone=zone).decode("utf-8-sig").splitlines() == [
+        "sensor_id,timestamp,value,state,utc_offset",
+        f"s,{date} 02:59:59,0,ok,UTC+02:00",
+        f"s,{date} 02:00:00,0,ok,UTC+01:00",
+    ]
+    assert f"{date}T00:59:59Z" in encode_document(batches, "csv", "standard", zone=zone).decode()
 
 
 @pytest.mark.parametrize("is_ascii", [True, False])

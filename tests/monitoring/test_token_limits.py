@@ -3,15 +3,19 @@
 import asyncio
 import contextlib
 import json
+import time
 from unittest.mock import AsyncMock, MagicMock
 
 import httpx
 import pytest
 from fastapi import APIRouter
 
+from rokstad.cli.cluster_sensors import commit_command
 from rokstad.configuration.model import Role, Token
+from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.cursor import Cursor, encode_cursor
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.times import format_time
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import SeriesStart
@@ -21,14 +25,17 @@ from rokstad.server.api.app import create_app
 from rokstad.server.api.dam_scope import NO_DAM_DATA, CallerScope
 from rokstad.storage.store import Store
 from tests.monitoring.test_administration import invoke_command
-from tests.support.cluster import ProcessCluster
+from tests.support.cluster import ProcessCluster, run_command
 from tests.support.delivery import create_block
 from tests.support.preloaded import START, create_http_client
+from tests.support.receivers import start_webhook_server
 
 SENSORS = [
     SensorInfo("own-a", "own", "shared", "strain", address=0),
     SensorInfo("hidden-a", "hidden", "shared", "strain", address=1),
-    SensorInfo("hidden-b", "hidden", "hidden-link", "strain", address=0),
+    SensorInfo("hidden-b", "hidden", "hidden-link", "hidden-kind", address=0),
+    # Its id is later reused on the own dam.
+    SensorInfo("reused", "hidden", "hidden-link", "strain", address=1),
 ]
 RANGE = {"start": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:01Z"}
 
@@ -36,7 +43,7 @@ RANGE = {"start": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:01Z"}
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("token_limits") / "cluster"
-    create_cluster(directory, SENSORS, base_port=find_base_port(1), node_count=1)
+    create_cluster(directory, SENSORS, base_port=find_base_port(1), node_count=1, max_age=6)
     with ProcessCluster(directory) as cluster:
         with contextlib.closing(Store(cluster.get_data_directory("node-00") / "store")) as store:
             for sensor in SENSORS:
@@ -49,16 +56,35 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def admin(cluster):
-    """A client without limits, which has given each sensor a rule, an alarm and a note."""
-    with create_http_client(cluster) as http:
+    """A client without limits, which has given each sensor a rule, an alarm and a note.
+
+    Each dam has a failing channel, and a rule of the other dam has raised a link-wide alarm.
+    """
+    with create_http_client(cluster) as http, start_webhook_server() as receiver:
+        receiver.status = 503
+        for dam in "own", "hidden":
+            channel = {"type": "webhook", "name": f"{dam}-hook", "dams": [dam], "url": receiver.url}
+            http.post("/api/v1/alarms/channels", json=channel).raise_for_status()
         for name in (sensor.sensor_id for sensor in SENSORS):
-            invoke_command(cluster, f"alarm rule set {name} --sensor {name} --high 1")
-            note = {"type": "note", "sensor": name, "text": name} | RANGE
+            label = name.replace("reused", "hidden-former")
+            invoke_command(cluster, f"alarm rule set {label} --sensor {name} --high 1")
+            note = {"type": "note", "sensor": name, "text": label} | RANGE
             http.post("/api/v1/annotations", json=note).raise_for_status()
-        for name in "hidden-a", "hidden-b":
+        invoke_command(cluster, "alarm rule delete hidden-former")
+        for name in "hidden-a", "own-a", "hidden-b":
             invoke_command(cluster, f"alarm rule set moved --type drift --sensor {name}")
+        rule = {"type": "dead_link", "name": "hidden-radio", "dam": "hidden", "timeout_seconds": 1}
+        http.post("/api/v1/alarms/rules", json=rule).raise_for_status()
+        reuse_sensor_id(cluster)
         cluster.wait_until(lambda: index_alarms(http).keys() >= {"own-a", "hidden-a", "hidden-b"})
-        cluster.wait_until(lambda: "rule_changed" in http.get("/api/v1/alarms/events").text)
+        for path, text in [
+            ("alarms/events", "rule_changed"),
+            ("alarms?link=shared", '"hidden-hook","own-hook"'),
+            ("alarms?link=shared", "hidden-radio"),
+        ]:
+            cluster.wait_until(
+                lambda path=path, text=text: text in http.get(f"/api/v1/{path}").text
+            )
         yield http
 
 
@@ -68,6 +94,14 @@ def limited(cluster, admin):
     with create_http_client(cluster) as http:
         http.headers["Authorization"] = f"Bearer {secret}"
         yield http
+
+
+def reuse_sensor_id(cluster):
+    reused = SensorInfo("reused", "own", "own-link", "strain")
+    end = format_time(int(time.time()) + 1)
+    run_command("cluster", "retire-sensors", cluster.directory, "reused", f"--at={end}")
+    commit_command(cluster.directory, AddSensors((reused,)))
+    cluster.wait_until_healthy()
 
 
 def index_alarms(http):
@@ -85,12 +119,15 @@ def read_stream(http, **body):
 
 
 def test_no_readable_route_reveals_another_dam(admin, limited):
+    now = int(time.time())
     variants = [
         {},
         {"text": "-a"},
         {"sensor": "own-a"},
         {"sensor": "own-a"} | RANGE,
         {"dam": "own"} | RANGE,
+        {"dam": "own", "start": format_time(now - 3600), "end": format_time(now + 3600)},
+        {"format": "csv"},
     ]
     filtered_paths = set()
     for path, methods in admin.get("/openapi.json").json()["paths"].items():
@@ -101,15 +138,44 @@ def test_no_readable_route_reveals_another_dam(admin, limited):
                 filtered_paths.add(path.removeprefix("/api/v1"))
     assert filtered_paths >= {
         *("/readings", "/sensors", "/latest", "/links", "/cluster", "/installations", "/search"),
-        *("/annotations", "/alarms", "/alarms/events", "/alarms/rules", "/metrics"),
+        *("/annotations", "/alarms", "/alarms/events", "/alarms/rules", "/metrics", "/report"),
     }
     assert all(limited.get(path).is_success for path in ("/", "/dashboard/main.js"))
     assert limited.get("/api/v1/session").json()["dams"] == ["own"]
 
 
+def test_shared_link_counts_only_the_own_sensors_and_alarms(admin, limited):
+    for http, expected in (admin, 2), (limited, 1):
+        links = {each["link"]: each for each in http.get("/api/v1/links").json()["links"]}
+        assert links["shared"]["sensor_count"] == expected
+        series = f'rokstad_alarms_active{{link="shared",severity="warning"}} {expected}.0'
+        assert series in http.get("/metrics").text
+    listing = limited.get("/api/v1/alarms", params={"link": "shared"}).json()
+    assert listing["failing_channels"] == ["own-hook"]
+    assert "dead_link" in {alarm["condition"] for alarm in listing["alarms"]}
+
+
+def test_log_keeps_the_own_version_of_a_rule_that_moved_between_dams(limited):
+    actions = limited.get("/api/v1/alarms/events").json()["actions"]
+    assert [
+        each["message"].partition(", ")[0] for each in actions if "moved" in each["message"]
+    ] == [f"Rule moved moved {direction} another dam: type drift" for direction in ("to", "from")]
+
+
+def test_sensor_with_readings_of_another_dam_cannot_be_flagged(limited):
+    flag = {"type": "flag", "sensor": "reused", "text": "x"} | RANGE
+    assert limited.post("/api/v1/annotations", json=flag).status_code == 403
+
+
 @pytest.mark.parametrize(
     "selector",
-    [{"sensor": "hidden-a"}, {"sensor": "unknown"}, {"link": "hidden-link"}, {"dam": "hidden"}],
+    [
+        {"sensor": "hidden-a"},
+        {"sensor": "unknown"},
+        {"link": "hidden-link"},
+        {"dam": "hidden"},
+        {"kind": "hidden-kind"},
+    ],
 )
 def test_selector_of_another_dam_is_refused_on_every_route(limited, selector):
     statuses = {}

@@ -68,7 +68,7 @@ def test_completeness_gives_every_second_of_the_period_one_state():
         SpanReadings(LimitSpan(SENSORS[0], 110, 150, {}), aggregate, (115, 140)),
         SpanReadings(LimitSpan(SENSORS[1], 150, 200, {}), Aggregate(), (180, 0)),
     ]
-    old, new = compute_completeness(readings, PERIOD)
+    old, new = compute_completeness(readings, PERIOD, due_end=200)
     assert old.seconds == {
         "before_series": 15,
         "valid": 7,
@@ -81,6 +81,9 @@ def test_completeness_gives_every_second_of_the_period_one_state():
     }
     assert new.seconds == {"not_installed": 50, "not_received": 50}
     assert (old.missing_count, new.missing_count) == (43, 50)
+    old, new = compute_completeness(readings, PERIOD, due_end=143)
+    assert (old.seconds["not_received"], old.seconds["not_due"], old.missing_count) == (3, 7, 36)
+    assert (new.seconds["not_due"], new.expected_count, new.missing_count) == (50, 0, 0)
 
 
 def test_history_has_the_newest_state_of_each_alarm_that_overlaps_the_period():

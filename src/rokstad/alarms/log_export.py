@@ -7,36 +7,32 @@ import msgspec
 import pyarrow as pa
 
 from rokstad.alarms.views import ActionView, EventList, EventView
-from rokstad.delivery.text import CsvDialect, format_csv_rows
+from rokstad.delivery.formats import CsvEncoder
 
-_NUMBER_COLUMNS = ("value", "limit")
-_COLUMNS = (
-    *("recorded_at", "sampled_at", "type", "user", "comment", "message"),
-    *("dam", "link", "kind", "sensor_id", "severity", "condition", "rule"),
-    *(*_NUMBER_COLUMNS, "unit", "old", "new", "alarm_id", "id"),
+LOG_SCHEMA = pa.schema(
+    dict.fromkeys(("recorded_at", "sampled_at"), pa.timestamp("s", "UTC"))
+    | dict.fromkeys(("type", "user", "comment", "message", "dam", "link", "kind"), pa.string())
+    | dict.fromkeys(("sensor_id", "severity", "condition", "rule"), pa.string())
+    | dict.fromkeys(("value", "limit"), pa.float64())
+    | dict.fromkeys(("unit", "old", "new", "alarm_id", "id"), pa.string())
+    | {"shelf_seconds": pa.int64()}
 )
+_COLUMNS = LOG_SCHEMA.names
 
 
-def format_log_header(dialect: CsvDialect) -> bytes:
-    """Return the first line of an export."""
-    line = dialect.delimiter.join(_COLUMNS) + "\r\n"
-    return line.encode("utf-8-sig" if dialect.is_for_spreadsheets else "utf-8")
-
-
-def format_log_page(page: EventList, dialect: CsvDialect) -> bytes:
-    """Return the lines of `page`, newest first."""
+def format_log_page(page: EventList, encoder: CsvEncoder) -> bytes:
+    """Return the lines of `page`, newest first. `encoder` must have `LOG_SCHEMA`."""
     rows = [*map(_list_event_fields, page.events), *map(_list_action_fields, page.actions)]
     rows.sort(key=itemgetter("recorded_at"), reverse=True)
-    columns = {}
-    for name in _COLUMNS:
-        values = [row.get(name) for row in rows]
-        if name in _NUMBER_COLUMNS:
-            columns[name] = pa.array([each and float(each) for each in values], pa.float64())
-        elif name.endswith("_at"):
-            columns[name] = pa.array(values, pa.timestamp("s", "UTC"))
-        else:
-            columns[name] = pa.array([each or "" for each in values], pa.string())
-    return b"".join(format_csv_rows(pa.record_batch(columns), dialect))
+    columns = []
+    for field in LOG_SCHEMA:
+        values = [row[field.name] for row in rows]
+        if field.type == pa.float64():
+            values = [each and float(each) for each in values]
+        elif field.type == pa.string():
+            values = [each or "" for each in values]
+        columns.append(pa.array(values, field.type))
+    return b"".join(encoder.encode_batch(pa.record_batch(columns, LOG_SCHEMA)))
 
 
 def _list_event_fields(event: EventView) -> dict[str, Any]:

@@ -42,6 +42,7 @@ EventType = Literal[
     "reminder",
 ]
 AcknowledgementOutcome = Literal["acknowledged", "already_acknowledged", "raised_again"]
+ShelfOutcome = Literal["shelved", "unshelved", "already_shelved", "not_shelved"]
 # (condition, limit, window_seconds)
 Threshold = tuple[Condition, float | None, int]
 

@@ -87,7 +87,7 @@ def list_rule_actions(
             type=f"rule_{verb}",
             user=user,
             wall_time=now,
-            message=f"Rule {name} {verb}: {_describe_difference(old, new)}",
+            message=f"Rule {name} {verb}: {describe_difference(old, new)}",
             sensor=sensor,
             kind=kind,
             link=link,
@@ -123,7 +123,8 @@ def _check_revision(name: str, rule: Rule | None, revision: str) -> None:
     )
 
 
-def _describe_difference(old: dict[str, object] | None, new: dict[str, object] | None) -> str:
+def describe_difference(old: dict[str, object] | None, new: dict[str, object] | None) -> str:
+    """Return the changed settings of a rule, or all of them if only one version is given."""
     if old and new:
         return ", ".join(
             f"{field} from {_format_setting(old.get(field))} to {_format_setting(new.get(field))}"

@@ -1,6 +1,7 @@
 """The life cycle of a link's alarms: raise, clear, acknowledge, shelve."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from rokstad.alarms.model import (
     EventType,
     Sample,
     Shelf,
+    ShelfOutcome,
     Trigger,
     create_alarm_id,
 )
@@ -196,17 +198,21 @@ class AlarmTable:
         """Acknowledge `alarm` again after a rollback."""
         self._acknowledge_alarm(alarm, acknowledgement, None)
 
-    def shelve_alarms(self, alarm_ids: Collection[str], shelf: Shelf) -> list[Alarm]:
-        """Shelve and return the open alarms among `alarm_ids`. An expired `shelf` unshelves."""
-        response, results = shelf.response, []
-        new_shelf = shelf if shelf.expiry_time > response.wall_time else None
-        event_type: EventType = "shelved" if new_shelf else "unshelved"
-        for alarm in self.get_open_alarms():
-            if alarm.id in alarm_ids:
-                results.append(replace(alarm, shelf=new_shelf))
-                if alarm.shelf or new_shelf:
-                    self._record_event(event_type, results[-1], None, response.wall_time, response)
-        return results
+    def shelve_alarms(
+        self, alarm_ids: Collection[str], shelf: Shelf
+    ) -> list[tuple[Alarm, ShelfOutcome]]:
+        """Shelve the open alarms among `alarm_ids`, and return each with its outcome.
+
+        An expired `shelf` unshelves. A request that finds another user's shelf, or nothing to
+        unshelve, is only logged as a comment.
+        """
+        new_shelf = shelf if shelf.expiry_time > shelf.response.wall_time else None
+        alarms = self.index_known_alarms()
+        return [
+            self._shelve_alarm(alarms[alarm_id], shelf.response, new_shelf)
+            for alarm_id in sorted(alarms.keys() & alarm_ids)
+            if alarms[alarm_id].is_open or not new_shelf
+        ]
 
     def expire_shelves(self, *, now: float) -> None:
         """Unshelve the alarms whose shelf has expired."""
@@ -229,11 +235,27 @@ class AlarmTable:
             self._record_event("acknowledged", alarm, None, response.wall_time, response)
         if _is_repeated_request(response, [alarm.acknowledgement]):
             return alarm, "acknowledged"
+        alarm = self._add_comment(alarm, response)
+        return alarm, "already_acknowledged" if alarm.acknowledgement else "raised_again"
+
+    def _shelve_alarm(
+        self, alarm: Alarm, response: Acknowledgement, shelf: Shelf | None
+    ) -> tuple[Alarm, ShelfOutcome]:
+        if shelf and alarm.shelf and alarm.shelf.response.user != response.user:
+            return self._add_comment(alarm, response), "already_shelved"
+        if not (shelf or alarm.shelf):
+            return self._add_comment(alarm, response) if response.comment else alarm, "not_shelved"
+        outcome: Literal["shelved", "unshelved"] = "shelved" if shelf else "unshelved"
+        alarm = replace(alarm, shelf=shelf)
+        self._record_event(outcome, alarm, None, response.wall_time, response)
+        return alarm, outcome
+
+    def _add_comment(self, alarm: Alarm, response: Acknowledgement) -> Alarm:
         if not _is_repeated_request(response, alarm.later_comments):
             comments = (*alarm.later_comments, response)[-_MAX_COMMENT_COUNT:]
             alarm = replace(alarm, later_comments=comments)
             self._record_event("commented", alarm, None, response.wall_time, response)
-        return alarm, "already_acknowledged" if alarm.acknowledgement else "raised_again"
+        return alarm
 
     def _activate_alarm(
         self,

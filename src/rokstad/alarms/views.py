@@ -17,7 +17,7 @@ from rokstad.protocol.inventory import SensorInfo
 
 @dataclass(slots=True)
 class CommentView:
-    """A request to acknowledge an alarm that was acknowledged already, or had been raised again."""
+    """A request to acknowledge, shelve or unshelve an alarm that took no effect."""
 
     user: str
     recorded_at: datetime
@@ -65,6 +65,7 @@ class EventView:
     `sampled_at` is the sample time at which the alarm was raised or ended, and `value` the reading
     that raised it. `user` and `comment` are those of the operator who caused the event.
     `sequence` numbers the events that the link's owners offer to the channels, without gaps.
+    `shelf_seconds` is the duration for which a `shelved` event shelves the alarm.
     """
 
     id: str
@@ -77,6 +78,7 @@ class EventView:
     user: str | None
     comment: str
     message: str
+    shelf_seconds: int | None = None
 
 
 @dataclass(slots=True)
@@ -171,6 +173,7 @@ def create_event_view(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> Event
     """Return the view of `event`. `sensors` is its link's inventory, indexed by address."""
     alarm = create_alarm_view(event.alarm, sensors)
     response = event.alarm.acknowledgement if event.type == "acknowledged" else event.response
+    shelf = event.alarm.shelf if event.type == "shelved" else None
     return EventView(
         id=event.id,
         sequence=max(event.sequence - event.silent_count, 0),
@@ -182,6 +185,7 @@ def create_event_view(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> Event
         user=response.user if response else None,
         comment=response.comment if response else "",
         message=alarm.message,
+        shelf_seconds=round(shelf.expiry_time - shelf.response.wall_time) if shelf else None,
     )
 
 

@@ -10,6 +10,7 @@ from rokstad.cli.alarm_rules import rule_app
 from rokstad.cli.api_calls import call_api
 from rokstad.cli.options import ClusterOption, JsonOption, SelectorOption
 from rokstad.cli.output import print_json, print_table
+from rokstad.delivery.times import format_duration
 from rokstad.errors import InvalidInputError, RokstadError
 
 alarm_app = typer.Typer(help="Alarms, their rules and their notifications.", no_args_is_help=True)
@@ -69,6 +70,7 @@ def list_events(
     dialect: Annotated[
         str, typer.Option(help="standard, raw, excel or excel-semicolon.")
     ] = "standard",
+    timezone: Annotated[str | None, typer.Option(help="Of the times in an excel dialect.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show the events of alarms and the changes of rules, newest first."""
@@ -82,7 +84,7 @@ def list_events(
         "limit": limit,
     }
     if output is not None:
-        parameters |= {"format": "csv", "dialect": dialect}
+        parameters |= {"format": "csv", "dialect": dialect, "timezone": timezone}
         output.write_bytes(call_api(cluster, "GET", "alarms", "events", params=parameters))
         return typer.echo(f"Wrote {output}")
     result = call_api(cluster, "GET", "alarms", "events", params=parameters)
@@ -92,6 +94,8 @@ def list_events(
     entries = result["events"] + result["actions"]
     for entry in sorted(entries, key=lambda entry: entry["recorded_at"].rstrip("Z"), reverse=True):
         text = entry["type"].replace("_", " ")
+        if entry.get("shelf_seconds"):
+            text += f" for {format_duration(entry['shelf_seconds'])}"
         if entry["user"]:
             text = f"{text} by {entry['user']}: {entry['comment']}".rstrip(": ")
         subject = _describe_alarm(entry["alarm"]) if "alarm" in entry else _describe_action(entry)
@@ -154,18 +158,27 @@ def shelve_alarms(
 ) -> None:
     """Stop the notifications of alarms for a time. They are still listed and logged."""
     body = {"ids": alarm_ids, "duration_seconds": 60 * minutes, "comment": comment}
-    for alarm in call_api(cluster, "POST", "alarms", "shelves", body=body)["alarms"]:
-        typer.echo(f"{alarm['id']} shelved until {alarm['shelved_until'][:19]}Z")
+    result = call_api(cluster, "POST", "alarms", "shelves", body=body)
+    for alarm in result["alarms"]:
+        text = f"shelved until {alarm['shelved_until'][:19]}Z"
+        if result["outcomes"][alarm["id"]] == "already_shelved":
+            text = f"was already {text} by {alarm['shelved_by']}; your comment is logged"
+        typer.echo(f"{alarm['id']} {text}")
+    if "already_shelved" in result["outcomes"].values():
+        raise RokstadError("another user's shelf was kept; unshelve the alarm first to replace it")
 
 
 @alarm_app.command("unshelve")
 def unshelve_alarms(
-    cluster: ClusterOption, alarm_ids: Annotated[list[str], typer.Argument(metavar="ID...")]
+    cluster: ClusterOption,
+    alarm_ids: Annotated[list[str], typer.Argument(metavar="ID...")],
+    comment: Annotated[str, typer.Option(help="The reason, which is logged.")] = "",
 ) -> None:
     """Resume the notifications of shelved alarms."""
-    body = {"ids": alarm_ids, "duration_seconds": 0}
-    for alarm in call_api(cluster, "POST", "alarms", "shelves", body=body)["alarms"]:
-        typer.echo(f"{alarm['id']} unshelved")
+    body = {"ids": alarm_ids, "duration_seconds": 0, "comment": comment}
+    outcomes = call_api(cluster, "POST", "alarms", "shelves", body=body)["outcomes"]
+    for alarm_id, outcome in outcomes.items():
+        typer.echo(f"{alarm_id} {'was not shelved' if outcome == 'not_shelved' else outcome}")
 
 
 def _describe_action(action: dict[str, Any]) -> tuple[str, ...]:

@@ -9,7 +9,7 @@ import typer
 
 from rokstad.cli.options import ClusterOption, SelectorOption
 from rokstad.cli.progress import create_progress
-from rokstad.delivery.times import parse_time_range
+from rokstad.delivery.times import parse_time_range, parse_zone
 from rokstad.delivery.views import Checkpoint
 from rokstad.errors import InvalidInputError
 
@@ -33,7 +33,11 @@ def export_readings(
         typer.Option(metavar="SECONDS|day|month", help="Write min, mean and max per interval."),
     ] = None,
     timezone: Annotated[
-        str | None, typer.Option(help="Of days and months, as in Europe/Oslo.", show_default="UTC")
+        str | None,
+        typer.Option(
+            help="Of days, months and an excel dialect's times, as in Europe/Oslo.",
+            show_default="UTC",
+        ),
     ] = None,
     error_bound: Annotated[
         bool, typer.Option("--error-bound", help="Add each reading's error bound as a column.")
@@ -54,6 +58,10 @@ def export_readings(
     file_format = choose_file_format(output)
     parse_time_range(start, end)
     parsed_step = None if step is None else _parse_step(step)
+    zone = None if timezone is None else parse_zone(timezone)
+    is_spreadsheet = file_format is ResultFormat.CSV and CsvDialect(dialect).is_for_spreadsheets
+    if is_spreadsheet and not isinstance(parsed_step, str):
+        timezone = None  # Only the encoder needs it.
     selectors = Selectors(sensor=sensor, link=link, dam=dam, kind=kind)
     columns: list[OptionalColumn] = ["flag", "note"] if step is None else []
     if error_bound:
@@ -86,6 +94,7 @@ def export_readings(
                 get_result_schema(step, columns),
                 CsvDialect(dialect),
                 is_ascii=is_ascii,
+                zone=zone,
             ),
             lambda completed, total: progress.update(task, completed=completed, total=total),
         )

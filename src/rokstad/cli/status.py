@@ -27,6 +27,7 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
             print_section(view)
             typer.echo()
         _print_summary(view)
+        _print_weak_sensors(view)
     _check_authority(cluster)
     raise typer.Exit(0 if view.is_healthy else 1)
 
@@ -74,11 +75,26 @@ def _print_links(view: "ClusterView") -> None:
     for link in view.links:
         state = link.state + (", recovering" if link.is_available and not link.is_recovered else "")
         replicas = f"{len(reachable.intersection(link.replicas))} of {len(link.replicas)}"
-        health = link.health
-        radio = (f"{health.budget_used:.0%}", f"{health.loss:.0%}") if health else (None, None)
+        radio: tuple[object, ...] = (None,) * 4
+        if health := link.health:
+            fractions = health.budget_used, health.loss, health.saving
+            radio = *map(_format_percent, fractions), health.spare_sensors
         rows.append((link.link, state, link.sensor_count, link.owner, replicas, link.age, *radio))
-    titles = ["Link", "State", "Sensors", "Owner", "Replicas up", "Age (s)", "Budget", "Loss"]
-    print_table(titles, rows)
+    titles = ["Link", "State", "Sensors", "Owner", "Replicas up", "Age (s)"]
+    print_table([*titles, "Budget", "Loss", "Saving", "Spare sensors"], rows)
+
+
+def _format_percent(fraction: float | None) -> str | None:
+    return None if fraction is None else f"{fraction:.0%}"
+
+
+def _print_weak_sensors(view: "ClusterView") -> None:
+    for link in view.links:
+        if (paths := link.paths) and paths.weak_count:
+            texts = [f"{each.sensor_id} ({each.loss:.0%} loss)" for each in paths.weak_sensors]
+            if omitted_count := paths.weak_count - len(texts):
+                texts.append(f"and {omitted_count} more")
+            typer.echo(format_cell(f"Weak sensors of {link.link}: {', '.join(texts)}."))
 
 
 def _print_summary(view: "ClusterView") -> None:

@@ -28,6 +28,10 @@ SENSOR_SCHEMA = pa.schema(
         "valid_max": pa.float64(),
         "attributes": pa.map_(pa.string(), pa.string()),
         "is_stale": pa.bool_(),
+        "loss": pa.float64(),
+        "retries_per_block": pa.float64(),
+        "airtime_share": pa.float64(),
+        "is_weak": pa.bool_(),
     }
 )
 LATEST_SCHEMA = pa.schema(

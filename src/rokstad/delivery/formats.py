@@ -5,11 +5,13 @@ import io
 from collections.abc import Iterator
 from enum import StrEnum
 from typing import Protocol
+from zoneinfo import ZoneInfo
 
 import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from rokstad.delivery.local_times import localize_times
 from rokstad.delivery.schemas import CHECKPOINT_KEY
 from rokstad.delivery.text import CsvDialect, format_csv_rows, format_json_rows
 from rokstad.delivery.views import Checkpoint
@@ -72,11 +74,22 @@ class CsvEncoder:
 
     Excel needs a byte order mark to read UTF-8, while many programs take it for part of the first
     column name. The standard dialect therefore has one only if `is_ascii` is false.
+    The dialects for spreadsheets write the times in `zone`, if it is given.
     """
 
     media_type = "text/csv"
 
-    def __init__(self, schema: pa.Schema, dialect: CsvDialect, *, is_ascii: bool) -> None:
+    def __init__(
+        self,
+        schema: pa.Schema,
+        dialect: CsvDialect,
+        *,
+        is_ascii: bool,
+        zone: ZoneInfo | None = None,
+    ) -> None:
+        self._zone = zone if dialect.is_for_spreadsheets else None
+        if self._zone:
+            schema = localize_times(pa.RecordBatch.from_pylist([], schema), self._zone).schema
         has_mark = dialect.is_for_spreadsheets or (dialect is CsvDialect.STANDARD and not is_ascii)
         self._dialect = dialect
         self._header = (codecs.BOM_UTF8 if has_mark else b"") + (
@@ -84,6 +97,8 @@ class CsvEncoder:
         )
 
     def encode_batch(self, batch: pa.RecordBatch) -> Iterator[Chunk]:
+        if self._zone:
+            batch = localize_times(batch, self._zone)
         for rows in format_csv_rows(batch, self._dialect):
             header, self._header = self._header, b""
             yield header + rows if header else rows
@@ -171,14 +186,15 @@ def create_encoder(
     dialect: CsvDialect = CsvDialect.STANDARD,
     *,
     is_ascii: bool = True,
+    zone: ZoneInfo | None = None,
     arrow_compression: str | None = None,
 ) -> ResultEncoder:
-    """Return an encoder. `dialect` and `is_ascii`, which describes the sensor ids, affect CSV."""
+    """Return an encoder. `dialect`, `zone` and `is_ascii`, which describes the ids, affect CSV."""
     match result_format:
         case ResultFormat.JSON:
             return JsonEncoder()
         case ResultFormat.CSV:
-            return CsvEncoder(schema, dialect, is_ascii=is_ascii)
+            return CsvEncoder(schema, dialect, is_ascii=is_ascii, zone=zone)
         case ResultFormat.ARROW:
             return ArrowEncoder(schema, arrow_compression)
         case ResultFormat.PARQUET:

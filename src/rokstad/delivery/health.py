@@ -24,6 +24,17 @@ Component = Literal[
     "mqtt",
     "drift",
 ]
+# Those whose problems concern every dam on a node, and name no link, channel or feed.
+_MACHINE_COMPONENTS: set[Component] = {
+    "disk_space",
+    "disk_writes",
+    "disk_integrity",
+    "archive",
+    "configuration",
+    "etcd_member",
+    "etcd_lease",
+    "certificates",
+}
 
 
 class NodeHealth(msgspec.Struct, frozen=True):
@@ -36,14 +47,23 @@ class NodeHealth(msgspec.Struct, frozen=True):
 
 
 def add_health(
-    view: ClusterView, configuration: Configuration, reports: Mapping[str, NodeHealth]
+    view: ClusterView,
+    configuration: Configuration,
+    reports: Mapping[str, NodeHealth],
+    *,
+    is_limited: bool = False,
 ) -> None:
-    """Complete `view` with the `reports` of the nodes that answered."""
+    """Complete `view` with the `reports` of the nodes that answered.
+
+    `is_limited` omits the problems that a token which is limited to some dams must not see.
+    """
     for node in view.nodes:
         if report := reports.get(node.name):
             node.version, node.etcd_version = report.version, report.etcd_version
-            node.failing_components = list(report.problems)
-            view.problems += [f"{node.name} {text}." for text in report.problems.values()]
+            for component, text in report.problems.items():
+                if not is_limited or component in _MACHINE_COMPONENTS:
+                    node.failing_components.append(component)
+                    view.problems.append(f"{node.name} {text}.")
         if not (report and node.is_reachable):
             view.problems.append(f"{node.name} does not respond.")
     writable = {name for name, report in reports.items() if "disk_writes" not in report.problems}
@@ -61,6 +81,7 @@ def add_health(
         *(
             describe_revocation(each.credential_type, each.name, each.unconfirmed_nodes)
             for each in configuration.incomplete_revocations
+            if not is_limited
         ),
     ]
 

@@ -8,6 +8,7 @@ import msgspec
 
 from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.delivery.grids import Grid
+from rokstad.delivery.radio_paths import PathSummary
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Block
@@ -83,6 +84,7 @@ class SensorReport(_Message):
     age: int | None
     is_drifting: bool | None = None
     drift_score: float | None = None
+    is_weak: bool = False
 
 
 class LatestReport(_Message):
@@ -120,6 +122,7 @@ class LinkReport(_Message):
     gateway_idle_seconds: float | None
     age: int | None
     drifting_count: int | None
+    paths: PathSummary | None = None
 
 
 class NodeReport(_Message):

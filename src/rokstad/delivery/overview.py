@@ -1,6 +1,7 @@
 """Assembly of the JSON response bodies from the owners' reports."""
 
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import fields
 
 import numpy as np
@@ -46,6 +47,9 @@ def build_sensor_list(
             view.is_stale = None if report.age is None else _is_late(report.age, max_age)
             if status := report.status:
                 view.mode, view.rate_version = status.mode, status.rate_version
+            if status and sensor.valid_until is None:
+                view.loss, view.retries_per_block = status.loss, status.retries_per_block
+                view.airtime_share, view.is_weak = status.airtime_share, report.is_weak
             view.is_drifting, view.drift_score = report.is_drifting, report.drift_score
         if earlier := by_id.get(sensor.sensor_id):
             view.series_start = earlier.series_start or view.series_start
@@ -115,12 +119,18 @@ def build_cluster_view(
     configuration: Configuration,
     owners: Mapping[str, str],
     reports: Mapping[str, NodeReport],
+    dams: Collection[str] = (),
 ) -> views.ClusterView:
-    """Return the cluster as node `name` sees it. `reports` has the nodes that answered."""
-    links = [
-        _build_link_view(link, configuration, owners.get(link), reports)
+    """Return the cluster as node `name` sees it, with only the sensors of `dams` if there are any.
+
+    `reports` has the nodes that answered.
+    """
+    all_links = (
+        _build_link_view(link, configuration, owners.get(link), reports, dams)
         for link in sorted(configuration.links)
-    ]
+    )
+    links = [view for view in all_links if view.dams]
+    recovering = {(node, link) for node, each in reports.items() for link in each.recovering_links}
     nodes = [
         views.NodeView(
             node.name,
@@ -129,7 +139,7 @@ def build_cluster_view(
             is_reachable=node.name in reports,
             owned_links=[view.link for view in links if view.owner == node.name],
             replica_links=[view.link for view in links if node.name in view.replicas],
-            recovering_links=reports[node.name].recovering_links if node.name in reports else [],
+            recovering_links=[view.link for view in links if (node.name, view.link) in recovering],
             state=node.state,
             has_etcd=node.has_etcd,
         )
@@ -142,28 +152,35 @@ def build_cluster_view(
 
 
 def _build_link_view(
-    link: str, configuration: Configuration, owner: str | None, reports: Mapping[str, NodeReport]
+    link: str,
+    configuration: Configuration,
+    owner: str | None,
+    reports: Mapping[str, NodeReport],
+    dams: Collection[str],
 ) -> views.LinkView:
-    sensors, placement = configuration.links[link], configuration.placements.get(link)
+    placement, counts = configuration.placements.get(link), Counter[str]()
+    for sensor in configuration.links[link]:
+        counts[sensor.dam] += sensor.valid_until is None
+    visible_dams = sorted(dam for dam in counts if not dams or dam in dams)
     view = views.LinkView(
         link,
-        dams=sorted({sensor.dam for sensor in sensors}),
-        sensor_count=sum(sensor.valid_until is None for sensor in sensors),
+        dams=visible_dams,
+        sensor_count=sum(counts[dam] for dam in visible_dams),
         owner=owner,
         replicas=list(placement.nodes) if placement else [],
     )
     if owner and owner in reports and (report := reports[owner].links.get(link)):
         view.is_available, view.is_recovered, view.epoch = True, report.is_recovered, report.epoch
         view.age, view.drifting_count = report.age, report.drifting_count
-        view.gateway_idle_seconds = report.gateway_idle_seconds
+        view.gateway_idle_seconds, view.paths = report.gateway_idle_seconds, report.paths
         if report.status:
             view.time = convert_to_datetime(report.status.second)
             view.health = _build_link_health(report.status)
-        view.state = _classify_link(view, configuration.max_age)
+        view.state = _classify_link(view, counts.total(), configuration.max_age)
     return view
 
 
-def _classify_link(view: views.LinkView, max_age: int) -> views.LinkState:
+def _classify_link(view: views.LinkView, sensor_count: int, max_age: int) -> views.LinkState:
     """Return the most serious state that applies to an available link."""
     health, is_idle = view.health, (view.gateway_idle_seconds or 0) > _GATEWAY_TIMEOUT_SECONDS
     if health is None or view.time is None or is_idle:
@@ -175,7 +192,7 @@ def _classify_link(view: views.LinkView, max_age: int) -> views.LinkState:
     if health.is_overloaded:
         return "overloaded"
     # A few retries always leave some readings outstanding.
-    has_backlog = health.backlog_readings > view.sensor_count + max_age
+    has_backlog = health.backlog_readings > sensor_count + max_age
     if has_backlog and health.catch_up_seconds:
         return "catching_up"
     return "late_sensors" if has_backlog or _is_late(view.age or 0, max_age) else "normal"

@@ -29,6 +29,12 @@ def format_time(second: int) -> str:
     return convert_to_datetime(second).isoformat().replace("+00:00", "Z")
 
 
+def format_duration(seconds: int) -> str:
+    """Return `seconds` in the largest unit that divides them, such as "90 min"."""
+    units = (86_400, "d"), (3600, "h"), (60, "min"), (1, "s")
+    return next(f"{seconds // length} {unit}" for length, unit in units if seconds % length == 0)
+
+
 def parse_zone(name: str) -> ZoneInfo:
     """Return the IANA time zone `name`."""
     try:

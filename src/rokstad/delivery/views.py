@@ -10,6 +10,7 @@ from datetime import datetime
 from typing import Literal
 
 from rokstad.collector.status import RadioHealth
+from rokstad.delivery.radio_paths import PathSummary
 
 # JSON has no literal for the infinities. float() in Python and Number() in JavaScript parse these.
 JsonFloat = float | Literal["Infinity", "-Infinity"]
@@ -29,6 +30,8 @@ class SensorView:
     """A sensor's newest installation. The status is null while its link is unavailable.
 
     `age` is that of the newest verified second, less the time between a slow sensor's samples.
+    `loss` is the fraction of its recent slots that stayed empty, and `is_weak` says that this is
+    far above its link's median. `airtime_share` is the fraction of the link reserved for it.
     """
 
     sensor_id: str
@@ -51,6 +54,10 @@ class SensorView:
     is_stale: bool | None = None
     is_drifting: bool | None = None
     drift_score: float | None = None
+    loss: float | None = None
+    retries_per_block: float | None = None
+    airtime_share: float | None = None
+    is_weak: bool | None = None
 
 
 @dataclass(slots=True)
@@ -130,7 +137,7 @@ class LinkView:
 
     `is_available`: its owner answered and has a majority of replicas. `is_recovered`: a recovered
     majority also confirms where its series end. `age` is that of its most delayed sensor.
-    `health` is null until the gateway has contacted the owner.
+    `health` and `paths` are null until the gateway has contacted the owner.
     """
 
     link: str
@@ -147,6 +154,7 @@ class LinkView:
     age: int | None = None
     drifting_count: int | None = None
     health: LinkHealth | None = None
+    paths: PathSummary | None = None
 
 
 @dataclass(slots=True)

@@ -22,6 +22,7 @@ class AlarmResponse:
     type: str
     user: str
     comment: str
+    shelf_seconds: int = 0
 
 
 class AlarmHistory:
@@ -45,7 +46,13 @@ class AlarmHistory:
         for event in (each for each in page.events if self._has_started(each.alarm)):
             self._add_alarm((event.recorded_at.timestamp(), event.sequence), event.alarm)
             if event.user is not None and event.type != "acknowledged":
-                response = AlarmResponse(event.recorded_at, event.type, event.user, event.comment)
+                response = AlarmResponse(
+                    event.recorded_at,
+                    event.type,
+                    event.user,
+                    event.comment,
+                    event.shelf_seconds or 0,
+                )
                 self._responses[event.alarm.id].add(response)
 
     def list_alarms(self) -> list[AlarmView]:

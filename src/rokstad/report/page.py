@@ -14,7 +14,7 @@ import jinja2
 from rokstad.alarms.rules import LIMIT_LABELS
 from rokstad.delivery.annotations import Annotation
 from rokstad.delivery.register_views import build_annotation_list, build_installation_list
-from rokstad.delivery.times import convert_to_datetime
+from rokstad.delivery.times import convert_to_datetime, format_duration
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.report.alarm_history import AlarmHistory
@@ -25,13 +25,17 @@ _DRIFT_CONDITIONS = ("drift", "link_change")
 
 @dataclass(frozen=True)
 class Report:
-    """The inputs of the report that `user` requested at the Unix second `created_at`."""
+    """The inputs of the report that `user` requested at the Unix second `created_at`.
+
+    A reading is due `due_seconds` after its sample.
+    """
 
     dam: str
     period: Range
     zone: ZoneInfo
     user: str
     created_at: int
+    due_seconds: int
     sensors: Sequence[SensorInfo]
     readings: Sequence[SpanReadings]
     history: AlarmHistory
@@ -62,11 +66,15 @@ def render_report(report: Report) -> str:
     )
     environment.filters |= {
         "time": format_time,
+        "duration": format_duration,
         "reading": _format_reading,
         "grouped": "{:,}".format,
     }
     environment.tests["in_period"] = is_in_period
-    completeness = compute_completeness(report.readings, report.period)
+    # A link's time can be ahead of the wall clock.
+    ends = (each.extent[1] for each in report.readings if not each.span.sensor.is_abandoned)
+    now = max([report.created_at, *ends])
+    completeness = compute_completeness(report.readings, report.period, now - report.due_seconds)
     alarms = report.history.list_alarms()
     annotations = build_annotation_list(
         report.annotations, report.sensors, start, end, includes_undone=True

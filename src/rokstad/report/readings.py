@@ -21,6 +21,7 @@ SECOND_STATES = {
     "lost": "Lost",
     "before_series": "Before first reading",
     "not_received": "Not received",
+    "not_due": "Not yet due",
     "not_installed": "Not installed",
 }
 
@@ -55,7 +56,7 @@ class SpanReadings:
             if any(trigger.compute_level(value) >= trigger.raise_level for value in extremes)
         ]
 
-    def count_seconds(self) -> Counter[str]:
+    def count_seconds(self, due_end: int) -> Counter[str]:
         """Return the number of the span's seconds in each of `SECOND_STATES`."""
         aggregate, (first, last) = self.aggregate, self.extent
         counts = Counter(
@@ -68,7 +69,9 @@ class SpanReadings:
         outside_count = self.span.end - self.span.start - counts.total()
         if first < last:
             counts["before_series"] = min(max(first - self.span.start, 0), outside_count)
-        counts["not_received"] = outside_count - counts["before_series"]
+        later_count = outside_count - counts["before_series"]
+        counts["not_due"] = min(max(self.span.end - due_end, 0), later_count)
+        counts["not_received"] = later_count - counts["not_due"]
         return counts
 
 
@@ -82,8 +85,9 @@ class Completeness:
 
     @property
     def expected_count(self) -> int:
-        """The number of samples that the installation's interval calls for."""
-        return (self.installed[1] - self.installed[0]) // self.sensor.interval_seconds
+        """The number of samples that the installation's interval has called for so far."""
+        start, end = self.installed
+        return (end - start - self.seconds["not_due"]) // self.sensor.interval_seconds
 
     @property
     def missing_count(self) -> int:
@@ -91,12 +95,17 @@ class Completeness:
         return max(self.expected_count - self.seconds["valid"], 0)
 
 
-def compute_completeness(readings: Iterable[SpanReadings], period: Range) -> list[Completeness]:
-    """Return a row per installation. Its `readings` must be adjacent and in time order."""
+def compute_completeness(
+    readings: Iterable[SpanReadings], period: Range, due_end: int
+) -> list[Completeness]:
+    """Return a row per installation. Its `readings` must be adjacent and in time order.
+
+    A reading of `due_end` or later is not missing yet.
+    """
     rows = []
     for sensor, group in groupby(readings, lambda each: each.span.sensor):
         members = list(group)
-        seconds = sum(map(SpanReadings.count_seconds, members), Counter[str]())
+        seconds = sum((each.count_seconds(due_end) for each in members), Counter[str]())
         start, end = members[0].span.start, members[-1].span.end
         seconds["not_installed"] = (start - period[0]) + (period[1] - end)
         rows.append(Completeness(sensor, (start, end), seconds))

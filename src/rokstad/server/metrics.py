@@ -14,10 +14,12 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from rokstad.alarms.rules import SEVERITY_RANKS
+from rokstad.alarms.views import list_dams
+from rokstad.configuration.model import Inventory
 from rokstad.delivery.health import Component, NodeHealth
 from rokstad.delivery.messages import LinkReport, NodeReport
 from rokstad.server.alarms.service import AlarmService
-from rokstad.server.api.dam_scope import CallerScope
+from rokstad.server.api.dam_scope import CallerScope, DamScope
 from rokstad.server.backup import read_backup_time
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
@@ -27,7 +29,7 @@ from rokstad.server.key_service import KeyService
 from rokstad.server.mqtt.service import MqttService
 
 _CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-# (metric name after "link_", field of `LinkReport` or `LinkStatus`, description)
+# (metric name after "link_", field of `LinkReport`, `LinkStatus` or `PathSummary`, description)
 _REPORT_GAUGES = (
     ("epoch", "epoch", "The owner's epoch number."),
     ("recovered", "is_recovered", "1 if the link has a read quorum."),
@@ -43,6 +45,14 @@ _STATUS_GAUGES = (
     ("backlog_readings", "backlog_readings", "Readings that are still to be collected."),
     ("catch_up_seconds", "catch_up_seconds", "Estimated time to collect the backlog."),
     ("overloaded", "is_overloaded", "1 if demand exceeds the radio budget."),
+    ("saving_ratio", "saving", "Fraction of the bits of self-contained coding that is saved."),
+    ("spare_sensors", "spare_sensors", "Further sensors that the link could take."),
+)
+_PATH_GAUGES = (
+    ("max_sensor_loss_ratio", "max_loss", "The highest loss of any sensor."),
+    ("max_sensor_retries_per_block", "max_retries_per_block", "The most retries of any sensor."),
+    ("max_sensor_airtime_ratio", "max_airtime_share", "The largest airtime of any sensor."),
+    ("weak_sensors", "weak_count", "Sensors whose loss is far above the link's median."),
 )
 
 
@@ -70,14 +80,14 @@ def create_metrics_router(
     async def get_metrics(scope: CallerScope) -> Response:
         """The metrics of this node and of the links that it owns, in Prometheus' text format."""
         report = await calls.NODE.send_request(
-            context.transport, context.name, None, calls.SURVEY_TIMEOUT_SECONDS
+            context.transport, context.name, scope.dams, calls.SURVEY_TIMEOUT_SECONDS
         )
         families = [
             *process.collect(),
             *_collect_node(context, collection, report, keys.expiry_time.timestamp()),
             *_collect_health(health.create_report()),
             *_collect_links(report.links),
-            *_collect_alarms(alarms),
+            *_collect_alarms(alarms, context.configuration.links, scope),
             *_collect_feeds(mqtt),
         ]
         if scope.dams:
@@ -146,7 +156,12 @@ def _collect_health(health: NodeHealth) -> Iterator[Metric]:
 
 def _collect_links(reports: Mapping[str, LinkReport]) -> Iterator[Metric]:
     statuses = {link: report.status for link, report in reports.items() if report.status}
-    for gauges, sources in ((_REPORT_GAUGES, reports), (_STATUS_GAUGES, statuses)):
+    paths = {link: report.paths for link, report in reports.items() if report.paths}
+    for gauges, sources in (
+        (_REPORT_GAUGES, reports),
+        (_STATUS_GAUGES, statuses),
+        (_PATH_GAUGES, paths),
+    ):
         for name, field, description in gauges:
             samples = (([link], getattr(source, field)) for link, source in sources.items())
             yield _create_family(f"link_{name}", description, ["link"], samples)
@@ -156,9 +171,18 @@ def _collect_links(reports: Mapping[str, LinkReport]) -> Iterator[Metric]:
         for event, count in status.counters.items()
     )
     yield _create_family("link_events_total", "Collector events.", ["link", "event"], counts)
+    losses = (
+        ([link, sensor.sensor_id], sensor.loss)
+        for link, summary in paths.items()
+        for sensor in summary.weak_sensors
+    )
+    description = "The loss of each link's weakest sensors."
+    yield _create_family("weak_sensor_loss_ratio", description, ["link", "sensor"], losses)
 
 
-def _collect_alarms(service: AlarmService) -> Iterator[Metric]:
+def _collect_alarms(
+    service: AlarmService, inventory: Inventory, scope: DamScope
+) -> Iterator[Metric]:
     active: Counter[tuple[str, str]] = Counter()
     unacknowledged: Counter[tuple[str, str]] = Counter()
     pending = Counter({(channel.name,): 0 for channel in service.settings.get_value().channels})
@@ -169,6 +193,8 @@ def _collect_alarms(service: AlarmService) -> Iterator[Metric]:
         for severity in SEVERITY_RANKS:
             active[link, severity] = unacknowledged[link, severity] = 0
         for alarm in (each for each in worker.committer.open_alarms if each.shelf is None):
+            if scope.dams and not any(map(scope.includes_dam, list_dams(alarm, inventory[link]))):
+                continue
             active[link, alarm.trigger.severity] += alarm.is_active
             unacknowledged[link, alarm.trigger.severity] += alarm.acknowledgement is None
         for channel_name, count in worker.notifier.count_pending_entries().items():

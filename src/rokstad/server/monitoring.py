@@ -39,7 +39,7 @@ def create_monitoring(
     alarms.add_condition_source("backlog_wait", installations.list_overdue_backlogs)
     health = HealthReporter(context, collection, alarms, mqtt)
     routers = [
-        create_alarm_router(context, delivery),
+        create_alarm_router(context, alarms.settings, delivery),
         create_rule_router(context, alarms.settings, delivery),
         create_channel_router(alarms, delivery),
         create_mqtt_router(mqtt.settings),

@@ -9,7 +9,7 @@ import msgspec
 
 from rokstad.alarms.listing import merge_alarm_lists
 from rokstad.alarms.log_query import LogPart, LogQuery, merge_log_parts, parse_log_cursor
-from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, get_id_prefix
+from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, ShelfOutcome, get_id_prefix
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.selection import Selection
@@ -47,7 +47,7 @@ class AcknowledgeAlarms(msgspec.Struct, tag=2):
 
 
 class ShelveAlarms(msgspec.Struct, tag=3):
-    """The result is a list of `AlarmView`. A duration of 0 unshelves."""
+    """The result is a list of `AlarmView` with their `ShelfOutcome`. A duration of 0 unshelves."""
 
     alarm_ids: set[str]
     user: str
@@ -131,13 +131,14 @@ class AlarmDirectory:
         _require_alarms(operation, [alarm for alarm, _ in results], "alarm")
         return results
 
-    async def shelve_alarms(self, operation: ShelveAlarms) -> list[AlarmView]:
-        """Return the alarms as shelved or unshelved."""
+    async def shelve_alarms(self, operation: ShelveAlarms) -> list[tuple[AlarmView, ShelfOutcome]]:
+        """Return each alarm with its outcome. Another user's shelf is not replaced."""
+        response_type = Response[list[tuple[AlarmView, ShelfOutcome]]]
         links = self._find_links(operation.alarm_ids)
-        parts, _ = await self._query_owners(links, operation, Response[list[AlarmView]], False)
-        alarms = [alarm for part in parts for alarm in part]
-        _require_alarms(operation, alarms, "open alarm")
-        return alarms
+        parts, _ = await self._query_owners(links, operation, response_type, False)
+        results = [result for part in parts for result in part]
+        _require_alarms(operation, [alarm for alarm, _ in results], "open alarm")
+        return results
 
     async def record_outage(self, link: str, events: list[AlarmEvent]) -> None:
         """Add `events`, which the channels have been sent, to the log of `link`."""

@@ -160,9 +160,9 @@ class AlarmService:
         response = Acknowledgement(operation.user, time.time(), operation.comment)
         if isinstance(operation, ShelveAlarms):
             shelf = Shelf(response, response.wall_time + operation.duration_seconds)
-            alarms = table.shelve_alarms(alarm_ids, shelf)
+            shelved = table.shelve_alarms(alarm_ids, shelf)
             await worker.committer.commit_state()
-            return [create_alarm_view(alarm, sensors) for alarm in alarms]
+            return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in shelved]
         results = table.acknowledge_alarms(alarm_ids, response, operation.occurrence_counts)
         await worker.committer.commit_acknowledgements()
         return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]

@@ -11,16 +11,17 @@ from fastapi import APIRouter, Query, Request, Response, status
 from rokstad.alarms.exemptions import list_exemptions
 from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
 from rokstad.alarms.rule_effects import LimitView, check_rule_change, create_limit_view
-from rokstad.alarms.rules import Rule, find_matched_scopes
+from rokstad.alarms.rules import Rule
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.alarms.directory import AlarmDirectory, ListAlarms
+from rokstad.server.alarms.directory import ListAlarms
 from rokstad.server.alarms.settings import AlarmSettingsHandle, iterate_sensors
 from rokstad.server.api.authentication import Operator
 from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.dam_scope import CallerScope, DamScope, OutOfScopeError
 from rokstad.server.api.responses import encode_json_response
+from rokstad.server.api.scoped_alarms import ScopedAlarms
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
 
@@ -59,7 +60,8 @@ def create_rule_router(
     @router.get("")
     async def list_rules(scope: CallerScope, sensor: str | None = None) -> Response:
         """All rules, or those in force for `sensor` with the origin of each of its limits."""
-        all_rules, body = settings.get_rules(), dict[str, object]()
+        all_rules = await run_function(scope.filter_rules, settings.get_rules())
+        body: dict[str, object] = {}
         rules, sensors = (
             sorted(all_rules, key=lambda rule: rule.name),
             iterate_visible_sensors(scope),
@@ -75,11 +77,6 @@ def create_rule_router(
                 else LimitView(None, rule.name)
                 for name, rule in resolver.find_limit_origins(newest).items()
             }
-        elif scope.dams:
-            matched = await run_function(
-                find_matched_scopes, [rule.scope for rule in rules], iterate_visible_sensors(scope)
-            )
-            rules = [rule for rule in rules if rule.scope in matched]
         body["revisions"] = {rule.name: rule.revision for rule in rules}
         body["switched_off"] = await run_function(list_exemptions, all_rules, sensors)
         return encode_json_response({"rules": rules} | body)
@@ -112,7 +109,7 @@ def create_rule_router(
             check_rule_change, old_rules, rules, iterate_visible_sensors(scope)
         )
         operation = ListAlarms(Selection(dams=scope.dams), _MAX_PREVIEWED_ALARMS, ended_by=rules)
-        ending = await AlarmDirectory(context).list_alarms(
+        ending = await ScopedAlarms(context, settings, scope).list_alarms(
             scope.list_links(), operation, is_partial=True
         )
         return encode_json_response(

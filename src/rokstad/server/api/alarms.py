@@ -1,31 +1,34 @@
 """The routes of alarms and their log."""
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Sequence
 from typing import Annotated, Literal
 
 from fastapi import APIRouter, Query, Response
 from msgspec.structs import replace
 from pydantic import BaseModel, ConfigDict, Field
 
-from rokstad.alarms.log_export import format_log_header, format_log_page
+from rokstad.alarms.log_export import LOG_SCHEMA, format_log_page
 from rokstad.alarms.log_query import LogQuery, parse_log_cursor
 from rokstad.alarms.model import MAX_ACKNOWLEDGED_COUNT, MAX_LISTED_COUNT, MAX_SHELF_SECONDS
 from rokstad.alarms.segments import Clock
-from rokstad.alarms.views import AlarmList, EventList
+from rokstad.alarms.views import AlarmList, AlarmView, EventList
+from rokstad.delivery.formats import CsvEncoder
 from rokstad.delivery.selection import Selection
-from rokstad.delivery.text import CsvDialect
 from rokstad.delivery.times import parse_time_range
+from rokstad.errors import InvalidInputError
 from rokstad.server.alarms.directory import (
     AcknowledgeAlarms,
     AlarmDirectory,
     ListAlarms,
     ShelveAlarms,
 )
+from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.api.authentication import Operator
 from rokstad.server.api.dam_scope import CallerScope, DamScope
 from rokstad.server.api.limits import Quota
-from rokstad.server.api.parameters import LatestParameters, RangeParameters
+from rokstad.server.api.parameters import ExportParameters, LatestParameters
 from rokstad.server.api.responses import ChunkedResponse, encode_json_response
+from rokstad.server.api.scoped_alarms import ScopedAlarms
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
 
@@ -38,15 +41,19 @@ class ListingParameters(LatestParameters):
     limit: int = Field(1000, ge=0, le=MAX_LISTED_COUNT)
 
 
-class LogParameters(ListingParameters, RangeParameters):
+class LogParameters(ListingParameters, ExportParameters):
     """Parameters of /alarms/events."""
 
     clock: Clock = Field("recorded", description="The time that `start` and `end` select by.")
     cursor: str | None = Field(None, description="The `next_cursor` of the previous page.")
     format: Literal["json", "csv"] = Field("json", description="`csv` has every page.")
-    dialect: CsvDialect = CsvDialect.STANDARD
 
     def build_query(self, scope: DamScope) -> LogQuery:
+        if self.is_timezone_unused(self.format):
+            raise InvalidInputError(
+                "timezone needs format 'csv' with an excel dialect, "
+                f"got format '{self.format}' and dialect '{self.dialect}'"
+            )
         start, end = parse_time_range(self.start, self.end)
         before = None if self.cursor is None else parse_log_cursor(self.cursor)
         query = LogQuery(
@@ -84,7 +91,9 @@ class ShelfBody(_ResponseBody):
     duration_seconds: int = Field(ge=0, le=MAX_SHELF_SECONDS)
 
 
-def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIRouter:
+def create_alarm_router(
+    context: NodeContext, settings: AlarmSettingsHandle, delivery: DeliveryService
+) -> APIRouter:
     """Return the routes that list, acknowledge and shelve alarms."""
     router = APIRouter(prefix="/api/v1/alarms", tags=["alarms"])
     directory = AlarmDirectory(context)
@@ -105,9 +114,10 @@ def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIR
         operation = ListAlarms(
             scope.restrict_selection(parameters.build_selection()), parameters.limit
         )
+        alarms = ScopedAlarms(context, settings, scope)
         with quota.reserve_units():
             links = await select_links(operation.selection)
-            result = await directory.list_alarms(links, operation, is_partial=parameters.partial)
+            result = await alarms.list_alarms(links, operation, is_partial=parameters.partial)
         return encode_json_response(result)
 
     @router.get("/events", response_model=EventList)
@@ -115,21 +125,23 @@ def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIR
         parameters: Annotated[LogParameters, Query()], scope: CallerScope
     ) -> Response:
         """The log of alarm events and of operators' actions such as rule changes, newest first."""
-        query, dialect = parameters.build_query(scope), parameters.dialect
+        query, zone = parameters.build_query(scope), parameters.parse_timezone()
+        alarms = ScopedAlarms(context, settings, scope)
         with quota.reserve_units():
             links = await select_links(query.selection)
             if parameters.format == "json":
-                result = await directory.list_events(links, query, is_partial=parameters.partial)
+                result = await alarms.list_events(links, query, is_partial=parameters.partial)
                 return encode_json_response(result)
-            pages = directory.iterate_events(links, query)
+            pages = alarms.iterate_events(links, query)
             first_page = await anext(pages)
 
         async def format_pages(page: EventList | None) -> AsyncGenerator[bytes, None]:
+            encoder = CsvEncoder(LOG_SCHEMA, parameters.dialect, is_ascii=True, zone=zone)
             with quota.reserve_units():
-                yield format_log_header(dialect)
                 while page:
-                    yield await delivery.query_workers.run_function(format_log_page, page, dialect)
+                    yield await delivery.query_workers.run_function(format_log_page, page, encoder)
                     page = await anext(pages, None)
+            yield encoder.encode_end()
 
         headers = {"Content-Disposition": 'attachment; filename="alarm-log.csv"'}
         return ChunkedResponse(format_pages(first_page), "text/csv; charset=utf-8", headers)
@@ -145,18 +157,22 @@ def create_alarm_router(context: NodeContext, delivery: DeliveryService) -> APIR
         operation = AcknowledgeAlarms(
             set(body.ids), caller.name, body.comment, body.occurrence_counts, dams=scope.dams
         )
-        results = await directory.acknowledge_alarms(operation)
-        outcomes = {alarm.id: outcome for alarm, outcome in results}
-        return encode_json_response(
-            {"alarms": [alarm for alarm, _ in results], "outcomes": outcomes}
-        )
+        return _encode_outcomes(await directory.acknowledge_alarms(operation))
 
     @router.post("/shelves")
     async def shelve_alarms(caller: Operator, scope: CallerScope, body: ShelfBody) -> Response:
-        """Stop the notifications of alarms for a time. Their events are still logged."""
+        """Stop the notifications of alarms for a time. Their events are still logged.
+
+        For the outcomes `already_shelved` and `not_shelved`, only the comment is logged.
+        """
         operation = ShelveAlarms(
             set(body.ids), caller.name, body.comment, body.duration_seconds, dams=scope.dams
         )
-        return encode_json_response({"alarms": await directory.shelve_alarms(operation)})
+        return _encode_outcomes(await directory.shelve_alarms(operation))
 
     return router
+
+
+def _encode_outcomes(results: Sequence[tuple[AlarmView, str]]) -> Response:
+    outcomes = {alarm.id: outcome for alarm, outcome in results}
+    return encode_json_response({"alarms": [alarm for alarm, _ in results], "outcomes": outcomes})

@@ -93,6 +93,7 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
         """Flag a range of a sensor as invalid, or comment on a range of a sensor or a dam."""
         body = await _BODY.read_value(request)
         sensors = await admission.admit_query(reservations, scope, body.build_selectors())
+        scope.require_sensors([] if body.sensor is None else [body.sensor])
         annotation = Annotation(
             secrets.token_hex(6),
             body.type,

@@ -4,15 +4,18 @@ A route is closed to a limited token unless it declares how it filters: by a par
 `CallerScope`, or by `dependencies=[NO_DAM_DATA]`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 from fastapi import Depends, HTTPException, Request, status
 from msgspec.structs import replace
 
+from rokstad.alarms.rules import Rule, Scope, find_matched_scopes
 from rokstad.configuration.model import Token
-from rokstad.delivery.selection import Catalog, Selection, group_addresses
+from rokstad.delivery.selection import Catalog, Selection, get_installed_range, group_addresses
+from rokstad.delivery.times import MAX_SECOND
 from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.api.authentication import PUBLIC_PATHS
 
 
@@ -37,7 +40,7 @@ class DamScope:
         """Return the links that have a sensor in the scope."""
         if not self.dams:
             return set(self._catalog.links)
-        return set(group_addresses(self._catalog.select_installations(Selection(dams=self.dams))))
+        return set(group_addresses(self._find_installations(Selection(dams=self.dams))))
 
     def restrict_selection(self, selection: Selection) -> Selection:
         """Return a selection that can match no other dam, also after the inventory has changed."""
@@ -50,7 +53,26 @@ class DamScope:
         for sensor_id in selection.sensors:
             if self._find_dams(sensor_id).isdisjoint(self.dams):
                 raise OutOfScopeError(f"sensor {sensor_id[:80]!r}")
+        for kind in set(selection.kinds):
+            if not self._find_installations(Selection(dams=self.dams, kinds=(kind,))):
+                raise OutOfScopeError(f"kind {kind[:80]!r}")
         return replace(selection, dams=selection.dams or self.dams)
+
+    def filter_rules(self, rules: Sequence[Rule]) -> Sequence[Rule]:
+        """Return those of the current `rules` that apply to a sensor in the scope."""
+        if not self.dams:
+            return rules
+        visible = self.filter_selectors({(rule.scope, MAX_SECOND) for rule in rules})
+        return [rule for rule in rules if (rule.scope, MAX_SECOND) in visible]
+
+    def filter_selectors(self, pairs: set[tuple[Scope, int]]) -> set[tuple[Scope, int]]:
+        """Return the `pairs` of selectors and Unix second that then matched a sensor in the scope.
+
+        The second matters because the id of a retired sensor can be reused on another dam.
+        """
+        sensors = self._find_installations(Selection(dams=self.dams))
+        matched = find_matched_scopes([selectors for selectors, _ in pairs], sensors)
+        return {pair for pair in pairs if pair[0] in matched and self._had_sensor(*pair)}
 
     def includes_sensor(self, sensor_id: str) -> bool:
         """Return whether all installations of a sensor are in the scope, so that it may change."""
@@ -61,12 +83,22 @@ class DamScope:
             if not self.includes_sensor(sensor_id):
                 raise OutOfScopeError(f"sensor {sensor_id[:80]!r}")
 
+    def _had_sensor(self, selectors: Scope, second: int) -> bool:
+        sensor_id, _, _, dam = selectors
+        if sensor_id is None or dam is not None:
+            return True
+        first, *later = self._find_installations(Selection((sensor_id,)))
+        begun = [first, *(each for each in later if get_installed_range(each)[0] <= second)]
+        return self.includes_dam(begun[-1].dam)
+
     def _find_dams(self, sensor_id: str) -> set[str]:
-        selection = Selection((sensor_id,))
+        return {sensor.dam for sensor in self._find_installations(Selection((sensor_id,)))}
+
+    def _find_installations(self, selection: Selection) -> Sequence[SensorInfo]:
         try:
-            return {sensor.dam for sensor in self._catalog.select_installations(selection)}
+            return self._catalog.select_installations(selection)
         except InvalidInputError:
-            return set()
+            return ()
 
 
 async def _create_scope(request: Request) -> DamScope:

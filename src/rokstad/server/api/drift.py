@@ -1,20 +1,26 @@
 """The routes of drift surveillance: departures, expected values and acceptance."""
 
+import time
+from collections.abc import Collection
+from functools import partial
 from typing import Annotated
 
 import pyarrow as pa
 from fastapi import APIRouter, Query, Response
 from pydantic import Field
 
+from rokstad.alarms.log_query import LogQuery
+from rokstad.configuration.actions import OperatorAction, record_actions
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
-from rokstad.delivery.selection import group_addresses
+from rokstad.delivery.selection import Selection, group_addresses
 from rokstad.delivery.times import parse_time_range
 from rokstad.drift.series import build_series
 from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.alarms.directory import AlarmDirectory
 from rokstad.server.api.authentication import Operator
 from rokstad.server.api.dam_scope import CallerScope, DamScope
 from rokstad.server.api.limits import MAX_STEP_SECONDS, Quota
@@ -29,6 +35,8 @@ from rokstad.server.drift import calls
 MAX_SERIES_POINTS = 20_000
 # The number of drift queries that a node runs at once.
 MAX_CONCURRENT_QUERIES = 16
+# A request to accept a departure that was accepted this recently is logged as a comment.
+_COMMENT_WINDOW_SECONDS = 86_400
 
 
 class SeriesParameters(RangeParameters):
@@ -100,6 +108,12 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
                 context.transport, owner, request, FAILOVER_TIMEOUT_SECONDS
             )
         if not accepted:
+            selection = scope.restrict_selection(body.build_selection())
+            if user := await _log_late_comment(
+                context, addresses, selection, caller.name, body.comment
+            ):
+                suffix = "; your comment is in the alarm log" if body.comment else ""
+                raise InvalidInputError(f"the change was already accepted by {user}{suffix}")
             raise InvalidInputError(
                 "no selected sensor departs from its expected value"
                 if body.sensor
@@ -108,6 +122,36 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
         return encode_json_response(AcceptedList(accepted))
 
     return router
+
+
+async def _log_late_comment(
+    context: NodeContext, links: Collection[str], selection: Selection, user: str, comment: str
+) -> str | None:
+    """Log `comment` once on a recent acceptance of `selection`, and return who made that one."""
+    now = time.time()
+    query = LogQuery(selection, start=int(now) - _COMMENT_WINDOW_SECONDS)
+    actions = [
+        action
+        async for page in AlarmDirectory(context).iterate_events(links, query)
+        for action in page.actions
+        if action.type.startswith("drift_") and (selection.sensors or action.sensor is None)
+    ]
+    accepted = next((action for action in actions if action.type == "drift_accepted"), None)
+    if accepted is None:
+        return None
+    responses = {(each.user, each.comment) for each in actions[: actions.index(accepted) + 1]}
+    if comment and (user, comment) not in responses:
+        action = OperatorAction(
+            type="drift_commented",
+            user=user,
+            wall_time=now,
+            message=f"The change was already accepted by {accepted.user}",
+            comment=comment,
+            sensor=accepted.sensor,
+            link=accepted.link,
+        )
+        await context.update_configuration(partial(record_actions, actions=[action]))
+    return accepted.user
 
 
 async def _query_series(

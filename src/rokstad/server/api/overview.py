@@ -101,7 +101,7 @@ def create_overview_router(
         view, reports = await asyncio.gather(
             _survey_cluster(context, delivery, scope), health_request
         )
-        add_health(view, context.configuration, reports)
+        add_health(view, context.configuration, reports, is_limited=bool(scope.dams))
         return encode_json_response(view)
 
     return router
@@ -136,28 +136,15 @@ async def _survey_cluster(
     async def survey_node(node: str) -> None:
         with suppress(UnavailableError):
             reports[node] = await calls.NODE.send_request(
-                context.transport, node, None, calls.SURVEY_TIMEOUT_SECONDS
+                context.transport, node, scope.dams, calls.SURVEY_TIMEOUT_SECONDS
             )
 
     await asyncio.gather(*map(survey_node, context.configuration.nodes))
-    view = await delivery.stream_workers.run_function(
+    return await delivery.stream_workers.run_function(
         overview.build_cluster_view,
         context.name,
         context.configuration,
         dict(context.owners),
         reports,
+        scope.dams,
     )
-    if scope.dams:
-        _restrict_view(view, scope)
-    return view
-
-
-def _restrict_view(view: views.ClusterView, scope: DamScope) -> None:
-    for link in view.links:
-        link.dams = list(filter(scope.includes_dam, link.dams))
-    view.links = [link for link in view.links if link.dams]
-    view.is_healthy = all(link.is_available for link in view.links)
-    visible = {link.link for link in view.links}
-    for node in view.nodes:
-        for links in node.owned_links, node.replica_links, node.recovering_links:
-            links[:] = [link for link in links if link in visible]

@@ -6,6 +6,7 @@ An unknown parameter is refused: a misspelled selector would otherwise select th
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Annotated, Literal, Self, get_origin
+from zoneinfo import ZoneInfo
 
 from fastapi.datastructures import QueryParams
 from fastapi.exceptions import RequestValidationError
@@ -17,7 +18,7 @@ from rokstad.delivery.grids import CalendarGrid, CalendarUnit, FixedGrid, Grid
 from rokstad.delivery.schemas import OptionalColumn, State
 from rokstad.delivery.selection import MAX_SELECTOR_VALUES, Selection
 from rokstad.delivery.text import CsvDialect
-from rokstad.delivery.times import parse_time, parse_time_range
+from rokstad.delivery.times import parse_time, parse_time_range, parse_zone
 from rokstad.errors import InvalidInputError
 from rokstad.server.api.limits import MAX_STEP_SECONDS
 
@@ -75,16 +76,31 @@ class GapParameters(RangeParameters, LatestParameters):
     """Parameters of /gaps."""
 
 
-class ReadingParameters(RangeParameters):
+class ExportParameters(RangeParameters):
+    """Parameters of the routes that can answer with CSV."""
+
+    dialect: CsvDialect = CsvDialect.STANDARD
+    timezone: str | None = Field(
+        None, description="Of the times in an `excel` dialect, and of a calendar `step`."
+    )
+
+    def parse_timezone(self) -> ZoneInfo | None:
+        return None if self.timezone is None else parse_zone(self.timezone)
+
+    def is_timezone_unused(self, result_format: str) -> bool:
+        """Return whether `timezone` is given, although `result_format` has its times in UTC."""
+        is_spreadsheet = result_format == ResultFormat.CSV and self.dialect.is_for_spreadsheets
+        return self.timezone is not None and not is_spreadsheet
+
+
+class ReadingParameters(ExportParameters):
     """Parameters of /readings."""
 
     format: ResultFormat = ResultFormat.JSON
-    dialect: CsvDialect = CsvDialect.STANDARD
     compression: Literal["zstd"] | None = Field(None, description="Of the buffers of `arrow`.")
     step: _StepSeconds | CalendarUnit | None = Field(
         None, description="Seconds per interval, or a calendar unit."
     )
-    timezone: str | None = Field(None, description="Of a calendar `step`. Default: UTC.")
     state: Annotated[list[State], _LIST_FIELD] = []
     column: _Columns = []
     after_sensor: str | None = Field(None, description="The sensor of the last row received.")
@@ -96,8 +112,11 @@ class ReadingParameters(RangeParameters):
             raise InvalidInputError("state and column must be omitted if step is given")
         if isinstance(self.step, str):
             return CalendarGrid(self.step, "UTC" if self.timezone is None else self.timezone)
-        if self.timezone is not None:
-            raise InvalidInputError(f"timezone needs step 'day' or 'month', got {self.step}")
+        if self.is_timezone_unused(self.format):
+            raise InvalidInputError(
+                "timezone needs step 'day' or 'month', or format 'csv' with an excel dialect, "
+                f"got step {self.step}, format '{self.format}' and dialect '{self.dialect}'"
+            )
         return None if self.step is None else FixedGrid(self.step)
 
     def parse_last_row(self) -> tuple[str, int] | None:

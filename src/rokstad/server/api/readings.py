@@ -86,6 +86,7 @@ async def _answer_query(
 ) -> Response:
     start, end = parse_time_range(parameters.start, parameters.end)
     last_row, grid = parameters.parse_last_row(), parameters.build_grid()
+    zone = parameters.parse_timezone()
     schema = get_result_schema(grid, parameters.column)
     sensors = await admission.admit_query(reservations, scope, parameters)
     plan = await delivery.plan_query(sensors, start, end, grid, schema, parameters.state)
@@ -109,6 +110,7 @@ async def _answer_query(
         schema,
         parameters.dialect,
         is_ascii=is_ascii,
+        zone=zone,
         arrow_compression=parameters.compression,
     )
     headers = {} if parameters.state else {ROW_COUNT_HEADER: str(row_count)}

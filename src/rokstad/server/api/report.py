@@ -28,6 +28,7 @@ from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.api.authentication import Viewer
 from rokstad.server.api.dam_scope import CallerScope
 from rokstad.server.api.limits import Quota
+from rokstad.server.api.scoped_alarms import ScopedAlarms
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.service import DeliveryService
@@ -80,19 +81,22 @@ def create_report_router(
             sensors = (await delivery.get_catalog()).select_installations(selection)
             # Read before the log, so that the log has every change that led to them.
             rules = settings.get_rules()
-            history = await _read_history(AlarmDirectory(context), selection, sensors, period)
+            alarms = ScopedAlarms(context, settings, scope)
+            history = await _read_history(alarms, selection, sensors, period)
             actions = history.list_actions()
             spans = await run_function(list_limit_spans, sensors, period, rules, actions)
+            annotations = delivery.annotation_log.get_value().annotations
             report = Report(
                 dam=parameters.dam,
                 period=period,
                 zone=parse_zone(parameters.timezone),
                 user=caller.name,
                 created_at=int(time.time()),
+                due_seconds=2 * context.configuration.max_age,
                 sensors=sensors,
                 readings=await _read_spans(context, delivery, sensors, spans, period),
                 history=history,
-                annotations=delivery.annotation_log.get_value().annotations,
+                annotations=[each for each in annotations if scope.includes_dam(each.dam)],
             )
             return HTMLResponse(await run_function(render_report, report))
 

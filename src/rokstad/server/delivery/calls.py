@@ -33,7 +33,8 @@ LATEST = Call(
 SENSORS = Call(
     "delivery/2/sensors", messages.SurveyRequest, dict[str, dict[int, messages.SensorReport]]
 )
-NODE = Call("delivery/2/node", type(None), messages.NodeReport)
+# The request has the dams whose sensors are reported, or none for all.
+NODE = Call("delivery/3/node", tuple[str, ...], messages.NodeReport)
 
 
 def group_by_owner(links: Iterable[str], owners: Mapping[str, str]) -> dict[str, list[str]]:

@@ -17,6 +17,7 @@ from rokstad.delivery.messages import (
     SurveyRequest,
 )
 from rokstad.delivery.overview import compute_delay
+from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import Range
 from rokstad.replication.events import OwnedLink
@@ -100,11 +101,12 @@ class SurveyHandlers:
             async for link, served in self._iterate_answerable(request)
         }
 
-    async def _answer_node(self, _request: None) -> NodeReport:
+    async def _answer_node(self, dams: tuple[str, ...]) -> NodeReport:
         self._served.sample_links()
         links = [served for served in self._served.links.values() if served.has_quorum]
         reports = {
-            link: self._report_link(served) async for link, served in _iterate_in_slices(links)
+            link: self._report_link(served, dams)
+            async for link, served in _iterate_in_slices(links)
         }
         recovering_links = [
             link
@@ -153,17 +155,24 @@ class SurveyHandlers:
                 served.latest.examine_block(block, plan.list_covered())
             addresses = [address for address in addresses if address not in reports]
 
-    def _report_link(self, served: ServedLink) -> LinkReport:
+    def _report_link(self, served: ServedLink, dams: tuple[str, ...]) -> LinkReport:
         owned, now = served.owned, served.estimate_second()
-        addresses = [sensor.address for sensor in owned.sensors if sensor.valid_until is None]
+        addresses = {
+            sensor.address
+            for sensor in owned.sensors
+            if sensor.valid_until is None and (not dams or sensor.dam in dams)
+        }
         delays = (_measure_delay(owned, address, now) for address in addresses)
+        statuses = owned.collector.get_sensor_statuses() if owned.collector else []
+        drift = served.drift
         return LinkReport(
             epoch=owned.epoch.number,
             is_recovered=owned.has_read_quorum,
             status=owned.collector.get_status() if owned.collector else None,
             gateway_idle_seconds=served.sample_idle_seconds(),
             age=max((delay for delay in delays if delay is not None), default=None),
-            drifting_count=len(served.drift.drifting_since) if served.drift else None,
+            drifting_count=len(addresses.intersection(drift.drifting_since)) if drift else None,
+            paths=summarize_paths(owned.sensors, statuses, addresses) if statuses else None,
         )
 
 
@@ -179,6 +188,7 @@ async def _iterate_in_slices(links: Iterable[ServedLink]) -> AsyncIterator[tuple
 def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, SensorReport]:
     owned, now, reports = served.owned, served.estimate_second(), {}
     statuses = owned.collector.get_sensor_statuses() if owned.collector else []
+    weak_addresses = find_weak_sensors(owned.sensors, statuses)
     for address in addresses:
         reports[address] = SensorReport(
             statuses[address] if address < len(statuses) else None,
@@ -186,6 +196,7 @@ def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, Senso
             _measure_delay(owned, address, now),
             is_drifting=address in served.drift.drifting_since if served.drift else None,
             drift_score=served.drift.get_score(address) if served.drift else None,
+            is_weak=address in weak_addresses,
         )
     return reports
 
