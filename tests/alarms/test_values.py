@@ -195,12 +195,12 @@ def test_reading_of_a_slow_sensor_persists_for_its_interval(persistence, sample_
     assert [alarm.started_at for alarm in harness.get_open_alarms()] == [0]
 
 
-def test_persistent_alarm_does_not_wait_for_a_backlog():
+def test_persistence_time_asks_for_the_readings_that_a_backlog_holds_back():
     harness = MonitorHarness([msgspec.structs.replace(HIGH, persistence_seconds=10)])
     for second in (1000, 1060, 1129):
+        harness.add_newest_reading(second, 11)
         assert harness.get_open_alarms() == []
-        harness.add_values(second, [11])
-    assert harness.get_events() == [("raised", "high")]
+        assert harness.monitor.find_urgent_starts() == {0: second - 9}
     for start in range(1000, 1200, 50):
         harness.add_values(start, [11] * 50)
     assert harness.get_events() == [("raised", "high")]

@@ -1,9 +1,13 @@
 """Readings beyond a critical limit overtake their blocks."""
 
 import numpy as np
+import pyarrow.compute as pc
 import pytest
 
+from rokstad.alarms.rules import LimitRule
 from rokstad.formats.scenario import RadioOutage, RadioSettings
+from rokstad.simulation.alarm_log import LocalAlarms
+from rokstad.simulation.runner import create_local_links
 from tests.support.link import LINK, LinkRun, create_values
 
 LIMITS = (-4000, 4000)
@@ -61,3 +65,25 @@ def test_backlog_stores_only_the_newest_reading_that_crossed_a_limit_as_a_block(
     assert min(each.second for each in summary.newest.values()) >= run.start + 1330
     ahead = [each for each in run.blocks if each.start >= run.start + 1290]
     assert [(each.address, each.end - each.start) for each in ahead] == [(7, 1)]
+
+
+def test_persistence_time_is_decided_ahead_of_a_backlog():
+    values = create_values(20, 2100)
+    values[200::2, 0] += 900
+    values[601::2, 1] += 900
+    values[1600:, 2] += 900
+    run = LinkRun(values, radio=RadioSettings(64), events=[RadioOutage(LINK, 300, 1500)])
+    field, local = run.field, create_local_links({LINK: run.config}, run.start)[LINK]
+    rule = LimitRule(name="limit", high_high=400, persistence_seconds=60)
+    alarms, backlogs = LocalAlarms(local, run.config, [rule]), {}
+    while not field.is_finished:
+        arrivals = field.run_second()
+        step = local.advance(field.second, arrivals)
+        for beacon in step.beacons:
+            field.transmit_beacon(beacon)
+        alarms.add_records(field.second, step.records, {})
+        backlogs[field.second] = local.collector.get_status().backlog_readings
+    [event] = alarms.build_table().filter(pc.field("type") == "raised").to_pylist()
+    second = event["recorded_at"].timestamp()
+    assert event["sensor_id"] == "s2" and second <= run.start + 1800 + 180
+    assert backlogs[second] > 20_000

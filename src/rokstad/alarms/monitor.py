@@ -26,7 +26,6 @@ class LinkMonitor:
         self, update: RuleUpdate, *, max_age: int, series_starts: Mapping[int, int], now: float
     ) -> None:
         self._state, self._progress = update.state, update.state.progress
-        self._max_age = max_age
         self._health = HealthEvaluator(update.state, max_age)
         self.apply_update(update, series_starts=series_starts, now=now)
 
@@ -46,7 +45,7 @@ class LinkMonitor:
         # The limits whose crossing each sensor reports at once, by address.
         self.critical_indices = compute_critical_indices(self._sensors, self._triggers)
         update.apply_to_state(series_starts, now=now)
-        self._values = ValueEvaluator(self._sensors, self._triggers, self._state, self._max_age)
+        self._values = ValueEvaluator(self._sensors, self._triggers, self._state)
         self._health.set_triggers(self._sensors, self._triggers)
 
     def find_unevaluated_ranges(self, covered: Mapping[int, list[Range]]) -> Iterator[SensorRange]:
@@ -57,6 +56,19 @@ class LinkMonitor:
                 add_range(pending, start, end)
             for start, end in pending:
                 yield address, start, end
+
+    def find_urgent_starts(self) -> dict[int, int]:
+        """Return, by address, the second from which readings would decide a persistence time."""
+        starts: dict[int, int] = {}
+        for address, by_condition in self._progress.runs.items():
+            for condition, runs in by_condition.items():
+                ranges = self._progress.get_ranges(address, condition)
+                is_pending = runs and runs[-1].samples and runs[-1].end == ranges[-1][1]
+                if is_pending and not self._state.table.is_active(address, condition):
+                    trigger = self._triggers[address][condition]
+                    start = runs[-1].end - trigger.persistence_seconds - trigger.window_seconds
+                    starts[address] = min(start, starts.get(address, start))
+        return starts
 
     def find_history_ranges(self, blocks: Iterable[SymbolRecord]) -> Iterator[SensorRange]:
         """Yield the stored ranges with which rate-of-change rules compare `blocks`."""

@@ -30,13 +30,11 @@ class Run(msgspec.Struct, frozen=True, array_like=True):
 class Persistence(NamedTuple):
     """The seconds from the first to the last raising reading that make `trigger` raise.
 
-    Readings that have not arrived may interrupt a run. So that a backlog cannot hold an alarm back,
-    they are waited for only until the span has grown by `gap_timeout_seconds`.
+    A reading that has not arrived may clear the condition, so a run never spans a gap.
     """
 
     trigger: Trigger
     min_span_seconds: int
-    gap_timeout_seconds: int
 
     def filter_signal(
         self, signal: Signal, runs: list[Run], evaluated: Sequence[Range]
@@ -51,7 +49,7 @@ class Persistence(NamedTuple):
         for run in sorted([*runs, *self._split_signal(signal)], key=lambda run: run.start):
             is_adjacent = merged and merged[-1].end == run.start
             merged.append(self._join_runs(merged.pop(), run) if is_adjacent else run)
-        marked = list(self._mark_runs(merged, evaluated, start, start + values.size))
+        marked = list(self._mark_runs(merged, start, start + values.size))
         runs[:] = [run for run in marked if find_gaps(evaluated, run.start - 1, run.end + 1)]
         is_clearing, is_shown, values = is_decisive & ~is_raising, is_raising & False, values.copy()
         raised = [run for run in marked if run.is_raised]
@@ -86,18 +84,10 @@ class Persistence(NamedTuple):
             samples = earlier.samples[0], peak, later.samples[2]
         return Run(earlier.start, later.end, samples, earlier.is_raised or later.is_raised)
 
-    def _mark_runs(
-        self, runs: Sequence[Run], evaluated: Sequence[Range], start: int, end: int
-    ) -> Iterator[Run]:
+    def _mark_runs(self, runs: Sequence[Run], start: int, end: int) -> Iterator[Run]:
         """Yield `runs`, marking those that overlap `[start, end)` and have lasted long enough."""
-        chain: Run | None = None
         for run in runs:
-            # `chain` joins `run` with the earlier runs from which only gaps separate it.
-            if chain and find_gaps(evaluated, chain.end, run.start) == [(chain.end, run.start)]:
-                chain = self._join_runs(chain, run)
-            else:
-                chain = run
-            span = max(_get_span(run), _get_span(chain) - self.gap_timeout_seconds)
+            span = _get_span(run)
             is_new = run.samples is not None and run.start < end and start < run.end
             yield replace(run, is_raised=True) if is_new and span >= self.min_span_seconds else run
 

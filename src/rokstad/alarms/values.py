@@ -28,13 +28,9 @@ class ValueEvaluator:
     """Compares the readings of one link with their triggers. `now` is wall-clock time."""
 
     def __init__(
-        self,
-        sensors: Sequence[SensorInfo],
-        triggers: LinkTriggers,
-        state: LinkAlarmState,
-        max_age: int,
+        self, sensors: Sequence[SensorInfo], triggers: LinkTriggers, state: LinkAlarmState
     ) -> None:
-        self._sensors, self._max_age = sensors, max_age
+        self._sensors = sensors
         self._progress, self._table = state.progress, state.table
         self.rate_triggers = select_triggers(triggers, "rate_of_change")
         self.limits = {
@@ -112,7 +108,7 @@ class ValueEvaluator:
         if min_span <= 0:
             return signal, []
         runs = self._progress.runs.setdefault(address, {}).setdefault(trigger.condition, [])
-        return Persistence(trigger, min_span, 2 * self._max_age).filter_signal(signal, runs, ranges)
+        return Persistence(trigger, min_span).filter_signal(signal, runs, ranges)
 
     def _apply_signal(self, address: int, trigger: Trigger, signal: Signal, now: float) -> None:
         """Apply `signal`, whose range has just been added to the progress."""

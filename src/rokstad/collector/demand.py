@@ -7,7 +7,7 @@ does. A sensor leaves the frontier only for a cause of its own, and then takes w
 
 import enum
 from bisect import bisect_left, insort
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -28,6 +28,8 @@ _WINDOW_HOLD_SECONDS = 20
 class Priority(enum.IntEnum):
     """The order in which sensors are served."""
 
+    # An alarm waits for the block.
+    URGENT = -1
     FRONTIER = 0
     # Behind the frontier, after an absence or an excess.
     RECOVERING = 1
@@ -82,6 +84,7 @@ class BlockDemand:
         second: int,
     ) -> None:
         self.sampled_until: dict[int, int] = {}
+        self.urgent_starts: Mapping[int, int] = {}
         self.origin = origin
         # A superset of the sensors that have an unknown block.
         self.addresses = set(range(len(series)))
@@ -153,7 +156,16 @@ class BlockDemand:
             # A frontier that is late itself leaves nothing, so the others then get their share.
             elif lag_seconds <= self._grid.block_length // 2:
                 priorities[address] = Priority.RECOVERING
-        return [Candidate(priorities.get(each.address, Priority.FRONTIER), each) for each in blocks]
+        for address, start in self.urgent_starts.items():
+            urgent = address in positions and self.find_next_block(address, start, second, horizon)
+            if urgent and urgent.end > positions[address]:
+                blocks.append(urgent)
+        return [
+            Candidate(Priority.URGENT, each)
+            if each.end > self.urgent_starts.get(each.address, UNBOUNDED)
+            else Candidate(priorities.get(each.address, Priority.FRONTIER), each)
+            for each in blocks
+        ]
 
     def find_next_block(
         self, address: int, first: int, second: int, horizon: int

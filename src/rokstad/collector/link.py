@@ -150,6 +150,10 @@ class LinkCollector:
         self._limits = limits
         self.scheduler.set_limits(limits)
 
+    def set_urgent_starts(self, starts: Mapping[int, int]) -> None:
+        """Request the readings of each address from its second on, ahead of any backlog."""
+        self.scheduler.set_urgent_starts(starts)
+
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
         for record in records:

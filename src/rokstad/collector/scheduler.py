@@ -4,7 +4,7 @@ import enum
 import heapq
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
@@ -170,6 +170,10 @@ class Scheduler:
         self._wrong_tags: dict[int, tuple[int, int]] = {}
         # By address: when the sensor last stated its newest reading.
         self._newest_seconds = [second - config.max_age * (origin is None)] * len(series)
+
+    def set_urgent_starts(self, starts: Mapping[int, int]) -> None:
+        """See `LinkCollector`."""
+        self._demand.urgent_starts = starts
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Give the sensors their critical limits, and a slot for alerts if any has one."""

@@ -49,6 +49,7 @@ class LocalAlarms:
         blocks = [each for each in records if isinstance(each, SymbolRecord)]
         history = self._local.read_blocks(list(monitor.find_history_ranges(blocks)))
         monitor.evaluate_blocks(blocks, history, now=second)
+        self._local.collector.set_urgent_starts(monitor.find_urgent_starts())
         monitor.check_timeouts(second, now=second)
         for condition, current in findings.items():
             monitor.apply_findings(condition, current, now=second)

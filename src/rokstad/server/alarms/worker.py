@@ -167,6 +167,8 @@ class LinkWorker:
         if await self._evaluate_queue(monitor):
             has_time = self._owned.second is not None
             monitor.check_timeouts(get_second(), now=time.time(), is_link_time=has_time)
+        if self._owned.collector:
+            self._owned.collector.set_urgent_starts(monitor.find_urgent_starts())
         self._apply_findings(monitor)
         self._copy_actions(self.state)
         self.committer.acknowledgements.restore_acknowledgements(self.state)
