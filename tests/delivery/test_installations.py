@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor
-from rokstad.delivery.selection import Catalog, Selection
+from rokstad.delivery.selection import Catalog, Selection, select_device
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.inventory import group_by_link
@@ -133,6 +133,8 @@ def test_stream_and_query_follow_a_replacement_that_is_repeated_after_a_restore(
     assert list_states(rows + harness.drain_stream(stream)) == expand_states((0, 25, "ok"))
     for result in (harness.read_rows(), harness.drain_stream(open_stream(harness))):
         assert [round(row[2]) for row in result] == [1] * 10 + [2] * 15
+    old_rows = harness.read_rows(sensors=select_device(harness.catalog.links["x"], OLD.address))
+    assert [round(row[2]) for row in old_rows] == [1] * max(10, old_end)
 
 
 @pytest.mark.parametrize("has_new_readings", [False, True])

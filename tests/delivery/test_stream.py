@@ -12,7 +12,7 @@ from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND, convert_to_datetime
 from rokstad.delivery.views import WaitingSensor
-from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.records import LostRange, SeriesStart
 from rokstad.storage.store import Store
@@ -141,10 +141,10 @@ def test_sensors_added_after_the_cursor_appear():
     assert list_keys(harness.drain_stream(resumed)) == [("b", 0), ("c", 0)]
 
 
-@pytest.mark.parametrize(("generation", "error"), [(0, UnavailableError), (1, InvalidInputError)])
-def test_cursor_with_unknown_sensors_is_refused(generation, error):
+@pytest.mark.parametrize("generation", [0, 1])
+def test_cursor_with_unknown_sensors_gets_a_retryable_error(generation):
     stream = open_stream(DeliveryHarness(SENSORS))
-    with pytest.raises(error):
+    with pytest.raises(UnavailableError):
         resume_stream(stream, Catalog(group_by_link(SENSORS[:1]), generation))
 
 

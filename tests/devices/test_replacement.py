@@ -94,6 +94,8 @@ def test_replacement_that_is_repeated_after_a_restore_collects_acknowledged_read
         assert [change.action for change in new.changes] == ["replaced", "redated"]
         assert client.get_gaps(sensor="gauge")["end"][0].as_py() == old.end == new.start
         client.abandon_backlogs("gauge")
+        old_values = client.read_readings(sensor="gauge", address=old.address)["value"]
+        assert old_values.drop_null().to_pylist() == [0]
         rows = read_stream(cluster, client, lambda rows: len(rows.drop_null()) == 5, sensor="gauge")
     np.testing.assert_allclose(
         rows["value"].drop_null(), [0, 1.011, 1.022, 1.033, 1.044], atol=0.001

@@ -11,6 +11,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import urlencode, urljoin
 
+import numpy as np
 import pyarrow as pa
 
 from tests.faults.history import (
@@ -97,6 +98,15 @@ class Api:
         query = Query(started_at, time.monotonic(), sensors, start, end, readings)
         self._history.queries.append(query)
         return query
+
+    def query_addresses(self, node: str) -> np.ndarray:
+        """Return the rows of each installation, queried by its address."""
+        selector = urlencode(create_selector(self._history.workload, None), doseq=True)
+        tables = [
+            self._read_table(node, {"link": [each["link"]], "address": each["address"]})
+            for each in self.get_json(node, f"installations?{selector}")["installations"]
+        ]
+        return np.concatenate([convert_readings(self._history.workload, each) for each in tables])
 
     def query_latest(self, node: str, link: str | None) -> None:
         workload, started_at = self._history.workload, time.monotonic()

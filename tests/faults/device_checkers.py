@@ -30,21 +30,28 @@ def check_timestamps(history: History) -> Iterator[str]:
 
 
 def check_device_samples(history: History) -> Iterator[str]:
-    """The last audit has each acknowledged or collectable sample, and no result has denied one."""
+    """The last audit has each acknowledged or collectable sample, and no result has denied one.
+
+    A series has one row per second. If that has a successor's sample, the query of the old device's
+    address must have the old one.
+    """
     if not history.audits or history.audits[-1].completed_at < np.inf:
         return  # The run was aborted, which `check_liveness` reports.
     final, readings = history.audits[-1].readings, _collect_readings(history)
-    stored_seconds = {
-        _find_sample(history, sensor, value): second
-        for sensor, second, value, _ in final[final["state"] == State.OK]
-    }
-    occupied = {(sample[0], second) for sample, second in stored_seconds.items() if sample}
+    stored_seconds = _locate_samples(history, final)
+    occupied = {(index, second) for (index, _), second in stored_seconds.items()}
+    devices_by_row = {(history.devices[i].sensor, second): i for i, second in occupied}
+    for sample, second in _locate_samples(history, history.address_readings).items():
+        device = history.devices[sample[0]]
+        if second >= device.end and devices_by_row.get((device.sensor, second), -1) > device.index:
+            stored_seconds[sample] = second
+            occupied.add((device.index, second))
     is_denial = np.isin(readings["state"], [State.NO_READING, State.LOST])
     denials = {(sensor, second): State(state) for sensor, second, _, state in readings[is_denial]}
     for device in history.devices:
         for sample_time in device.sample_times:
             second = stored_seconds.get((device.index, sample_time), round(sample_time))
-            if not _is_required(history, device, second):
+            if not _is_required(device, second):
                 continue
             description = f"the sample of {device.name} at {sample_time:.2f}"
             if state := denials.get((device.sensor, second)):
@@ -59,21 +66,18 @@ def check_device_samples(history: History) -> Iterator[str]:
             yield f"{history.workload.sensor_ids[sensor]}: second {second} is lost without a cause"
 
 
-def _is_required(history: History, device: Device, second: int) -> bool:
-    if second < device.end and not device.is_abandoned:
-        return True
-    # A restored cluster collects a replaced device again, until the replacement is repeated. The
-    # successor's samples are required for those seconds.
-    successors = (
-        each for each in history.devices[device.index + 1 :] if each.sensor == device.sensor
-    )
-    is_replaced = any(round(each.sample_times[0]) <= second for each in successors)
-    receipt_times = (
-        history.get_receipt_time(ack)
-        for ack in device.acknowledgements
-        if ack.start <= second < ack.end
-    )
-    return any(not (is_replaced and history.overlaps_restore(at, at)) for at in receipt_times)
+def _is_required(device: Device, second: int) -> bool:
+    is_collectable = second < device.end and not device.is_abandoned
+    return is_collectable or any(ack.start <= second < ack.end for ack in device.acknowledgements)
+
+
+def _locate_samples(history: History, readings: np.ndarray) -> dict[tuple[int, float], int]:
+    """Return the second of each sample in `readings`."""
+    return {
+        sample: second
+        for sensor, second, value, _ in readings[readings["state"] == State.OK]
+        if (sample := _find_sample(history, sensor, value))
+    }
 
 
 def _find_sample(history: History, sensor: int, value: float) -> tuple[int, float] | None:

@@ -244,9 +244,11 @@ class History:
     healed_second: int = 0
     # Timeouts, unexpected process exits, logged exceptions and undocumented HTTP statuses.
     failures: list[str] = field(default_factory=list)
-    # The history of the links with real devices, which has the next two fields.
+    # The history of the links with real devices, which has the next three fields.
     device_history: "History | None" = None
     devices: list[Device] = field(default_factory=list)
+    # The rows of the final query of each installation by its address.
+    address_readings: np.ndarray = field(default_factory=lambda: np.empty(0, READING_DTYPE))
     # The times from the loss of all disks until the devices had sent again what no backup had.
     restore_periods: list[tuple[float, float]] = field(default_factory=list)
 

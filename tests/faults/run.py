@@ -170,5 +170,6 @@ def _finish_collection(cluster: Cluster, *, checks_liveness: bool) -> None:
     if cluster.devices:
         cluster.devices.finish_devices()
         cluster.devices.record_audit("the last fault", NODES[-1], math.inf)
+        cluster.devices.history.address_readings = cluster.devices.api.query_addresses(NODES[-1])
     if checks_liveness:
         history.failures += find_wrong_alarms(cluster)

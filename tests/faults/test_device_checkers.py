@@ -76,6 +76,7 @@ def test_false_state_in_any_result_violates_device_samples(history, second, stat
 
 
 def test_hidden_sample_violates_device_samples(history):
+    history.address_readings = np.array([(1, 6, ROWS[4][2] + 1, State.OK)], READING_DTYPE)
     history.devices[2].sample_times = np.array([5.0, 6.0])
     assert list_failed_checkers(history) == ["device_samples"]
 
@@ -85,11 +86,16 @@ def test_acknowledgement_after_the_installation_violates_device_samples(history)
     assert list_failed_checkers(history) == ["device_samples"]
 
 
-@pytest.mark.parametrize(("restore_end", "expected"), [(9.5, []), (8.5, ["device_samples"])])
-def test_acknowledged_sample_is_replaced_only_after_a_restore(history, restore_end, expected):
-    history.devices[0].sample_times = np.array([5.0, 6.0, 9.0])
-    history.devices[0].acknowledgements.append(Acknowledgement(0, 9, 10, 9))
-    history.restore_periods.append((8.0, restore_end))
+@pytest.mark.parametrize(
+    ("address_rows", "expected"), [([(0, 8, 8.0, State.OK)], []), ([], ["device_samples"])]
+)
+def test_acknowledged_sample_that_a_successor_replaced_needs_its_address_query(
+    history, address_rows, expected
+):
+    history.devices[0].sample_times = np.array([5.0, 6.0, 8.0])
+    history.devices[0].acknowledgements.append(Acknowledgement(0, 8, 9, 9))
+    history.restore_periods.append((8.0, 9.5))
+    history.address_readings = np.array(address_rows, READING_DTYPE)
     assert list_failed_checkers(history) == expected
 
 

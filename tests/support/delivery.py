@@ -103,9 +103,11 @@ class DeliveryHarness:
             rows += added
         return rows
 
-    def plan_query(self, start=MIN_SECOND, end=MAX_SECOND, step=None, **options) -> QueryPlan:
+    def plan_query(
+        self, start=MIN_SECOND, end=MAX_SECOND, step=None, sensors=None, **options
+    ) -> QueryPlan:
         """`step` is seconds or a grid, and `options` are the fields of `RowOptions`."""
-        sensors = self.catalog.select_installations(Selection())
+        sensors = sensors or self.catalog.select_installations(Selection())
         extents = defaultdict(dict)
         for sensor in sensors:
             extents[sensor.link][sensor.address] = self.get_series(sensor).find_extent(start, end)

@@ -23,6 +23,9 @@ def export_readings(
     link: SelectorOption = None,
     dam: SelectorOption = None,
     kind: SelectorOption = None,
+    address: Annotated[
+        int | None, typer.Option(min=0, help="Write all that this one device has delivered.")
+    ] = None,
     state: Annotated[
         list[str] | None, typer.Option(help="Write only rows in this state. Repeatable.")
     ] = None,
@@ -85,6 +88,7 @@ def export_readings(
                 end=end,
                 step=parsed_step,
                 timezone=timezone,
+                address=address,
                 state=cast("list[State] | None", state),
                 column=columns or None,
                 **selectors,

@@ -67,8 +67,9 @@ class Selectors(TypedDict, total=False):
 
 
 class QueryOptions(Selectors, total=False):
-    """The selectors, the states to keep, the columns to add and the zone of a calendar step."""
+    """The selectors and the other parameters of /readings that have no keyword of their own."""
 
+    address: int | None
     state: State | Sequence[State] | None
     column: OptionalColumn | Sequence[OptionalColumn] | None
     timezone: str | None
@@ -381,7 +382,7 @@ def _build_parameters(
 ) -> dict[str, Any]:
     parameters: dict[str, Any] = {}
     for name, values in selectors.items():
-        if name == "timezone":
+        if name in ("address", "timezone"):
             parameters[name] = values
         elif values is not None:
             parameters[name] = [values] if isinstance(values, str) else list(values)

@@ -14,6 +14,7 @@ from rokstad.protocol.inventory import (
     SensorInfo,
     assign_addresses,
     group_by_link,
+    is_collectable,
 )
 from rokstad.storage.coverage import MAX_SECOND
 
@@ -90,12 +91,11 @@ def redate_installation(
                 for bound in (earlier.valid_from, earlier.valid_until)
             )
             if valid_until != earlier.valid_until:
-                updated.append(
-                    replace(
-                        earlier, valid_from=valid_from, valid_until=valid_until, is_end_redated=True
-                    )
+                redated = replace(
+                    earlier, valid_from=valid_from, valid_until=valid_until, is_end_redated=True
                 )
-    return _update_installations(configuration, updated)
+                updated.append(log_change(redated, "redated", author))
+    return _mark_provisional_ends(_update_installations(configuration, updated), updated)
 
 
 def abandon_backlogs(
@@ -103,14 +103,12 @@ def abandon_backlogs(
 ) -> Configuration:
     """Make the seconds lost that the ended `installations` have not delivered."""
     current = (configuration.links[sensor.link][sensor.address] for sensor in installations)
-    return _update_installations(
-        configuration,
-        [
-            log_change(replace(sensor, is_abandoned=True), "abandoned", author)
-            for sensor in current
-            if not sensor.is_abandoned
-        ],
-    )
+    updated = [
+        log_change(replace(sensor, is_abandoned=True), "abandoned", author)
+        for sensor in current
+        if not sensor.is_abandoned
+    ]
+    return _mark_provisional_ends(_update_installations(configuration, updated), updated)
 
 
 def edit_sensors(
@@ -165,6 +163,21 @@ def index_installations(
     return installations
 
 
+def _mark_provisional_ends(
+    configuration: Configuration, sensors: Iterable[SensorInfo]
+) -> Configuration:
+    """Derive `is_end_provisional` for all installations with the ids of `sensors`."""
+    updated = []
+    for chain in index_installations(configuration, {each.sensor_id for each in sensors}).values():
+        is_provisional = False
+        for sensor in reversed(chain):
+            if is_collectable(sensor):
+                is_provisional = sensor.is_start_provisional
+            elif sensor.is_abandoned and sensor.is_end_provisional != is_provisional:
+                updated.append(replace(sensor, is_end_provisional=is_provisional))
+    return _update_installations(configuration, updated)
+
+
 def _get_time_order(sensor: SensorInfo) -> tuple[int, int]:
     return (
         -MAX_SECOND if sensor.valid_from is None else sensor.valid_from,
@@ -186,6 +199,7 @@ def _begin_installation(
         valid_until=None,
         is_abandoned=False,
         is_end_redated=False,
+        is_end_provisional=False,
         is_start_provisional=is_provisional,
         changes=(),
     )

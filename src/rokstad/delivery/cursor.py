@@ -1,8 +1,8 @@
-"""The cursor of an ordered stream: its selection and the next second of every installation.
+"""The cursor of an ordered stream: its selection and the position of every sensor.
 
-Version 2 is `2.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
-state, so any node resumes it. Positions are coded as differences, which are small and repetitive.
-Version 1, which consumers may have stored, lacks the selector `kind`.
+Version 3 is `3.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
+state, so any node resumes it, and no address, which a restore can give to another sensor.
+Versions 1 and 2, which consumers may have stored, have a position per address.
 """
 
 import base64
@@ -10,7 +10,7 @@ import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import accumulate
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -22,47 +22,75 @@ from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 
-CURSOR_VERSION = "2"
+# The prefix of a new cursor.
+CURSOR_VERSION = "3"
 # The position that a link's owner resolves to the sensor's newest reading.
 LATEST = MIN_SECOND - 1
 
+# The limit of a cursor's MessagePack.
 _MAX_DECOMPRESSED_BYTES = 8 << 20
-# The number of links in a cursor, each of which takes an array when it is decoded.
-_MAX_LINK_COUNT = 100_000
+# The number of links, and that of named sensors, in a cursor.
+_MAX_ENTRY_COUNT = 100_000
 
 _AddressCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_LINK_ADDRESSES)]
+_Second = Annotated[int, msgspec.Meta(ge=LATEST, le=MAX_SECOND)]
+_ENTRY_LIMIT = msgspec.Meta(max_length=_MAX_ENTRY_COUNT)
+
+
+class SensorPosition(NamedTuple):
+    """A sensor's next second, and the number of its installations that are complete."""
+
+    second: _Second
+    completed_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_SECOND)] = 0
+
+
+class LinkPositions(NamedTuple):
+    """The positions of a link's first origins, and `Catalog.compute_origin_checksum` of those."""
+
+    checksum: int
+    seconds: IntArray
+    completed_counts: IntArray
 
 
 @dataclass(frozen=True)
 class Cursor:
-    """Where a stream continues.
+    """Where a stream continues. A sensor with no position begins at `start`.
 
-    `positions` has an array per link, indexed by address. Other installations begin at `start`.
     `generation` is that of the inventory to which the positions refer, and None for a new stream.
+    `address_seconds` has the positions of versions 1 and 2, by link and address.
     """
 
     selection: Selection
     start: int = MIN_SECOND
     generation: int | None = None
-    positions: Mapping[str, IntArray] = field(default_factory=dict)
+    links: Mapping[str, LinkPositions] = field(default_factory=dict)
+    sensors: dict[str, SensorPosition] = field(default_factory=dict)
+    address_seconds: Mapping[str, IntArray] = field(default_factory=dict)
 
 
 class _PackedCursor(msgspec.Struct, array_like=True):
     selection: Selection
-    start: Annotated[int, msgspec.Meta(ge=LATEST, le=MAX_SECOND)]
+    start: _Second
     generation: int | None
-    address_counts: Annotated[dict[str, _AddressCount], msgspec.Meta(max_length=_MAX_LINK_COUNT)]
-    positions: bytes
+    counts: Annotated[dict[str, _AddressCount], _ENTRY_LIMIT]
+    seconds: bytes
+    completed_counts: bytes = b""
+    checksums: Annotated[list[int], _ENTRY_LIMIT] = []
+    sensors: Annotated[dict[str, SensorPosition], _ENTRY_LIMIT] = {}
 
 
 def encode_cursor(cursor: Cursor) -> str:
     """Return the opaque text of `cursor`."""
+    links, empty = cursor.links.values(), np.empty(0, np.int64)
     packed = _PackedCursor(
         cursor.selection,
         cursor.start,
         cursor.generation,
-        {link: positions.size for link, positions in cursor.positions.items()},
-        pack_symbols(np.concatenate([np.empty(0, np.int64), *cursor.positions.values()])),
+        {link: positions.seconds.size for link, positions in cursor.links.items()},
+        pack_symbols(np.concatenate([empty, *(each.seconds for each in links)])),
+        pack_symbols(np.concatenate([empty, *(each.completed_counts for each in links)])),
+        [each.checksum for each in links],
+        cursor.sensors,
     )
     compressed = zlib.compress(msgspec.msgpack.encode(packed), level=1)
     return f"{CURSOR_VERSION}.{base64.urlsafe_b64encode(compressed).decode()}"
@@ -71,28 +99,38 @@ def encode_cursor(cursor: Cursor) -> str:
 def decode_cursor(text: str) -> Cursor:
     """Parse the result of `encode_cursor`. Raise InvalidInputError for any other text."""
     version, _, body = text.partition(".")
-    if version not in ("1", CURSOR_VERSION):
+    if version not in ("1", "2", CURSOR_VERSION):
         raise InvalidInputError(
-            f"cursor must have version 1 or {CURSOR_VERSION}, got {text[:20]!r}"
+            f"cursor must have a version from 1 to {CURSOR_VERSION}, got {text[:20]!r}"
         )
-    corrupt_error = InvalidInputError(f"cursor is truncated or corrupt: {text[:20]!r}...")
-    decompressor = zlib.decompressobj()
     try:
-        compressed = base64.b64decode(body, altchars="-_", validate=True)
-        data = decompressor.decompress(compressed, _MAX_DECOMPRESSED_BYTES)
-        packed = msgspec.msgpack.decode(data, type=_PackedCursor)
+        return _decode_body(body, version)
     except (ValueError, zlib.error, msgspec.DecodeError, RecursionError):
-        raise corrupt_error from None
-    counts = packed.address_counts
-    positions = unpack_symbols([packed.positions])
-    if (
-        not decompressor.eof
-        or positions.size != sum(counts.values())
-        or ((positions < LATEST) | (positions > MAX_SECOND)).any()
-    ):
-        raise corrupt_error
-    by_link = {
-        link: positions[end - count : end]
-        for (link, count), end in zip(counts.items(), accumulate(counts.values()), strict=True)
+        raise InvalidInputError(f"cursor is truncated or corrupt: {text[:20]!r}...") from None
+
+
+def _decode_body(body: str, version: str) -> Cursor:
+    decompressor = zlib.decompressobj()
+    compressed = base64.b64decode(body, altchars="-_", validate=True)
+    data = decompressor.decompress(compressed, _MAX_DECOMPRESSED_BYTES)
+    if not decompressor.eof:
+        raise ValueError("the zlib stream is truncated or too large")
+    packed = msgspec.msgpack.decode(data, type=_PackedCursor)
+    header = packed.selection, packed.start, packed.generation
+    seconds = _unpack_by_link(packed.seconds, packed.counts, LATEST)
+    if version != CURSOR_VERSION:
+        return Cursor(*header, address_seconds=seconds)
+    completed_counts = _unpack_by_link(packed.completed_counts, packed.counts, 0)
+    links = {
+        link: LinkPositions(checksum, seconds[link], completed_counts[link])
+        for link, checksum in zip(packed.counts, packed.checksums, strict=True)
     }
-    return Cursor(packed.selection, packed.start, packed.generation, by_link)
+    return Cursor(*header, links, packed.sensors)
+
+
+def _unpack_by_link(data: bytes, counts: Mapping[str, int], minimum: int) -> dict[str, IntArray]:
+    values = unpack_symbols([data])
+    if values.size != sum(counts.values()) or ((values < minimum) | (values > MAX_SECOND)).any():
+        raise ValueError("the positions have the wrong size or range")
+    ends = accumulate(counts.values())
+    return {link: values[end - counts[link] : end] for link, end in zip(counts, ends, strict=True)}

@@ -207,6 +207,8 @@ def _join_extents(
         )
         position = MIN_SECOND
         for index, (sensor, start, end) in enumerate(chain):
+            if sensor.is_end_redated:
+                end = min(end, get_installed_range(sensor)[1])
             if index < newest:
                 end = max(end, get_installed_range(sensor)[1])
             joined.append((max(start, position), end))

@@ -1,10 +1,12 @@
 """Selection of sensors by id, link and dam."""
 
+import heapq
+import zlib
 from array import array
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import Annotated, overload
 
 import msgspec
@@ -20,6 +22,8 @@ from rokstad.protocol.ranges import Range
 _MAX_LISTED_INSTALLATIONS = 4096
 # The number of values that one selector can have.
 MAX_SELECTOR_VALUES = 10_000
+# The number of most recently added sensors that cursors identify by their ids.
+_RECENT_ORIGIN_COUNT = 1000
 
 _Names = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_SELECTOR_VALUES)]
 
@@ -64,11 +68,25 @@ def group_addresses(sensors: Iterable[SensorInfo]) -> dict[str, list[int]]:
     return dict(addresses)
 
 
+def select_device(sensors: Iterable[SensorInfo], address: int) -> list[SensorInfo]:
+    """Return the one installation at `address`, with the seconds that its successor replaced."""
+    matches = [sensor for sensor in sensors if sensor.address == address]
+    if len(matches) != 1:
+        raise InvalidInputError(
+            f"address must match exactly one selected installation, got {address} with "
+            f"{len(matches)} matches; select its sensor or link"
+        )
+    return [msgspec.structs.replace(matches[0], is_end_redated=False)]
+
+
 class Catalog:
     """An index of one generation of the inventory.
 
     Sensors are ordered by the link and address of their first installation, which no later change
     of the inventory alters. The installations of a sensor are adjacent and in time order.
+
+    A sensor's first installation is its origin. A restore undoes the recent ones, and the repeated
+    commands can give them other addresses.
     """
 
     def __init__(self, links: dict[str, Sequence[SensorInfo]], generation: int) -> None:
@@ -79,16 +97,22 @@ class Catalog:
         self._first_indices = [0, *accumulate(len(links[link]) for link in self._link_names)]
         self._dam_codes: dict[str, int] = {}
         self._kind_codes: dict[str, int] = {}
-        # The installations that have a start or an end, which include all of a moved sensor.
-        self.bounded_installations: dict[str, list[SensorInfo]] = {link: [] for link in links}
-        hashes, dams, kinds = array("q"), array("i"), array("i")
+        # By sensor id, in time order: the installations that have a start or an end.
+        self.chains: dict[str, list[SensorInfo]] = {}
+        hashes, id_checksums, dams, kinds = array("q"), array("I"), array("i"), array("i")
+        additions: list[tuple[int, int]] = []
         for link in self._link_names:
             for sensor in links[link]:
+                if sensor.changes and sensor.changes[0].action == "added":
+                    additions.append((sensor.changes[0].recorded_at, len(hashes)))
                 hashes.append(hash(sensor.sensor_id))
+                id_checksums.append(zlib.crc32(sensor.sensor_id.encode()))
                 dams.append(self._dam_codes.setdefault(sensor.dam, len(self._dam_codes)))
                 kinds.append(self._kind_codes.setdefault(sensor.kind, len(self._kind_codes)))
                 if sensor.valid_from is not None or sensor.valid_until is not None:
-                    self.bounded_installations[link].append(sensor)
+                    chain = self.chains.setdefault(sensor.sensor_id, [])
+                    insort(chain, sensor, key=get_installed_range)
+        self._id_checksums = np.array(id_checksums, "<u4")
         self._dams, self._kinds = np.array(dams), np.array(kinds)
         self._indices_by_hash = np.argsort(hashes, kind="stable").astype(np.int32)
         self._sorted_hashes = np.sort(hashes)
@@ -98,6 +122,29 @@ class Catalog:
             indices = self._find_indices(self.get_installation(index).sensor_id)
             sort_keys[0, indices], sort_keys[1, indices] = indices[0], range(len(indices))
         self._ordered_indices = np.lexsort(sort_keys[::-1]).astype(np.int32)
+        # By link: the sorted addresses of its origins, and how many precede the first recent one.
+        self.origins = {
+            link: np.flatnonzero(sort_keys[1, start:end] == 0).astype(np.int32)
+            for link, (start, end) in zip(
+                self._link_names, pairwise(self._first_indices), strict=True
+            )
+        }
+        self.stable_origin_counts = {link: origins.size for link, origins in self.origins.items()}
+        recent_indices = (index for _, index in heapq.nlargest(_RECENT_ORIGIN_COUNT, additions))
+        for link, address in map(self._locate_index, sorted(recent_indices, reverse=True)):
+            self.stable_origin_counts[link] = int(self.origins[link].searchsorted(address))
+
+    def list_recent_origins(self, link: str) -> list[SensorInfo]:
+        """Return the origins of `link` that follow its stable ones."""
+        addresses = self.origins[link][self.stable_origin_counts[link] :]
+        return [self.links[link][address] for address in addresses.tolist()]
+
+    def compute_origin_checksum(self, link: str, count: int) -> int:
+        """Return the checksum of the ids of a link's first `count` origins, which must exist."""
+        if not count:
+            return 0
+        first_index = self._first_indices[bisect_right(self._link_names, link) - 1]
+        return zlib.crc32(self._id_checksums[first_index + self.origins[link][:count]].tobytes())
 
     def get_installation(self, index: int) -> SensorInfo:
         """Return the installation at `index` in the concatenation of the sorted links."""

@@ -2,17 +2,18 @@
 
 An installation's series begins at `valid_from`, or without one at the device's first sample. It
 includes every stored reading, also those after `valid_until` that were acknowledged before the
-owner learned of that end, unless a redated successor provides those seconds. The seconds from
-`valid_from` to the first sample have no reading.
+owner learned of that end, unless a redated successor provides those seconds. Then only a query of
+this installation alone returns them. The seconds from `valid_from` to the first sample have no
+reading.
 """
 
 from dataclasses import dataclass
 
 from rokstad.delivery.messages import GapReport
 from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
+from rokstad.delivery.times import MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary
 from rokstad.storage.summary import get_horizon
@@ -49,10 +50,6 @@ class StoredSeries:
         self.sensor = sensor
         self.covered = summary.covered.get(sensor.address, [])
         self._lost = summary.lost.get(sensor.address, [])
-        if sensor.is_end_redated:
-            later = [(get_installed_range(sensor)[1], MAX_SECOND)]
-            self.covered = subtract_ranges(self.covered, later)
-            self._lost = subtract_ranges(self._lost, later)
         # The newest reading of the installation, if it is ahead of the blocks.
         self.newest = summary.newest.get(sensor.address)
         if self.newest and (
@@ -75,6 +72,12 @@ class StoredSeries:
         """Return the end of the last block, lost range or newest reading, or MIN_SECOND."""
         ends = [ranges[-1][1] for ranges in (self.covered, self._lost) if ranges]
         return max([*ends, self.newest.end if self.newest else MIN_SECOND])
+
+    def may_start_earlier(self) -> bool:
+        """Return whether a provisional start has yet to move back, or may have to."""
+        sensor, first_sample = self.sensor, self.first_sample
+        is_earlier = first_sample is None or first_sample < get_installed_range(sensor)[0]
+        return sensor.is_start_provisional and is_earlier and is_collectable(sensor)
 
     def plan_span(self, start: int, end: int) -> SpanPlan:
         """Return the state of the seconds `[start, end)`, which are within the series."""
@@ -126,7 +129,9 @@ class StoredSeries:
         """
         first, last = self.get_start(), self.get_stored_end()
         valid_until = get_installed_range(self.sensor)[1]
-        if valid_until <= now or self.sensor.is_abandoned:
+        if self.sensor.is_end_redated:
+            last = valid_until
+        elif valid_until <= now or self.sensor.is_abandoned:
             last = max(last, valid_until)
         start, end = max(start, self._horizon if first is None else first), min(end, last)
         if start >= end:

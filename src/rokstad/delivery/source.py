@@ -150,6 +150,9 @@ class LinkSource:
         address, start, end = span
         series = self.get_series(address)
         first = series.get_start()
+        if first is not None and start < first and series.may_start_earlier():
+            delta.waiting[address] = None
+            return None
         start = max(start, get_horizon(self._summary) if first is None else first)
         if start >= end:
             delta.blocks.append(Block(address, end, end, b""))  # Only advances the position.
@@ -157,8 +160,9 @@ class LinkSource:
         plan = series.plan_span(
             start, min(end, (start // _CATCH_UP_SECONDS + 1) * _CATCH_UP_SECONDS)
         )
+        is_loss_final = has_read_quorum and not series.sensor.is_end_provisional
         blocking = (
-            plan.uncovered if series.sensor.is_abandoned and not has_read_quorum else plan.undecoded
+            plan.uncovered if series.sensor.is_abandoned and not is_loss_final else plan.undecoded
         )
         if not blocking:
             return plan

@@ -87,7 +87,15 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     is_start_provisional: bool = False
     # A successor's start has moved back to `valid_until`, and its readings replace any later ones.
     is_end_redated: bool = False
+    # It is abandoned, but a successor with a provisional start may yet provide its last seconds.
+    is_end_provisional: bool = False
     changes: tuple[Change, ...] = ()
+
+
+def is_collectable(sensor: SensorInfo) -> bool:
+    """Return whether an installation has any second for which its device is expected to report."""
+    is_empty = sensor.valid_from is not None and sensor.valid_from == sensor.valid_until
+    return not (sensor.is_abandoned or is_empty)
 
 
 def validate_sensor(sensor: SensorInfo) -> None:

@@ -11,8 +11,8 @@ from rokstad.alarms.findings import Finding
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.register import Author
 from rokstad.delivery.messages import EndReport, SurveyRequest
-from rokstad.delivery.selection import Selection, get_installed_range, group_addresses
-from rokstad.delivery.times import MAX_SECOND, format_time
+from rokstad.delivery.selection import get_installed_range, group_addresses
+from rokstad.delivery.times import format_time
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.replication.events import OwnedLink
@@ -45,8 +45,8 @@ class InstallationService:
             for served in list(self._delivery.served.links.values()):
                 starts = served.owned.summary.series_starts
                 for sensor in served.owned.sensors:
-                    if sensor.is_start_provisional:
-                        await self._check_start(sensor, starts.get(sensor.address, MAX_SECOND))
+                    if sensor.is_start_provisional and sensor.address in starts:
+                        await self._check_start(sensor, starts[sensor.address])
 
     def list_overdue_backlogs(self, owned: OwnedLink) -> list[Finding] | None:
         """Return the ended installations of a link whose last readings are overdue."""
@@ -91,13 +91,17 @@ class InstallationService:
         return request.second
 
     async def _check_start(self, sensor: SensorInfo, first_sample: int) -> None:
-        if first_sample >= (valid_from := get_installed_range(sensor)[0]):
+        valid_from = get_installed_range(sensor)[0]
+        chain = (await self._delivery.get_catalog()).chains[sensor.sensor_id]
+        earlier = [each for each in chain if get_installed_range(each)[0] < valid_from]
+        # A change restarts the link's collector, so it is made only if it has an effect.
+        if first_sample >= valid_from and not any(each.is_end_provisional for each in earlier):
             return
-        reason = f"the device's first sample precedes the assumed start {format_time(valid_from)}"
+        reason = (
+            f"the new device's first sample precedes the assumed time {format_time(valid_from)}; "
+            "`rokstad export --address` reads all that one device has delivered"
+        )
         try:
-            catalog = await self._delivery.get_catalog()
-            installations = catalog.select_installations(Selection((sensor.sensor_id,)))
-            earlier = [each for each in installations if get_installed_range(each)[0] < valid_from]
             # A device that began after a predecessor had replaced it before the restore. Any other
             # has a predecessor's flash, whose stored readings stay with that predecessor.
             ends = [

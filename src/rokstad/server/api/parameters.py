@@ -103,6 +103,9 @@ class ReadingParameters(ExportParameters):
     )
     state: Annotated[list[State], _LIST_FIELD] = []
     column: _Columns = []
+    address: int | None = Field(
+        None, ge=0, description="Returns all that the device at this address has delivered."
+    )
     after_sensor: str | None = Field(None, description="The sensor of the last row received.")
     after_time: str | None = Field(None, description="The timestamp of the last row received.")
 

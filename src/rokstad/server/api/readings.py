@@ -10,7 +10,7 @@ from rokstad.delivery import formats
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.schemas import ROW_COUNT_HEADER, get_result_schema, get_stream_schema
-from rokstad.delivery.selection import Selection
+from rokstad.delivery.selection import Selection, select_device
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
@@ -89,6 +89,10 @@ async def _answer_query(
     zone = parameters.parse_timezone()
     schema = get_result_schema(grid, parameters.column)
     sensors = await admission.admit_query(reservations, scope, parameters)
+    if parameters.address is not None:
+        sensors = await delivery.query_workers.run_function(
+            select_device, sensors, parameters.address
+        )
     plan = await delivery.plan_query(sensors, start, end, grid, schema, parameters.state)
     workers = delivery.query_workers
     if last_row is not None:

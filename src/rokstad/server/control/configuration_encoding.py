@@ -22,9 +22,9 @@ _Request = TypeVar("_Request")
 _Reply = TypeVar("_Reply")
 _Value = TypeVar("_Value")
 
-_FORMAT_VERSION = b"\x02"
-# Version 2 adds fields with defaults. A reader of version 1 would drop them, so it must refuse.
-_READABLE_VERSIONS = (b"\x01", _FORMAT_VERSION)
+_FORMAT_VERSION = b"\x03"
+# Each version adds fields with defaults. An earlier reader would drop them, so it must refuse.
+_READABLE_VERSIONS = (b"\x01", b"\x02", _FORMAT_VERSION)
 _MAX_DECOMPRESSED_BYTES = 1 << 30
 # About 70,000 sensors. A larger inventory is kept in columns, which are slower to access.
 _MAX_EXPANDED_INVENTORY_BYTES = 10 << 20

@@ -11,13 +11,12 @@ from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
-import numpy as np
 import structlog
 
-from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor, encode_cursor
+from rokstad.delivery.cursor import LATEST, Cursor, SensorPosition, decode_cursor, encode_cursor
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.selection import Selection, group_addresses
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
+from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import RokstadError, UnavailableError
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.records import LinkSummary
@@ -120,15 +119,12 @@ class MqttService:
         sensors = catalog.select_installations(selection)
         request = SurveyRequest(group_addresses(sensors))
         latest = await calls.survey_owners(self._context, calls.LATEST, request)
-        positions = {name: np.full(len(catalog.links[name]), MIN_SECOND) for name in latest}
-        resolved_ids: set[str] = set()
-        for sensor in reversed(sensors):
-            if sensor.sensor_id in resolved_ids:
-                positions[sensor.link][sensor.address] = MAX_SECOND
-            elif report := latest[sensor.link].get(sensor.address):
-                positions[sensor.link][sensor.address] = report.second + 1
-                resolved_ids.add(sensor.sensor_id)
-        return Cursor(selection, MIN_SECOND, catalog.generation, positions)
+        positions = {
+            sensor.sensor_id: SensorPosition(report.second + 1)
+            for sensor in sensors
+            if (report := latest[sensor.link].get(sensor.address))
+        }
+        return Cursor(selection, MIN_SECOND, catalog.generation, sensors=positions)
 
     async def _publish_stream(
         self, owned: OwnedLink, broker: BrokerSettings, position: FeedPosition, status: FeedStatus

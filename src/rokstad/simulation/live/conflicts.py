@@ -12,21 +12,19 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import structlog
 
 from rokstad.client import Client
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import LatestList
-from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.simulation.live.verification import count_wrong_values
 
-_OWNER_TIMEOUT_SECONDS = 30.0
+# The time for which a cluster may be starting, which includes compiling its kernels.
+_TIMEOUT_SECONDS = 300.0
 _POLL_SECONDS = 0.2
 _LINKS_PER_REQUEST = 50
-
-_logger = structlog.get_logger()
 
 
 def validate_stored_readings(
@@ -34,14 +32,13 @@ def validate_stored_readings(
 ) -> None:
     """Raise `InvalidInputError` if a stored reading from second `start` on is not the scenario's.
 
-    Collection must not depend on the HTTP API, so a failed request causes only a warning.
+    A comparison that fails raises its error, so that the run does not start unchecked.
     """
     try:
-        with Client.from_directory(cluster_directory) as client:
+        with Client.from_directory(cluster_directory, retry_seconds=_TIMEOUT_SECONDS) as client:
             conflict = next(_find_conflicts(client, scenario, configs, start), None)
-    except RokstadError as error:
-        _logger.warning("stored_readings_not_compared", error=str(error))
-        return
+    except (InvalidInputError, UnavailableError) as error:
+        raise type(error)(f"the stored readings cannot be compared: {error}") from error
     if conflict:
         link, newest_second = conflict
         raise InvalidInputError(
@@ -55,7 +52,7 @@ def _find_conflicts(
     client: Client, scenario: Scenario, configs: Mapping[str, LinkConfig], start: int
 ) -> Iterator[tuple[str, int]]:
     """Yield each link that has conflicting readings, with the second of its newest reading."""
-    links, deadline = list(configs), time.monotonic() + _OWNER_TIMEOUT_SECONDS
+    links, deadline = list(configs), time.monotonic() + _TIMEOUT_SECONDS
     for index in range(0, len(links), _LINKS_PER_REQUEST):
         batch = links[index : index + _LINKS_PER_REQUEST]
         newest_seconds = _fetch_newest_seconds(client, batch, deadline)
@@ -79,7 +76,7 @@ def _fetch_newest_seconds(client: Client, links: Sequence[str], deadline: float)
             break
         time.sleep(_POLL_SECONDS)
     if body.unavailable_links:
-        _logger.warning("stored_readings_not_compared", unavailable_links=body.unavailable_links)
+        raise UnavailableError(f"link {body.unavailable_links[0]!r} has no owner")
     return {row.sensor_id: int(row.timestamp.timestamp()) for row in body.readings if row.timestamp}
 
 

@@ -1,0 +1,200 @@
+"""A stream's positions: one per sensor in its cursor, and one per address in its polls."""
+
+from bisect import bisect_left
+from collections.abc import Mapping, Sequence
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from rokstad.delivery.cursor import LATEST, Cursor, LinkPositions, SensorPosition
+from rokstad.delivery.selection import Catalog, get_installed_range, group_addresses
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
+from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.protocol.inventory import SensorInfo
+
+
+class StreamPositions:
+    """The next second of each selected sensor, at the address of the installation being read.
+
+    `seconds` has an array per selected link, with MAX_SECOND at all other addresses. `superseded`
+    has the addresses being read whose sensor has a later selected installation.
+    """
+
+    def __init__(self, cursor: Cursor, catalog: Catalog) -> None:
+        """Raise UnavailableError if `cursor` needs sensors that `catalog` lacks."""
+        self._catalog, self._selection = catalog, cursor.selection
+        # LATEST applies to the sensors that exist now. Those added later are read in full.
+        self._start = max(cursor.start, MIN_SECOND)
+        addresses = _select_addresses(cursor, catalog)
+        self._chains = _select_chains(catalog, addresses)
+        links = sorted({*addresses, *(catalog.chains[each][0].link for each in self._chains)})
+        *offsets, size = accumulate((len(catalog.links[link]) for link in links), initial=0)
+        self._offsets = dict(zip(links, offsets, strict=True))
+        # These have an element per address of `links`. The last two are used at origins only.
+        self._seconds = np.full(size, cursor.start)
+        self._completed_counts = np.zeros(size, np.int64)
+        self._current_indices = np.arange(size)
+        self._checksums = {
+            link: catalog.compute_origin_checksum(link, catalog.stable_origin_counts[link])
+            for link in links
+        }
+        loaded_indices = self._load_cursor(cursor)
+        located = [self._locate_installation(cursor, chain) for chain in self._chains.values()]
+        is_selected = np.zeros(size, np.bool_)
+        for link, link_addresses in addresses.items():
+            is_selected[self._offsets[link] :][link_addresses] = True
+        self._is_selected_origin = is_selected.copy()
+        for sensor_id in self._chains:
+            self._is_selected_origin[self._get_index(catalog.chains[sensor_id][0])] = True
+        self._named_indices = {
+            sensor.sensor_id: self._get_index(sensor)
+            for link in links
+            for sensor in catalog.list_recent_origins(link)
+            if self._is_selected_origin[self._get_index(sensor)]
+        }
+        # A restore can take a sensor out of the selection, until its change is repeated.
+        self._unselected_seconds = np.maximum(self._seconds, MIN_SECOND)
+        self._unselected_links = {k: v for k, v in cursor.links.items() if k not in self._offsets}
+        self._unselected_sensors = {
+            name: position
+            for name, position in cursor.sensors.items()
+            if name not in loaded_indices or not self._is_selected_origin[loaded_indices[name]]
+        }
+        self._seconds[~is_selected] = MAX_SECOND
+        self.seconds = {
+            link: self._seconds[self._offsets[link] :][: len(catalog.links[link])]
+            for link in addresses
+        }
+        self.superseded: dict[str, set[int]] = {link: set() for link in addresses}
+        for sensor, second in located:
+            self._select_installation(sensor, second)
+
+    def complete_installation(self, sensor: SensorInfo) -> None:
+        """Continue with the successor, after the last second that `sensor` has provided."""
+        chain = self._chains[sensor.sensor_id]
+        self._select_installation(chain[chain.index(sensor) + 1], self._get_second(sensor))
+
+    def skip_empty_installation(self, sensor: SensorInfo) -> None:
+        """Resolve LATEST in the predecessor of `sensor`, which has no readings yet."""
+        chain = self._chains.get(sensor.sensor_id, [sensor])
+        if index := chain.index(sensor):
+            self._select_installation(chain[index - 1], LATEST)
+        else:
+            self._seconds[self._get_index(sensor)] = MIN_SECOND
+
+    def build_cursor(self) -> Cursor:
+        """Return the positions by sensor."""
+        selected_seconds = self._seconds[self._current_indices]
+        seconds = np.where(self._is_selected_origin, selected_seconds, self._unselected_seconds)
+        links, counts = self._unselected_links.copy(), self._completed_counts
+        for link, offset in self._offsets.items():
+            origins = self._catalog.origins[link][: self._catalog.stable_origin_counts[link]]
+            indices = offset + origins
+            links[link] = LinkPositions(self._checksums[link], seconds[indices], counts[indices])
+        sensors = self._unselected_sensors | {
+            sensor_id: SensorPosition(int(seconds[index]), int(counts[index]))
+            for sensor_id, index in self._named_indices.items()
+        }
+        return Cursor(self._selection, self._start, self._catalog.generation, links, sensors)
+
+    def _get_index(self, sensor: SensorInfo) -> int:
+        return self._offsets[sensor.link] + sensor.address
+
+    def _get_second(self, sensor: SensorInfo) -> int:
+        return int(self._seconds[self._get_index(sensor)])
+
+    def _load_cursor(self, cursor: Cursor) -> dict[str, int]:
+        """Store each position at its sensor's origin, and return the named sensors' indices."""
+        catalog, named_indices = self._catalog, {}
+        for link, (checksum, seconds, counts) in cursor.links.items():
+            is_complete = seconds.size <= len(catalog.origins.get(link, ()))
+            if not is_complete or checksum != catalog.compute_origin_checksum(link, seconds.size):
+                raise _create_inventory_error(cursor, f"link {link!r} has other sensors")
+            if link in self._offsets:
+                indices = self._offsets[link] + catalog.origins[link][: seconds.size]
+                self._seconds[indices], self._completed_counts[indices] = seconds, counts
+        for sensor_id, position in cursor.sensors.items():
+            try:
+                link, address = catalog.get_sort_key(sensor_id)
+            except InvalidInputError:
+                continue
+            if link in self._offsets:
+                index = named_indices[sensor_id] = self._offsets[link] + address
+                self._seconds[index], self._completed_counts[index] = position
+        for link, seconds in cursor.address_seconds.items():
+            if seconds.size > len(catalog.links.get(link, ())):
+                raise _create_inventory_error(cursor, f"link {link!r} has fewer installations")
+            if link in self._offsets:
+                self._seconds[self._offsets[link] :][: seconds.size] = seconds
+        return named_indices
+
+    def _locate_installation(
+        self, cursor: Cursor, chain: Sequence[SensorInfo]
+    ) -> tuple[SensorInfo, int]:
+        """Return the installation of `chain` and the second at which `cursor` continues."""
+        if cursor.address_seconds:
+            index, second = _convert_address_seconds(chain, list(map(self._get_second, chain)))
+        else:
+            whole_chain = self._catalog.chains[chain[0].sensor_id]
+            completed_count = self._completed_counts[self._get_index(whole_chain[0])]
+            index = bisect_left(chain[:-1], completed_count, key=whole_chain.index)
+            second = self._get_second(whole_chain[0])
+        if second == LATEST:
+            return chain[-1], second
+        # A change that is repeated after a restore ends a completed installation later.
+        while index and second < get_installed_range(chain[index - 1])[1]:
+            index -= 1
+        return chain[index], second
+
+    def _select_installation(self, sensor: SensorInfo, second: int) -> None:
+        chain, whole_chain = self._chains[sensor.sensor_id], self._catalog.chains[sensor.sensor_id]
+        for each in chain:
+            self._seconds[self._get_index(each)] = second if each is sensor else MAX_SECOND
+            self.superseded[each.link].discard(each.address)
+        if sensor is not chain[-1]:
+            self.superseded[sensor.link].add(sensor.address)
+        origin_index = self._get_index(whole_chain[0])
+        self._current_indices[origin_index] = self._get_index(sensor)
+        self._completed_counts[origin_index] = whole_chain.index(sensor)
+
+
+def _select_addresses(cursor: Cursor, catalog: Catalog) -> dict[str, list[int]]:
+    try:
+        return group_addresses(catalog.select_installations(cursor.selection))
+    except InvalidInputError as error:
+        if cursor.generation is None:
+            raise
+        raise _create_inventory_error(cursor, str(error)) from None
+
+
+def _select_chains(
+    catalog: Catalog, addresses: Mapping[str, list[int]]
+) -> dict[str, list[SensorInfo]]:
+    """Return the selected part of each of `catalog.chains` that has one."""
+    selected = {link: set(link_addresses) for link, link_addresses in addresses.items()}
+    return {
+        sensor_id: chain
+        for sensor_id, whole_chain in catalog.chains.items()
+        if (chain := [each for each in whole_chain if each.address in selected.get(each.link, ())])
+    }
+
+
+def _convert_address_seconds(chain: Sequence[SensorInfo], seconds: list[int]) -> tuple[int, int]:
+    """Return the index in `chain` and the second that a cursor of version 1 or 2 has reached."""
+    if LATEST in seconds:
+        return 0, LATEST
+    for index, (second, next_second) in enumerate(pairwise(seconds)):
+        # Version 2 gives a completed installation MAX_SECOND, and version 1 leaves it at its end.
+        if (
+            second != MAX_SECOND
+            and not get_installed_range(chain[index])[1] <= second < next_second
+        ):
+            return index, second
+    return len(chain) - 1, seconds[-1]
+
+
+def _create_inventory_error(cursor: Cursor, reason: str) -> UnavailableError:
+    return UnavailableError(
+        f"the cursor is from configuration generation {cursor.generation}, and {reason}; after a "
+        "restore, it resumes once the changes of the inventory have been repeated"
+    )
