@@ -28,7 +28,7 @@ SENSORS = assign_addresses(
 
 def restart_gateway_with_wrong_clocks(links):
     link = links["restarted"]
-    sensor, start = link.start_sensor(0, "--latest"), get_feed_time()
+    sensor, start = link.start_sensor(0), get_feed_time()
 
     def wait_for_collection():
         second = get_feed_time()
@@ -54,7 +54,7 @@ def restart_gateway_with_wrong_clocks(links):
 def delay_first_downlinks(links):
     link, delay_seconds = links["steady"], 5
     with delay_downlinks(link.address, lambda: delay_seconds) as proxy:
-        sensor, start = link.start_sensor(0, "--latest", gateway=proxy), get_feed_time()
+        sensor, start = link.start_sensor(0, gateway=proxy), get_feed_time()
         with feed_times(sensor):
             time.sleep(15)
             delay_seconds = 0
@@ -65,7 +65,7 @@ def delay_first_downlinks(links):
 
 def stop_sensor_at_first_contact(links):
     link = links["steady"]
-    sensor, start = link.start_sensor(1, "--latest"), get_feed_time()
+    sensor, start = link.start_sensor(1), get_feed_time()
     with feed_times(sensor):
         sensor.send_signal(signal.SIGSTOP)
         time.sleep(15)
@@ -79,7 +79,7 @@ def kill_sensor_twice_before_first_contact(links):
     link, starts = links["steady"], []
     with delay_downlinks(link.address, lambda: DAY) as proxy:
         for _ in range(2):
-            sensor = link.start_sensor(2, "--latest", gateway=proxy)
+            sensor = link.start_sensor(2, gateway=proxy)
             starts.append(get_feed_time())
             with feed_times(sensor):
                 time.sleep(5)

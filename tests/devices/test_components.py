@@ -1,11 +1,9 @@
 import hashlib
 import itertools
 import math
-import os
 import random
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from rokstad.cli.devices import provision_link
@@ -23,7 +21,6 @@ from rokstad.devices.device_files import (
     read_device_file,
     write_device_files,
 )
-from rokstad.devices.sample_input import SampleInput
 from rokstad.devices.udp_radio import UdpRadio
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
@@ -127,25 +124,6 @@ def test_a_version_1_file_names_the_upgrade_step(tmp_path, file_type):
     (tmp_path / "old.toml").write_text('format_version = 1\nlink = "l"\n')
     with pytest.raises(InvalidInputError, match="run `rokstad provision` again"):
         read_device_file(tmp_path / "old.toml", file_type)
-
-
-def test_each_line_is_one_sample(tmp_path):
-    (tmp_path / "input").write_bytes(b"\xef\xbb\xbf1.5\r\n\nERR\xff\nNAN\n-2e3")
-    with (tmp_path / "input").open() as file:
-        samples = list(iter(SampleInput(file.fileno(), keeps_latest=False).read_sample, None))
-    np.testing.assert_array_equal(samples, [1.5, np.nan, np.nan, np.nan, -2000])
-
-
-def test_the_latest_line_is_sampled_once_and_never_after_a_stall():
-    reader, writer = os.pipe()
-    with os.fdopen(reader), os.fdopen(writer, "wb", buffering=0) as pipe:
-        samples = SampleInput(reader, keeps_latest=True)
-        pipe.write(b"1\n2\n3")
-        assert samples.read_sample() == 2
-        assert math.isnan(samples.read_sample())
-        pipe.write(b"\n")
-        assert math.isnan(samples.read_sample(is_overdue=True))
-        assert math.isnan(samples.read_sample())
 
 
 def test_device_files_are_private_and_hold_one_sensor(tmp_path):

@@ -4,13 +4,14 @@ import json
 import random
 import shutil
 import sqlite3
+import time
 from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from rokstad.codec.quantizer import OVERWRITTEN
+from rokstad.codec.quantizer import MISSING, OVERWRITTEN
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.errors import InvalidInputError, RokstadError
 
@@ -84,6 +85,33 @@ def test_a_flipped_bit_in_the_file_makes_one_group_lost(path):
     with open_flash(path, OWNER, RNG) as flash:
         expected = [*range(1000, 1016), *[OVERWRITTEN] * 16, *range(1032, 1040)]
         assert flash.read_block(0, 40).tolist() == expected
+
+
+def test_only_the_downtime_of_an_untouched_file_is_missing(tmp_path):
+    start, backup = int(time.time()) - 2, tmp_path / "backup"
+    names = "untouched", "overwritten", "renamed", "unmarked", "unmarked-overwritten"
+    for name in names:
+        with open_flash(tmp_path / name, OWNER, RNG) as flash:
+            flash.append_symbols(start, np.arange(int(time.time()) + 2 - start))
+        if "unmarked" in name:
+            with (tmp_path / name).open("r+b") as file:
+                file.seek(4080)
+                file.write(b"\xff" * 16)
+    shutil.copy2(tmp_path / "renamed", tmp_path / "copy")
+    time.sleep(3.1)
+    for name in ("overwritten", "unmarked-overwritten"):
+        shutil.copy2(shutil.copy2(tmp_path / name, backup), tmp_path / name)
+    (tmp_path / "renamed").replace(backup).replace(tmp_path / "renamed")
+    symbols = {}
+    for name in (*names, "copy"):
+        with open_flash(tmp_path / name, OWNER, RNG):
+            pass
+        with open_flash(tmp_path / name, OWNER, RNG) as flash:
+            flash.append_symbols(start + 400, np.arange(1))
+            assert flash.read_block(start, start + 3).tolist() == [0, 1, 2]
+            symbols[name] = flash.read_block(start + 399, start + 400).item()
+    assert symbols.pop("untouched") == symbols.pop("unmarked") == MISSING
+    assert set(symbols.values()) == {OVERWRITTEN}
 
 
 def test_a_wrapped_version_1_ring_keeps_its_backlog_and_first_second(path):

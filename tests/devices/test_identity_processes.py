@@ -13,17 +13,13 @@ from tests.support.devices import DeviceLink
 SENSORS = assign_addresses([SensorInfo("first", "dam", "link", "seepage")])
 
 
-def write_values(sensor, values):
-    with sensor.stdin:
-        sensor.stdin.write("".join(f"{value}\n" for value in values).encode())
-
-
 def run_two_devices_with_one_file(cluster, directory):
     link = DeviceLink(cluster, "link", directory / "devices")
     link.start_gateway()
-    devices = {value: link.start_sensor(0, f"--flash={directory}/{value}") for value in (10, 20)}
-    for value, device in devices.items():
-        write_values(device, [value] * 60)
+    devices = {
+        value: link.start_sensor(0, f"--flash={directory}/{value}", values=[value] * 60)
+        for value in (10, 20)
+    }
     cluster.wait_until(lambda: link.get_alarm_messages("duplicate_device"), 240)
     (value,) = cluster.wait_until(lambda: [key for key in devices if devices[key].poll() == 0])
     assert link.read_values("first")[1].round().tolist() == [value] * 60
@@ -39,9 +35,7 @@ def add_sensors_in_the_other_order_after_a_restore(cluster, directory):
             run_command("cluster", "add-sensors", cluster.directory, "--sensors", path)
 
     def start_sensor(address, name, values, *options):
-        sensor = link.start_sensor(address, f"--flash={directory}/{name}", *options)
-        write_values(sensor, values)
-        return sensor
+        return link.start_sensor(address, f"--flash={directory}/{name}", *options, values=values)
 
     node_directory = cluster.directory / "node-00"
     back_up_node(node_directory, directory / "backup")

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 from rokstad.cli.cluster_keys import rotate_link_key, rotate_radio_key
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from tests.support.cluster import ROKSTAD, run_command, start_cluster, wait_until
-from tests.support.devices import find_udp_address
+from tests.support.devices import find_udp_address, open_recording
 
 SENSORS = assign_addresses([SensorInfo(name, "dam", "7", "seepage") for name in ("007", "a/b")])
 
@@ -20,12 +20,9 @@ def test_readings_survive_a_late_gateway_a_killed_sensor_and_a_key_rotation(tmp_
 
     def start_sensor(index, values):
         command = [*ROKSTAD, "sensor", devices / f"sensor-{index:04d}.toml", "--gateway", address]
-        with (tmp_path / f"{index}.log").open("w") as log:
-            cluster.commands.append(subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log))
-        process = cluster.commands[-1]
-        process.stdin.write("".join(f"{value}\n" for value in values).encode())
-        process.stdin.flush()
-        return process
+        with (tmp_path / f"{index}.log").open("w") as log, open_recording(values) as recording:
+            cluster.commands.append(subprocess.Popen(command, stdin=recording, stderr=log))
+        return cluster.commands[-1]
 
     with start_cluster(tmp_path / "cluster", SENSORS, max_age=6) as cluster:
         cluster_option = f"--cluster={cluster.directory}"
@@ -49,8 +46,6 @@ def test_readings_survive_a_late_gateway_a_killed_sensor_and_a_key_rotation(tmp_
         assert (devices / "sensor-0001.toml").read_text() != old_settings
         cluster.start_command(*gateway_command)
         sensors = start_sensor(0, expected["007"]), start_sensor(1, [8.5])
-        for sensor in sensors:
-            sensor.stdin.close()
         assert [sensor.wait(180) for sensor in sensors] == [0, 0]
         run_command("export", cluster_option, "--output", tmp_path / "export.parquet")
 

@@ -65,9 +65,7 @@ def test_replacement_that_is_repeated_after_a_restore_collects_acknowledged_read
     cluster, tmp_path
 ):
     def sample_values(address, values):
-        sensor = link.start_sensor(address)
-        sensor.communicate("".join(f"{value}\n" for value in values).encode(), timeout=180)
-        assert sensor.returncode == 0
+        assert link.start_sensor(address, values=values).wait(180) == 0
 
     node_directory, backup = cluster.directory / "node-00", tmp_path / "backup"
     replacement = "cluster", "replace-sensors", cluster.directory, "gauge", "--error-bound=0.001"

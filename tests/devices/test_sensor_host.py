@@ -2,6 +2,8 @@
 
 import heapq
 import random
+from collections import deque
+from copy import deepcopy
 
 import numpy as np
 import pyarrow as pa
@@ -30,7 +32,7 @@ class VirtualLink:
         self.rng = random.Random(seed)
         self.true_us = self.gateway_error_us = self.verified_us = self.clock_id = 0
         self.flash, self.samples, self.has_input = create_memory_flash(self.rng), [], True
-        self.downlink = []
+        self.downlink, self.run_times = [], deque(maxlen=100)
         self.radio = UdpRadio(CONFIG.budget, KEY, now_us=START * MICROSECONDS)
         self.collector = create_local_links({"l": CONFIG}, START, has_side_information=False)["l"]
         self.reboot_sensor(keeps_clock=False)
@@ -51,10 +53,14 @@ class VirtualLink:
             rng=self.rng, clock_id=self.clock_id, now_us=self.monotonic_us,
         )  # fmt: skip
 
-    def read_sample(self, is_overdue):
-        if is_overdue or not self.has_input:
-            return np.nan if self.has_input else None
-        self.samples.append(self.true_us / MICROSECONDS)
+    def read_sample(self, sample_us, _until_us):
+        """The instrument has a value for the times at which the process ran."""
+        if not self.has_input:
+            return None
+        local_us, true_us = min(self.run_times, key=lambda times: abs(times[0] - sample_us))
+        if abs(local_us - sample_us) > 300_000:
+            return np.nan
+        self.samples.append(true_us / MICROSECONDS)
         return self.samples[-1]
 
     def run_seconds(self, seconds, *, downlink_delay=0.0, is_sensor_stopped=False):
@@ -85,6 +91,7 @@ class VirtualLink:
         while self.downlink and self.downlink[0][0] <= self.true_us:
             self.host.receive_datagram(heapq.heappop(self.downlink)[1], now_us=self.monotonic_us)
         now_us = self.monotonic_us
+        self.run_times.append((now_us, self.true_us))
         return self.host.advance_time(now_us) + self.host.poll_subscription(now_us)
 
     def _run_gateway(self, uplink):
@@ -153,6 +160,39 @@ def test_a_jump_of_the_sensor_clock_writes_no_future_timestamp():
     link.run_seconds(20)
     # The second of the jump is sampled twice, and keeps its first sample.
     assert link.collect_states().count("ok") == len(link.samples) - 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("pause_seconds", [2, 40])
+def test_a_pause_of_the_machine_and_its_clock_shifts_no_timestamp(seed, pause_seconds):
+    link = VirtualLink(seed)
+    link.run_seconds(20 + seed / 4)
+    paused_us = link.true_us
+    link.run_seconds(pause_seconds, is_sensor_stopped=True)
+    link.sensor_offset_us -= link.true_us - paused_us
+    link.run_seconds(20)
+    states = link.collect_states()
+    assert (states.count("ok"), states.count("lost")) == (len(states) - 1, 1)
+
+
+@pytest.mark.parametrize("keeps_clock", [False, True])
+@pytest.mark.parametrize("is_copy_stamped", [False, True])
+def test_samples_that_a_restored_flash_lacks_are_lost(is_copy_stamped, keeps_clock):
+    link = VirtualLink()
+    link.run_seconds(20)
+    if not is_copy_stamped:
+        link.reboot_sensor(keeps_clock=True)
+    link.run_seconds(300, downlink_delay=np.inf)
+    copy, start = deepcopy(link.flash.device), len(link.samples)
+    link.run_seconds(30, downlink_delay=np.inf)
+    link.flash, end = Flash(copy), len(link.samples)
+    link.reboot_sensor(keeps_clock=keeps_clock)
+    link.flash.record_rollback(link.clock_id, link.monotonic_us // MICROSECONDS)
+    link.reboot_sensor(keeps_clock=True)
+    link.run_seconds(20)
+    states = link.collect_states()
+    assert (set(states[start:end]), set(states[end:])) == ({"lost"}, {"ok"})
+    assert set(states[:start]) == ({"ok"} if is_copy_stamped or keeps_clock else {"ok", "lost"})
 
 
 def test_a_drifting_oscillator_is_corrected_without_a_lost_sample():

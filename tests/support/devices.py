@@ -5,6 +5,7 @@ import select
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -30,6 +31,14 @@ def start_with_wrong_clock(error_seconds, *arguments, **options):
     return subprocess.Popen(list(map(str, command)), cwd=_ROOT, **options)
 
 
+@contextlib.contextmanager
+def open_recording(values):
+    with tempfile.TemporaryFile("w+") as file:
+        file.writelines(f"{value}\n" for value in values)
+        file.seek(0)
+        yield file
+
+
 class DeviceLink:
     """The provisioned devices of one link. Their processes end with the cluster."""
 
@@ -49,13 +58,17 @@ class DeviceLink:
         self.cluster.commands.append(process)
         return process
 
-    def start_sensor(self, address, *options, gateway=None):
-        """Return the process once it samples. Its log is at its attribute `log_path`."""
+    def start_sensor(self, address, *options, gateway=None, values=None):
+        """Return the process once it samples `values`, or else a pipe.
+
+        Its log is at its attribute `log_path`.
+        """
         path = self.directory / f"sensor-{address:04d}.toml"
         command = [*ROKSTAD, "sensor", path, "--gateway", gateway or self.address, *options]
         log_path = self.directory / f"sensor-{address}-{time.monotonic_ns()}.log"
-        with log_path.open("w") as log:
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log, bufsize=0)
+        with log_path.open("w") as log, open_recording(values or ()) as recording:
+            stdin = subprocess.PIPE if values is None else recording
+            process = subprocess.Popen(command, stdin=stdin, stderr=log, bufsize=0)
         self.cluster.commands.append(process)
         process.log_path = log_path
         self.cluster.wait_until(lambda: "waiting for link time" in log_path.read_text())
@@ -111,7 +124,7 @@ def _run_repeatedly(run_step):
 
 @contextlib.contextmanager
 def feed_times(sensor):
-    """Write the true time to a `--latest` sensor 20 times a second, and then end its input."""
+    """Write the true time to a sensor 20 times a second, and then end its input."""
 
     def write_time():
         with contextlib.suppress(BrokenPipeError):

@@ -105,30 +105,36 @@ def start_sensor(
         Path | None, typer.Option(help="File of the 72-hour buffer.", show_default="FILE as .flash")
     ] = None,
     latest: Annotated[
-        bool, typer.Option("--latest", help="Sample the newest line, and skip older ones.")
+        bool, typer.Option("--latest", help="Accept live input that looks like a recording.")
     ] = False,
     reassign_flash: Annotated[
         bool,
         typer.Option("--reassign-flash", help="Keep the flash of this sensor's former address."),
     ] = False,
 ) -> None:
-    """Run one sensor, which samples one line of standard input each second."""
+    """Run one sensor. It samples a pipe or terminal each second, or replays a regular file."""
+    from rokstad.devices.sample_input import open_sample_input
+    from rokstad.machine_clocks import read_monotonic_us
+    from rokstad.server.logs import configure_logging
+
+    # Sampling starts before the slow imports.
+    configure_logging()
+    read_sample = open_sample_input(sys.stdin.fileno(), refuses_recordings=not latest)
+    start_us = read_monotonic_us()
+
     from rokstad.devices.device_files import SensorFile, read_device_file
     from rokstad.devices.file_flash import Installation, open_flash
-    from rokstad.devices.sample_input import SampleInput
     from rokstad.devices.sensor_process import drive_sensor
-    from rokstad.server.logs import configure_logging
 
     address, settings = _parse_address("--gateway", gateway), read_device_file(file, SensorFile)
     configure_logging(sensor_id=settings.sensor_id)
-    samples = SampleInput(sys.stdin.fileno(), keeps_latest=latest)
     description = f"{settings.sensor_id} ({settings.link}, address {settings.provisioning.address})"
     installation = Installation(description, settings.sensor_id, settings.provisioning.error_bound)
     flash_path = flash or file.with_suffix(".flash")
     with open_flash(
         flash_path, installation, random.SystemRandom(), may_reassign=reassign_flash
     ) as opened_flash:
-        drive_sensor(settings.provisioning, opened_flash, samples, address)
+        drive_sensor(settings.provisioning, opened_flash, read_sample, address, start_us=start_us)
 
 
 def _build_budget(profile: str, **options: float | None) -> RadioBudget:

@@ -12,8 +12,6 @@ MAGIC = b"RK"
 VERSION = 2
 # The limit of a UDP payload.
 MAX_DATAGRAM_BYTES = 65_507
-# A subscriber that knows link time renews its subscription at this interval.
-SUBSCRIBE_INTERVAL_SECONDS = 2
 # A subscription that is not renewed ends after this long.
 SUBSCRIPTION_TIMEOUT_SECONDS = 30
 

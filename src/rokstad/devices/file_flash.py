@@ -10,9 +10,13 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
+import structlog
+
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
 from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_system_us
+from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.flash import Flash, UnformattedFlashError, count_sectors, create_memory_flash
 from rokstad.sensor.journal import Journal
 from rokstad.sensor.nor import (
@@ -34,6 +38,16 @@ _MAGIC = b"RKfl"
 # The magic, the version, the fields of `Installation` with each text as its SHA-256, and a prefix
 # of the description for error messages.
 _LABEL_RECORD = struct.Struct("<4sB32s32sd256p")
+# The file's inode number, and the system time in microseconds of the sensor's last write.
+_WRITE_MARK = struct.Struct("<Qq")
+# The write mark ends sector 0, and is overwritten in place.
+_WRITE_MARK_OFFSET = SECTOR_BYTES - _WRITE_MARK.size
+# Writes within this time share one mark.
+_WRITE_MARK_INTERVAL_US = 500_000
+# A file's status change time minus its mark, if only the sensor has changed it. The lower limit
+# allows for a power loss before the inode was written.
+_OWN_CHANGE_DELAYS_US = range(-60 * MICROSECONDS, MICROSECONDS)
+_logger = structlog.get_logger()
 
 
 class Installation(NamedTuple):
@@ -49,6 +63,30 @@ class FileDevice:
 
     def __init__(self, file: BinaryIO) -> None:
         self._file = file
+        # The time in the write mark, or None while writes leave the mark unchanged.
+        self._marked_us: int | None = None
+
+    def read_status(self) -> os.stat_result:
+        """Return the file's metadata."""
+        return os.fstat(self._file.fileno())
+
+    def was_replaced(self, status: os.stat_result, newest_sample_us: int) -> bool:
+        """Return whether another program has copied or changed the file since the last write.
+
+        A file without a mark was last written at about `newest_sample_us`.
+        """
+        mark = self.read_bytes(0, _WRITE_MARK_OFFSET, _WRITE_MARK.size)
+        inode, written_us = status.st_ino, newest_sample_us
+        if mark.strip(ERASED_BYTE):
+            inode, written_us = _WRITE_MARK.unpack(mark)
+        delay_us = status.st_ctime_ns // 1000 - written_us
+        return inode != status.st_ino or delay_us not in _OWN_CHANGE_DELAYS_US
+
+    def write_mark(self) -> None:
+        """Declare the file's content current. Later writes renew the mark."""
+        descriptor, self._marked_us = self._file.fileno(), read_system_us()
+        mark = _WRITE_MARK.pack(os.fstat(descriptor).st_ino, self._marked_us)
+        os.pwrite(descriptor, mark, _WRITE_MARK_OFFSET)
 
     def read_bytes(self, sector: int, offset: int, size: int) -> bytes:
         """Return `size` bytes from `offset`. Those that a truncated file lacks read as erased."""
@@ -68,6 +106,9 @@ class FileDevice:
         """Keep the content of `sector`, as a chip does."""
 
     def _write_bytes(self, sector: int, offset: int, data: bytes) -> None:
+        marked_us = self._marked_us
+        if marked_us is not None and abs(read_system_us() - marked_us) > _WRITE_MARK_INTERVAL_US:
+            self.write_mark()
         self._file.seek(sector * SECTOR_BYTES + offset)
         self._file.write(data)
         self._file.flush()
@@ -88,11 +129,23 @@ def open_flash(
             if source := _prepare_replacement(path, device, installation, rng, may_reassign):
                 write_private_file(path.resolve(), _build_image(source, installation))
                 device = FileDevice(stack.enter_context(_lock_file(path)))
-            yield Flash(device)
+            yield _mount_flash(device, is_new=source is not None)
     except BlockingIOError as error:
         raise RokstadError(f"{path}: the flash file is locked by another process") from error
     except (OSError, UnformattedFlashError) as error:
         raise RokstadError(f"{path}: cannot use the flash file: {error}") from error
+
+
+def _mount_flash(device: FileDevice, *, is_new: bool = False) -> Flash:
+    """Mount the flash. After a restore, the seconds since its newest sample count as lost."""
+    status = device.read_status()
+    flash = Flash(device)
+    newest_sample_us = flash.bounds.next_second * MICROSECONDS if flash.bounds else 0
+    if not is_new and device.was_replaced(status, newest_sample_us):
+        _logger.warning("the flash file was restored or changed; the downtime is reported as lost")
+        flash.record_rollback(derive_clock_id(), read_monotonic_us() // MICROSECONDS)
+    device.write_mark()
+    return flash
 
 
 @contextmanager
@@ -128,7 +181,7 @@ def _build_image(flash: Flash, installation: Installation) -> bytes:
 
 def _prepare_replacement(
     path: Path,
-    device: NorDevice,
+    device: FileDevice,
     installation: Installation,
     rng: random.Random,
     may_reassign: bool,
@@ -156,7 +209,7 @@ def _prepare_replacement(
         raise InvalidInputError(
             f"{mismatch}; use a new file, or pass --reassign-flash if a restore changed the address"
         )
-    flash = Flash(device)
+    flash = _mount_flash(device)
     flash.write_settings(b"")
     return flash
 

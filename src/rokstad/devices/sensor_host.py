@@ -7,7 +7,6 @@ network jitter cannot move a packet out of its slot. Only `RadioClock` determine
 import math
 import random
 from collections import deque
-from collections.abc import Callable
 
 import numpy as np
 
@@ -19,7 +18,8 @@ from rokstad.devices.datagram import (
     derive_datagram_key,
     encode_datagram,
 )
-from rokstad.devices.radio_clock import RadioClock
+from rokstad.devices.radio_clock import MAX_CORRECTION_US, RadioClock
+from rokstad.devices.sample_input import ReadSample
 from rokstad.errors import RokstadError
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.schedule import Airtime
@@ -30,8 +30,8 @@ from rokstad.sensor.settings import Admission
 
 # The limit of the beacons that wait for their time on air. The oldest is dropped first.
 _MAX_PENDING_BEACONS = 64
-# With the error of the time transfer, this keeps a timestamp within 1 s of its sample.
-_MAX_SAMPLE_ERROR_US = 800_000
+# The sensors of a link spread their subscriptions over this long after each sample.
+_MAX_SUBSCRIPTION_DELAY_US = 200_000
 # An oscillator that is 200 ppm fast gains less than this in a 72-hour outage.
 _MAX_REPEATED_SECONDS = 60
 
@@ -39,7 +39,7 @@ _MAX_REPEATED_SECONDS = 60
 class SensorHost:
     """Calls `read_sample` once a second, until it returns None for the end of the input.
 
-    Its argument is true if it is too late to measure for that second, after a stall.
+    A sample is stored once the round trip that follows it has checked the clock, or timed out.
     `clock_id` is nonzero, and equal for two hosts only if their `now_us` are of the same clock.
     """
 
@@ -47,7 +47,7 @@ class SensorHost:
         self,
         provisioning: Provisioning,
         flash: Flash,
-        read_sample: Callable[[bool], float | None],
+        read_sample: ReadSample,
         *,
         rng: random.Random,
         clock_id: int,
@@ -59,6 +59,7 @@ class SensorHost:
         self._key = derive_datagram_key(provisioning.beacon_key)
         self._airtime = Airtime(provisioning.budget)
         self._clock, self._clock_id = RadioClock(rng, now_us=now_us), clock_id
+        self._subscription_delay_us = rng.randrange(_MAX_SUBSCRIPTION_DELAY_US)
         self._beacons: deque[Packet] = deque(maxlen=_MAX_PENDING_BEACONS)
         # Whether link time is known. Otherwise samples are stored under `clock_id`.
         self.is_synchronized = False
@@ -66,6 +67,8 @@ class SensorHost:
         self._local_second, self._shift_seconds = now_us // MICROSECONDS + 1, 0
         # The delay after a monotonic second that puts a sample on a whole second of link time.
         self._phase_us = 0
+        # The first second on the monotonic clock that certainly follows a suspected pause.
+        self._resume_second: int | None = None
         self._has_input = True
 
     @property
@@ -82,12 +85,14 @@ class SensorHost:
 
     def get_deadline(self) -> int:
         """Return the monotonic time at which `advance_time` or `poll_subscription` is due."""
-        return min(self._get_sample_time(), self._clock.deadline_us)
+        due_us = self._get_due_time()
+        return due_us if self._clock.sent_us < due_us else self._clock.get_reply_deadline()
 
     def poll_subscription(self, now_us: int) -> list[bytes]:
         """Return the subscription datagram if it is due. Its round trip starts at `now_us`."""
-        subscription = self._clock.poll_subscription(now_us)
-        return [encode_datagram(subscription, self._key)] if subscription else []
+        if not self._clock.sent_us < self._get_due_time() <= now_us:
+            return []
+        return [encode_datagram(self._clock.create_subscription(now_us), self._key)]
 
     def receive_datagram(self, data: bytes, *, now_us: int) -> None:
         """Apply a time reply, or queue a downlink packet until its second on air."""
@@ -99,15 +104,18 @@ class SensorHost:
 
     def advance_time(self, now_us: int) -> list[bytes]:
         """Take the samples and beacons that are due. Return the datagrams for the gateway."""
-        self._follow_clock(now_us)
+        clock = self._clock
+        if self.is_synchronized and clock.is_behind:
+            self.is_synchronized = False
+            self._resume_second = (clock.sent_us - self._phase_us) // MICROSECONDS + 1
         packets: list[Packet] = []
-        while (delay_us := now_us - self._get_sample_time()) >= 0:
-            # A sample that is stamped later is also rounded to a whole second.
-            rounding_us = 0 if self.is_synchronized else MICROSECONDS // 2
-            self._take_sample(is_overdue=delay_us + rounding_us > _MAX_SAMPLE_ERROR_US)
-            if self.is_synchronized and delay_us < MICROSECONDS:
+        while self._get_due_time() <= clock.sent_us and clock.get_reply_deadline() <= now_us:
+            is_overdue = now_us - self._get_due_time() >= MICROSECONDS
+            self._take_sample(is_overdue=is_overdue)
+            if self.is_synchronized and not is_overdue:
                 packets += self._run_second(self._local_second + self._shift_seconds)
             self._local_second += 1
+            self._follow_clock()
         second = self._local_second + self._shift_seconds - 1
         if self.is_synchronized and self._receive_beacons(second):
             packets += self._sensor.get_granted_packets(second)
@@ -116,14 +124,29 @@ class SensorHost:
     def _get_sample_time(self) -> int:
         return self._local_second * MICROSECONDS + self._phase_us
 
-    def _follow_clock(self, now_us: int) -> None:
-        offset_us, was_synchronized = self._clock.read_offset(now_us), self.is_synchronized
+    def _get_due_time(self) -> int:
+        return self._get_input_end() + self._subscription_delay_us
+
+    def _get_input_end(self) -> int:
+        """Return the end of the next sample's input.
+
+        Stamping a sample later rounds its time, so its input is then centred on that time.
+        """
+        return self._get_sample_time() + (0 if self.is_synchronized else MICROSECONDS // 2)
+
+    def _follow_clock(self) -> None:
+        offset_us, was_synchronized = self._clock.offset_us, self.is_synchronized
         self.is_synchronized = offset_us is not None
         if offset_us is None:
             return
         link_second = round((self._get_sample_time() + offset_us) / MICROSECONDS)
         if not was_synchronized:
             self._validate_series_end(link_second)
+            step_us = offset_us + self._phase_us - self._shift_seconds * MICROSECONDS
+            if self._resume_second is not None and step_us > MAX_CORRECTION_US:
+                # These samples may have been taken before the pause or after it.
+                self._flash.abandon_samples(self._resume_second)
+            self._resume_second = None
             self._flash.stamp_samples(self._clock_id, self._local_second, link_second)
         self._shift_seconds = round(offset_us / MICROSECONDS)
         self._local_second = link_second - self._shift_seconds
@@ -140,7 +163,8 @@ class SensorHost:
             )
 
     def _take_sample(self, *, is_overdue: bool) -> None:
-        value = self._read_sample(is_overdue) if self._has_input else None
+        times_us = self._get_sample_time(), self._get_input_end()
+        value = self._read_sample(*times_us) if self._has_input else None
         self._has_input = value is not None
         # The flash reads skipped seconds as MISSING, so a long stall costs no writes.
         if value is None or (is_overdue and math.isnan(value)):

@@ -179,6 +179,33 @@ class Flash:
         elif self.has_unstamped_samples:
             self._open_run(LINK_CLOCK_ID, link_second)
 
+    def abandon_samples(self, end: int) -> None:
+        """Give up the unstamped samples before the second `end` of their clock.
+
+        All seconds in which they may have been taken become OVERWRITTEN.
+        """
+        head = self._head
+        if self.has_unstamped_samples and (count := min(end, self._get_end()) - head.start) > 0:
+            self._commit_head(
+                head._replace(
+                    start=head.start + count,
+                    first_index=head.first_index + count,
+                    abandoned_count=head.abandoned_count + count,
+                )
+            )
+
+    def record_rollback(self, clock_id: int, local_second: int) -> None:
+        """Make the seconds from the newest sample to `local_second` OVERWRITTEN, not MISSING.
+
+        The content is an older copy, so the sensor may have sampled them.
+        """
+        if self._head.clock_id == clock_id and local_second - self._get_end() <= self.capacity:
+            symbols = np.full(max(0, local_second - self._get_end()), OVERWRITTEN, np.int64)
+            self.append_symbols(self._get_end(), symbols, clock_id)
+        elif self.bounds or self.has_unstamped_samples:
+            self._open_run(clock_id, local_second)
+            self._commit_head(self._head._replace(abandoned_count=self._head.abandoned_count or 1))
+
     def get_oldest_second(self) -> int:
         """Return the second before which the ring has overwritten all. Requires `bounds`."""
         assert self.bounds is not None

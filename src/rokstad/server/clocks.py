@@ -1,11 +1,11 @@
-"""A machine's clocks, and a node's part in the vote on link time."""
+"""A node's part in the vote on link time."""
 
 import secrets
-import time
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.gateway.link_time import ClockQuery, ClockReport
+from rokstad.machine_clocks import read_monotonic_us, read_system_us
 from rokstad.net.calls import Call
 from rokstad.net.transport import PeerKind
 from rokstad.protocol.link import MICROSECONDS
@@ -15,20 +15,8 @@ from rokstad.server.context import NodeContext
 # A gateway's request for a node's clocks.
 READ_CLOCKS = Call("clocks/1/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY,))
 
-# The monotonic clock that continues while the machine is suspended, on Linux and on macOS.
-_MONOTONIC_CLOCK: int = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 # The outcome of a gateway's last vote counts as unknown after this long.
 _OUTCOME_TIMEOUT_US = 30 * MICROSECONDS
-
-
-def read_monotonic_us() -> int:
-    """Return the microseconds since the machine booted."""
-    return time.clock_gettime_ns(_MONOTONIC_CLOCK) // 1000
-
-
-def read_system_us() -> int:
-    """Return the system clock, in microseconds since 1970."""
-    return time.time_ns() // 1000
 
 
 class ClockVoter:
