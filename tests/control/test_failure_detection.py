@@ -34,6 +34,7 @@ class ScriptedEtcd:
                 ClusterOptions(node_count=3, replica_count=3, link_count=3)
             ),
             update_configuration=None,
+            confirm_configuration=None,
             has_lease=None,
         )
         self._membership = membership.Membership(self.context, self, SimpleNamespace(lease_id=1))

@@ -242,7 +242,7 @@ def test_new_route_is_closed_until_it_declares_how_it_filters(dams, expected):
     async def get_dams(scope: CallerScope):
         return scope.dams
 
-    router, context = APIRouter(), MagicMock()
+    router, context = APIRouter(), MagicMock(confirm_configuration=AsyncMock())
     router.get("/undeclared")(lambda: "data")
     router.get("/neutral", dependencies=[NO_DAM_DATA])(lambda: "data")
     router.get("/filtered")(get_dams)

@@ -1,6 +1,7 @@
 """What `status`, the token commands and the metrics report about tolerated faults."""
 
 import os
+import signal
 import sys
 from importlib.metadata import version
 
@@ -8,6 +9,7 @@ import pytest
 from typer.testing import CliRunner
 
 from rokstad.cli.main import app
+from rokstad.errors import UnavailableError
 from rokstad.processes import start_process
 from tests.faults.disk import FULL_FLAG
 from tests.faults.launcher import DISK_VARIABLE
@@ -37,6 +39,29 @@ def wait_for_status(cluster, *texts):
         return all(text in result.stdout for text in texts) and result
 
     return cluster.wait_until(get_matching_status)
+
+
+def test_node_never_answers_without_a_change_that_it_has_missed(cluster):
+    note = {"type": "note", "sensor": "s0", "start": "2026-01-01T00:00:00Z", "text": "iced"}
+    note["end"] = "2026-01-02T00:00:00Z"
+    paused, *others = sorted(cluster.processes, key=cluster.get_etcd_leader().__eq__)
+    with (
+        cluster.create_client(*others) as writer,
+        cluster.create_client(paused, retry_seconds=0) as reader,
+    ):
+        assert reader.get_annotations() == []
+        cluster.signal_nodes(signal.SIGSTOP, paused)
+        cluster.wait_until(lambda: writer.send_request("POST", "/api/v1/annotations", json=note))
+        cluster.signal_nodes(signal.SIGSTOP, *others)
+        cluster.signal_nodes(signal.SIGCONT, paused)
+        try:
+            with pytest.raises(UnavailableError, match="cannot confirm its configuration"):
+                reader.get_annotations()
+            assert reader.send_request("GET", "/api/v1/session").is_success
+        finally:
+            cluster.signal_nodes(signal.SIGCONT, *others)
+        [annotations] = cluster.wait_until(lambda: [reader.get_annotations()])
+        assert {each.text for each in annotations} == {"iced"}
 
 
 def test_revocation_is_incomplete_until_every_node_has_stored_it(cluster):

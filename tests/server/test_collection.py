@@ -65,6 +65,7 @@ async def run_services(directory):
                 store=FaultyStore(settings.data_directory / "store"),
                 configuration=configuration,
                 update_configuration=None,
+                confirm_configuration=None,
                 has_lease=lambda: True,
                 configuration_freshness=Freshness.RECOVERED,
             )

@@ -46,8 +46,10 @@ class Round:
 Operation = Generator[Round, Reports, _Result]
 
 
-def synchronize_copy(copy: ConfigurationCopy) -> Operation[bool]:
-    """Merge the other nodes' copies. Return whether no confirmed change can have been missed."""
+def synchronize_copy(
+    copy: ConfigurationCopy, required: Freshness = Freshness.RECOVERED
+) -> Operation[bool]:
+    """Merge the other nodes' copies. Return whether their reports show the `required` freshness."""
 
     def assess_freshness(reports: Reports) -> Freshness:
         if copy.is_provisioned and _may_have_grown(copy.configuration, reports):
@@ -58,14 +60,14 @@ def synchronize_copy(copy: ConfigurationCopy) -> Operation[bool]:
         reports = yield Round(
             copy.configuration.nodes,
             CopyUpdate(),
-            lambda reports: assess_freshness(reports) is Freshness.RECOVERED,
+            lambda reports: assess_freshness(reports) >= required,
             QUERY_TIMEOUT_SECONDS,
         )
         source = next((name for name in reports if _is_ahead(reports[name], copy)), None)
         if source is None:
             freshness = assess_freshness(reports)
             copy.freshness = max(copy.freshness, freshness)
-            return freshness is Freshness.RECOVERED
+            return freshness >= required
         fetched = yield Round([source], CopyUpdate(returns_content=True), timeout_seconds=5.0)
         if source in fetched and (content := fetched[source].content):
             yield Round([copy.name], content)

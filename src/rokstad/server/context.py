@@ -38,6 +38,9 @@ class NodeContext:
     # Applies a pure edit to the newest configuration, and returns once a majority of nodes has the
     # result on disk. Raises `InvalidInputError`, or `UnavailableError` if the outcome is unknown.
     update_configuration: Callable[[ConfigurationEdit], Awaitable[Configuration]]
+    # Takes a timeout in seconds, and returns whether a majority of the nodes has shown within it
+    # that `configuration` has every change that was confirmed before the call.
+    confirm_configuration: Callable[[float], Awaitable[bool]]
     # Whether this node's lease is certainly valid, so that `owners` is not stale. An owner that
     # was fenced by a higher epoch must not pick another epoch unless this returns True.
     has_lease: Callable[[], bool]

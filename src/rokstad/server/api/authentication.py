@@ -17,10 +17,23 @@ PUBLIC_PATHS = frozenset({"/healthz", "/readyz", SIGN_IN_PATH})
 
 # A page of another origin cannot send this header without a CORS preflight, which fails.
 _CSRF_HEADER = "X-Requested-With"
+# How long a request waits for a majority of the nodes to confirm the configuration.
+_CONFIRMATION_TIMEOUT_SECONDS = 6.0
+# The same for a request that is answered without that confirmation too.
+_OPTIONAL_CONFIRMATION_SECONDS = 1.0
+# The routes under /api/ that need no majority of the nodes. They describe an outage, list the links
+# that they lack, or are only delayed by an old configuration.
+_MINORITY_PATHS = frozenset(
+    f"/api/v1/{name}"
+    for name in (
+        *("cluster", "links", "session", "stream"),
+        *("alarms", "alarms/acknowledgements", "alarms/shelves"),
+    )
+)
 
 
 class AuthenticationMiddleware:
-    """Refuses a request with no valid token before its body is read."""
+    """Confirms the configuration, and refuses an invalid token before the body is read."""
 
     def __init__(self, app: ASGIApp, context: NodeContext) -> None:
         self._app = app
@@ -28,16 +41,16 @@ class AuthenticationMiddleware:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan" or scope["path"] in PUBLIC_PATHS:
+            if scope.get("method") == "POST":  # The token of a sign-in can be new.
+                await self._context.confirm_configuration(_OPTIONAL_CONFIRMATION_SECONDS)
             await self._app(scope, receive, send)
             return
-        if not self._context.is_configuration_current:
-            # An old disk can hold a token that has been revoked since.
-            detail = "the node has not yet confirmed its configuration with a majority of nodes"
-            await JSONResponse({"detail": detail}, status.HTTP_503_SERVICE_UNAVAILABLE)(
-                scope, receive, send
-            )
-            return
         request = Request(scope)
+        if not await self._confirm_configuration(request):
+            body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
+            response = JSONResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE, {"Retry-After": "1"})
+            await response(scope, receive, send)
+            return
         secret = _get_secret(request)
         request.state.token = self._context.find_valid_token(secret)
         if request.state.token is None:
@@ -50,6 +63,16 @@ class AuthenticationMiddleware:
             await send(message)
 
         await self._app(scope, receive, send_while_valid)
+
+    async def _confirm_configuration(self, request: Request) -> bool:
+        """A node that was paused or cut off has missed changes, and cannot tell that by itself."""
+        path = request.scope["path"]
+        is_partial = request.query_params.get("partial", "").lower() in ("true", "1")
+        if path.startswith("/api/") and path not in _MINORITY_PATHS and not is_partial:
+            return await self._context.confirm_configuration(_CONFIRMATION_TIMEOUT_SECONDS)
+        await self._context.confirm_configuration(_OPTIONAL_CONFIRMATION_SECONDS)
+        # An old disk can hold a token that has been revoked since.
+        return self._context.is_configuration_current
 
 
 def _get_secret(request: Request) -> str:

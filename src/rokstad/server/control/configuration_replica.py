@@ -20,6 +20,7 @@ from rokstad.server.control.configuration_encoding import (
     remove_inventories,
 )
 from rokstad.server.control.configuration_store import NodeConfigurationStore
+from rokstad.server.control.read_barrier import ReadBarrier
 
 GET_CONFIGURATION = CompressedCall(
     "configuration.get", type(None), Configuration, senders=(PeerKind.GATEWAY, PeerKind.ADMIN)
@@ -53,6 +54,9 @@ class ConfigurationReplica:
         self._synced = CopyUpdate()
         self._sync_error = ""
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
+        self.read_barrier = ReadBarrier(
+            lambda: self.run_operation(synchronize_copy(copy, Freshness.CURRENT))
+        )
         self._refuse_removed_nodes()
         _UPDATE_COPY.register_peer_handler(transport, self._answer_update)
         _FORCE_RECOVERY.register_handler(transport, self._answer_force)

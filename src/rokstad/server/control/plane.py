@@ -52,6 +52,7 @@ class ControlPlane:
             store=store,
             configuration=configuration,
             update_configuration=self._writer.update_configuration,
+            confirm_configuration=self._replica.read_barrier.confirm_configuration,
             has_lease=lambda: self._membership.has_lease(),
         )
         self.context.health_checks["configuration"] = self._replica.check_files
