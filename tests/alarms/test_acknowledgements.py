@@ -7,24 +7,21 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
-from rokstad.alarms.model import Acknowledgement
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.state import CHECKPOINT_KEY
 from rokstad.errors import UnavailableError
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import LinkSummary, StateRecord
-from rokstad.replication.events import OwnedLink, RecordsCommitted
+from rokstad.protocol.records import LinkSummary
+from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.commits import StateCommitter
-from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.alarms.worker import LinkWorker, WorkerResources
-from rokstad.storage.summary import merge_summary
+from rokstad.server.link_evaluation import Checkpoint
 from tests.support.alarms import NOW, MonitorHarness
 
 
 def acknowledge_alarms(harness):
     harness.acknowledge_alarms()
-    saved = AcknowledgementSet(Epoch(1, 1))
-    saved.add_alarms(harness.state.table.get_alarms())
+    saved, log = AcknowledgementSet(), harness.state.log
+    saved.merge_chunk(None, log.get_entries(0, log.next_sequence))
     return saved
 
 
@@ -45,12 +42,9 @@ def test_acknowledgement_is_restored_unless_the_alarm_recurred(
     harness.fail_over()
     harness.add_values(start, values)
     assert [alarm.acknowledgement for alarm in harness.get_open_alarms()] == [None]
-    merged = AcknowledgementSet(Epoch(1, 2))
-    merged.merge_records([StateRecord(saved.key, (1, 1), saved.encode_value())])
-    merged.restore_acknowledgements(harness.state)
+    saved.restore_acknowledgements(harness.state)
     (alarm,) = harness.get_open_alarms()
     assert (alarm.acknowledgement is not None) == is_restored
-    assert merged.merged_keys == {saved.key}
 
 
 def test_different_events_with_one_sequence_number_have_different_ids():
@@ -133,47 +127,19 @@ def test_acknowledgement_that_backfill_withdrew_is_not_restored():
     assert [alarm.acknowledgement for alarm in harness.get_open_alarms()] == [None]
 
 
-def test_acknowledgement_survives_a_later_checkpoint_that_lacks_it():
-    harness = MonitorHarness([LimitRule(name="high", high=10)])
-    harness.add_values(100, [0, 11])
-    checkpoint = harness.state.encode_checkpoint()
-    settings = Mock(get_rules=lambda: harness.rules, get_value=AlarmSettings)
-    context = Mock(configuration=Mock(links={"link": harness.sensors}, max_age=60, documents={}))
-    acknowledgement, tasks = Acknowledgement("kari", NOW), []
-
-    async def start_worker(epoch_number):
-        async def write_state(_link, key, value):
-            owned.summary.states[key] = StateRecord(key, (epoch_number, 1), value)
-
-        owned = OwnedLink("link", Epoch(epoch_number, 1), LinkSummary(), has_read_quorum=True)
-        await write_state("link", CHECKPOINT_KEY, checkpoint)
-        collection = Mock(owned_links={"link": owned}, write_state=write_state)
-        worker = LinkWorker(
-            WorkerResources(context, collection, settings, None, None, None, {}), owned
-        )
-        tasks.append(asyncio.create_task(worker.run(lambda: 102)))
-        await asyncio.sleep(0)
-        return worker, owned.summary
-
-    async def run_owners():
-        first, first_summary = await start_worker(1)
-        first.state.table.acknowledge_alarms([first.committer.open_alarms[0].id], acknowledgement)
-        await first.committer.commit_acknowledgements()
-        second, second_summary = await start_worker(2)
-        assert second.committer.open_alarms[0].acknowledgement is None
-        merge_summary(second_summary, first_summary)
-        second.handle_event(RecordsCommitted("link", []))
-        await asyncio.sleep(0)
-        assert second.committer.open_alarms[0].acknowledgement == acknowledgement
-
-    asyncio.run(run_owners())
-
-
 def test_failed_commit_shows_no_alarm_and_is_reported_until_a_retry_succeeds():
     harness, owned = MonitorHarness([]), OwnedLink("link", Epoch(1, 1), LinkSummary())
     write_state = AsyncMock(side_effect=[UnavailableError("the disks are full"), None])
-    collection = Mock(owned_links={"link": owned}, write_state=write_state)
-    committer = StateCommitter(collection, owned, harness.state, lambda _: None)
+    collection = Mock(
+        owned_links={"link": owned}, write_state=write_state, write_records=AsyncMock()
+    )
+    committer = StateCommitter(
+        collection,
+        owned,
+        Checkpoint(collection, owned, CHECKPOINT_KEY),
+        harness.state,
+        lambda _: None,
+    )
     harness.add_values(0, [-7999])
     with pytest.raises(UnavailableError):
         asyncio.run(committer.commit_if_due())

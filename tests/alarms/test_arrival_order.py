@@ -115,6 +115,10 @@ def test_alarms_equal_in_order_evaluation_after_every_batch(seed):
         actual = run.describe_alarms()
         for key, trigger, signal in run.get_signals():
             assert actual.get(key) == evaluate_in_order(trigger, signal), key
+        log = run.harness.state.log
+        logged = {event.alarm.id: event.alarm for event in log.get_entries(0, log.next_sequence)}
+        for alarm in run.harness.get_open_alarms():
+            assert describe_alarm(logged[alarm.id])[:4] == describe_alarm(alarm)[:4]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -176,6 +180,7 @@ def test_each_occurrence_is_raised_once_whenever_alarms_are_acknowledged(seed):
             harness.commit_state()
     harness.commit_state()
     events = harness.state.log.get_committed_events()
+    assert len({event.id for event in events}) == len(events)
     assert all(event.alarm.acknowledgement is None for event in events if event.type == "raised")
     for key, trigger, signal in run.get_signals():
         logged = [e for e in events if (e.alarm.address, e.alarm.trigger.condition) == key]

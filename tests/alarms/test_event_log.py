@@ -3,20 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from rokstad.alarms.chunks import decode_entries
 from rokstad.alarms.event_log import MAX_PAGE_COUNT, PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts, parse_log_cursor
 from rokstad.alarms.model import Trigger
-from rokstad.alarms.rules import DEFAULT_RULES
-from rokstad.alarms.segments import (
-    decode_entries,
-    encode_entries,
-    encode_segment_record,
-    list_segments,
-)
+from rokstad.alarms.rules import DEFAULT_RULES, LimitRule
 from rokstad.alarms.views import create_event_view
 from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.selection import Selection
-from rokstad.protocol.records import StateRecord
 from tests.support.alarms import NOW, MonitorHarness
 
 
@@ -68,16 +62,14 @@ def test_log_overwrites_no_event_before_it_is_archived():
         ({"start": 1023, "end": 1025, "clock": "sampled"}, range(1023, 1025)),
     ],
 )
-def test_pages_list_each_selected_event_once_and_skip_the_other_segments(fields, expected):
+def test_pages_list_each_selected_event_once_and_skip_the_other_chunks(fields, expected):
     harness, sequences = create_harness(5000, []), []
     query = LogQuery(Selection(), limit=600, **fields)
     while query:
         scan, read_count = LogScan(query), 0
-        scan.add_entries(harness.state.log.get_committed_entries(), harness.sensors)
-        for entries in reversed(harness.segments):
-            key, value = encode_segment_record("digest", entries)
-            if scan.needs_segment(*list_segments([StateRecord(key, (1, 1), value)])):
-                scan.add_entries(decode_entries(encode_entries(entries)), harness.sensors)
+        for chunk in reversed(harness.chunks.values()):
+            if scan.needs_chunk(chunk.header):
+                scan.add_entries(decode_entries(chunk), harness.sensors)
                 read_count += 1
         assert read_count <= 2
         page = merge_log_parts([scan.create_part()], query.limit)
@@ -108,7 +100,7 @@ def test_uncommitted_event_is_not_visible():
     assert harness.state.log.get_committed_events() == [] != harness.get_events()
 
 
-def test_event_that_a_rollback_renumbers_gets_another_id():
+def test_event_that_a_rollback_renumbers_keeps_its_id():
     views = []
     for has_action in (False, True):
         harness = create_harness(1, [])
@@ -121,4 +113,49 @@ def test_event_that_a_rollback_renumbers_gets_another_id():
         harness.commit_state()
         views.append(create_event_view(log.get_committed_events()[-1], harness.sensors))
     assert views[0].sequence != views[1].sequence
-    assert views[0].id != views[1].id
+    assert views[0].id == views[1].id
+
+
+def test_ids_depend_on_neither_the_blocks_nor_the_other_sensors():
+    ids = []
+    for addresses, length in (([0, 1], 1), ([1, 0], 4)):
+        harness = MonitorHarness([LimitRule(name="high", high=10)], 2)
+        for address in addresses:
+            for start in range(0, 4, length):
+                harness.add_values(start, [0, 11, 12, 0][start : start + length], address)
+        harness.commit_state()
+        ids.append({(each.id, each.alarm.id) for each in harness.state.log.get_committed_events()})
+    assert ids[0] == ids[1] and len(ids[0]) == 4
+
+
+def test_rule_that_is_set_again_raises_under_new_ids():
+    harness = MonitorHarness([], 100)
+    for address in range(100):
+        harness.add_values(0, [11], address)
+    for _ in range(9):
+        harness.set_rules([LimitRule(name="high", high=10)])
+        harness.set_rules([])
+        harness.acknowledge_alarms()
+        harness.commit_state()
+        harness.commit_state()
+        harness.fail_over()
+    events = [event for chunk in harness.chunks.values() for event in decode_entries(chunk)]
+    assert len(events) == len({each.id for each in events}) == 2700
+    assert len({each.alarm.id for each in events}) == 900
+
+
+def test_corrected_start_and_end_are_events_of_the_same_alarm():
+    harness = MonitorHarness([LimitRule(name="high", high=10)])
+    harness.add_values(0, [0])
+    harness.add_newest_reading(10, 11)
+    harness.acknowledge_alarms()
+    harness.add_newest_reading(20, 0)
+    values = [0] * 3 + [11] * 14 + [0] * 4
+    for start in range(1, 21, 2):
+        harness.add_values(start, values[start : start + 2])
+    harness.commit_state()
+    *_, start, end = events = harness.state.log.get_committed_events()
+    assert [each.type for each in events[2:]] == ["cleared", "corrected", "corrected"]
+    assert (start.sample.second, end.alarm.started_at, end.alarm.cleared_at) == (3, 3, 17)
+    assert len({each.alarm.id for each in events}) == 1 and end.alarm.acknowledgement
+    assert not any(each.is_silent for each in events)

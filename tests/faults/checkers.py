@@ -152,13 +152,17 @@ def check_notifications(history: History) -> Iterator[str]:
     """A link's alarm events first arrive in sequence, and an id denotes one event.
 
     The sequence may go back only over revertible events, and must be consecutive from there.
+    An owner that finds a reverted event again repeats its id, under any sequence number.
     """
     first_indices: dict[str, int] = {}
     # By link and sequence, the index of the first arrival of the event that is now in the log.
     logs: dict[str, list[int]] = defaultdict(list)
     for index, event in enumerate(history.notifications):
         log, first_index = logs[event.link], first_indices.setdefault(event.event_id, index)
-        if event != history.notifications[first_index]:
+        first = history.notifications[first_index]
+        if first_index in history.revertible_notifications:
+            first = first._replace(sequence=event.sequence)
+        if event != first:
             yield f"{event} has the id of {history.notifications[first_index]}"
         elif event.sequence == len(log):
             log.append(first_index)

@@ -3,15 +3,18 @@
 import csv
 import shutil
 from collections import Counter
+from contextlib import closing
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from rokstad.alarms.chunks import decode_entries
 from rokstad.alarms.event_log import PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
 from rokstad.configuration.actions import get_queued_actions
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.server.backup import create_backup
+from rokstad.storage.store import Store
 from tests.monitoring.test_administration import invoke_command, send_request
 from tests.support.alarms import create_sensors
 from tests.support.cluster import start_cluster
@@ -129,8 +132,11 @@ def test_shelf_expires(run):
 def test_last_node_reports_the_link_and_the_whole_log_survives(run, tmp_path):
     cluster = run.cluster
 
-    def list_segment_files(directory):
-        return {path.name for path in directory.glob("store/alarm-log/*/*")}
+    def count_backed_up_entries(name):
+        create_backup(cluster.directory / name, tmp_path / name, lambda _: None, verify=False)
+        with closing(Store(tmp_path / name / "store")) as store:
+            chunks = store.read_chunks("link", store.get_summary("link").chunks)
+        return len({entry.sequence for chunk in chunks for entry in decode_entries(chunk)})
 
     def list_outage_events():
         events = webhook.get_events()
@@ -146,9 +152,7 @@ def test_last_node_reports_the_link_and_the_whole_log_survives(run, tmp_path):
         counts.total() > RETAINED_PAGE_COUNT * PAGE_EVENT_COUNT + 500
         and counts["rule_created"] > 100
     )
-    create_backup(cluster.directory / "node-01", tmp_path / "backup", lambda _: None, verify=False)
-    segments = list_segment_files(tmp_path / "backup")
-    assert len(segments) == 2
+    cluster.wait_until(lambda: count_backed_up_entries("node-01") == len(before))
 
     with start_webhook_server() as webhook:
         invoke_command(cluster, f"alarm channel webhook hook {webhook.url} --reminder-seconds 0")
@@ -157,9 +161,7 @@ def test_last_node_reports_the_link_and_the_whole_log_survives(run, tmp_path):
         )
         cluster.kill_nodes("node-00", "node-01")
         assert cluster.wait_until(list_outage_events) == ["raised"]
-        shutil.rmtree(cluster.get_data_directory("node-00") / "store/alarm-log")
-        for path in cluster.get_data_directory("node-02").glob("store/alarm-log/*/*"):
-            path.write_bytes(b"damaged")
+        shutil.rmtree(cluster.get_data_directory("node-00") / "store")
         cluster.start_nodes("node-00", "node-01")
         cluster.wait_until_healthy()
         cluster.wait_until(lambda: "link_unavailable" in run.call_api("GET", "").text)
@@ -171,6 +173,4 @@ def test_last_node_reports_the_link_and_the_whole_log_survives(run, tmp_path):
     ]
     assert after[-len(before) :] == before
     assert {each["id"] for each in webhook.get_events()} <= {row["id"] for row in after}
-    cluster.wait_until(
-        lambda: list_segment_files(cluster.get_data_directory("node-00")) == segments
-    )
+    cluster.wait_until(lambda: count_backed_up_entries("node-00") == len(after))

@@ -1,9 +1,10 @@
 """`python -m tests.release.fixture_writer DIRECTORY` runs a node and keeps what it stored.
 
-DIRECTORY gets the node's settings and data without keys or etcd's files, a sensor's flash, and
-`responses.json` with the node's last API responses.
+DIRECTORY gets the node's settings and data without keys or etcd's files, a sensor's flash,
+`responses.json` with the node's last API responses, and `log.json.gz` with its whole alarm log.
 """
 
+import gzip
 import json
 import random
 import shutil
@@ -20,7 +21,7 @@ from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
-from rokstad.protocol.records import LostRange, RateRecord, SeriesStart, StateRecord
+from rokstad.protocol.records import Block, LostRange, RateRecord, SeriesStart, StateRecord
 from rokstad.sensor.flash import Bounds
 from rokstad.server.admin.administrator import Administrator
 from rokstad.storage.store import Store
@@ -47,6 +48,12 @@ RATE = RateRecord(
     active=Rate(RateVersion(EPOCH, 1), Coding(Mode.SELF_CONTAINED, 60, 32)),
     pending=Rate(RateVersion(EPOCH, 2), Coding(Mode.SYNDROME, 24, 40, 1, 7, 9)),
 )
+# Readings ahead of a backlog, as blocks of one second with the symbol 1.
+FRAGMENTS = [Block(0, second, second + 1, b"\x02") for second in range(START, START + 500, 100)]
+# The newest values of 15 sensors reach this limit, so each cycle of the rule logs 32 entries.
+CYCLED_RULE = {"type": "limit", "name": "cycled", "kind": "strain", "high": -900}
+# Enough cycles that the oldest events have left the owner's memory.
+CYCLE_COUNT = 72
 FLASH_SYMBOLS, FLASH_BOUNDS = [7, -3, 1 << 30], Bounds(START, START + 3)
 
 
@@ -73,6 +80,10 @@ def run_node(directory: Path) -> dict:
         def call_api(method, path, **body):
             return client.send_request(method, f"/api/v1/{path}", json=body or None).json()
 
+        def has_cycled_alarms():
+            alarms = call_api("GET", "alarms")["alarms"]
+            return any(each["is_active"] and each["rule"] == "cycled" for each in alarms)
+
         call_api("POST", "alarms/rules", **RULE)
         call_api("POST", "alarms/channels", type="webhook", name="hook", url=webhook.url)
         server = {"host": HOST, "port": mailbox.port, "security": "none"}
@@ -83,10 +94,22 @@ def run_node(directory: Path) -> dict:
             administrator.execute_command(CreateToken(hash_token(TOKEN_SECRET), TOKEN))
         assert cluster.start_field(scenario_path, directory / "run", "--speed=200").wait() == 0
         cluster.wait_until(lambda: any(directory.rglob("archive/*/manifest")))
+        for index in range(2 * CYCLE_COUNT):
+            if index % 2:
+                client.send_request("DELETE", "/api/v1/alarms/rules/cycled")
+            else:
+                call_api("POST", "alarms/rules", **CYCLED_RULE)
+            cluster.wait_until(lambda index=index: has_cycled_alarms() != index % 2)
+        period = {"start": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:01:00Z"}
+        call_api("POST", "annotations", type="flag", sensor="måler-2", text="frozen", **period)
         alarm_ids = [alarm["id"] for alarm in call_api("GET", "alarms")["alarms"]]
         call_api("POST", "alarms/acknowledgements", ids=alarm_ids, comment="inspected")
-        paths = ("sensors", "alarms", "alarms/events", "alarms/rules", "alarms/channels", "mqtt")
-        responses = {path: call_api("GET", path) for path in paths}
+        call_api("POST", "alarms/acknowledgements", ids=alarm_ids[:1], comment="again")
+        alarm_ids = [alarm["id"] for alarm in call_api("GET", "alarms")["alarms"]]
+        call_api("POST", "alarms/shelves", ids=alarm_ids[:1], duration_seconds=600, comment="work")
+        paths = ("sensors", "alarms", "alarms/rules", "alarms/channels", "mqtt")
+        responses = {path: call_api("GET", path) for path in (*paths, "annotations")}
+        responses["alarms/events"] = call_api("GET", "alarms/events?limit=20000")
         cluster.stop_nodes("node-00")
     return responses
 
@@ -97,11 +120,13 @@ def write_fixture(output_directory: Path) -> None:
         ignored = shutil.ignore_patterns("etcd*")
         shutil.copytree(node / "data", output_directory / "data", ignore=ignored)
         shutil.copy(node / "node.toml", output_directory)
+    log = json.dumps(responses.pop("alarms/events")).encode()
+    (output_directory / "log.json.gz").write_bytes(gzip.compress(log, mtime=0))
     (output_directory / "responses.json").write_text(json.dumps(responses, indent=1) + "\n")
     with closing(Store(output_directory / "data/store")) as store:
         horizon = StateRecord(HORIZON_KEY, (3, 1), encode_horizon(START - 20))
         records = [SeriesStart(0, START - 10), LostRange(0, START - 10, START), RATE, horizon]
-        store.write({RECORD_LINK: records}, {RECORD_LINK: EPOCH})
+        store.write({RECORD_LINK: records + FRAGMENTS}, {RECORD_LINK: EPOCH})
     with open_flash(
         output_directory / "sensor.flash", Installation("sensor", "sensor"), random.Random(1)
     ) as flash:

@@ -1,18 +1,22 @@
-"""What a node of release 0.1.0 stored must remain readable. Never regenerate its fixture."""
+"""What a node of each release stored must remain readable. Never regenerate a fixture."""
 
+import asyncio
+import gzip
 import json
 import random
 import shutil
 from contextlib import closing
 from operator import itemgetter
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
 import pytest
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
-from rokstad.alarms.state import LinkAlarmState
+from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts
+from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.alarms.table import AlarmTable
 from rokstad.alarms.views import create_alarm_view, create_event_view
 from rokstad.codec.packing import unpack_symbols
@@ -21,28 +25,51 @@ from rokstad.collector import risk
 from rokstad.configuration.local_copy import AcceptorState
 from rokstad.configuration.model import hash_token
 from rokstad.delivery.cursor import decode_cursor
+from rokstad.delivery.selection import Selection
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.drift.state import decode_state
 from rokstad.protocol.rates import Mode
+from rokstad.replication.events import OwnedLink
+from rokstad.server.alarms.commits import StateCommitter
+from rokstad.server.alarms.log_reader import LogReader
 from rokstad.server.alarms.settings import AlarmSettings
 from rokstad.server.control.configuration_encoding import decode_compressed
 from rokstad.server.control.configuration_store import load_node_configuration
+from rokstad.server.delivery.service import AnnotationLog
+from rokstad.server.link_evaluation import Checkpoint
 from rokstad.server.mqtt.service import find_position
 from rokstad.server.mqtt.settings import FeedSettings
 from rokstad.server.settings import load_settings
+from rokstad.storage.alarm_log_migration import list_segment_files
+from rokstad.storage.backup import merge_store
 from rokstad.storage.store import Store
 from rokstad.storage.summary import get_horizon
 from tests.release import fixture_writer as written
 from tests.release.fixture_writer import DURATION, LINK, SENSORS, START
 
-FIXTURE_DIRECTORY = Path(__file__).parent / "node-0.1.0"
-RESPONSES = json.loads((FIXTURE_DIRECTORY / "responses.json").read_text())
+RELEASE_DIRECTORY = Path(__file__).parent
 END = START + DURATION
 
 
+@pytest.fixture(params=["0.1.0", "a51c5a4"])
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def directory(tmp_path):
-    return shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "node")
+def directory(release, tmp_path):
+    if release == "0.1.0":
+        return shutil.copytree(RELEASE_DIRECTORY / "node-0.1.0", tmp_path / "node")
+    shutil.unpack_archive(RELEASE_DIRECTORY / f"node-{release}.tar.xz", tmp_path / "node")
+    return tmp_path / "node"
+
+
+@pytest.fixture
+def responses(directory):
+    responses = json.loads((directory / "responses.json").read_text())
+    if (path := directory / "log.json.gz").exists():
+        responses["alarms/events"] = json.loads(gzip.decompress(path.read_bytes()))
+    return responses
 
 
 @pytest.fixture
@@ -81,10 +108,10 @@ def test_readings_of_the_archive_and_the_log(store):
     np.testing.assert_allclose(rollups.mean.ravel(), values[1].reshape(-1, 300).mean(axis=1))
 
 
-def test_rate_records(store):
+def test_rate_records(store, responses):
     records = store.get_summary(LINK).rates
     rates = [records[sensor.address].active for sensor in SENSORS]
-    expected = {item["sensor_id"]: item for item in RESPONSES["sensors"]["sensors"]}
+    expected = {item["sensor_id"]: item for item in responses["sensors"]["sensors"]}
     assert Mode.SYNDROME in {rate.coding.mode for rate in rates}
     for sensor, rate in zip(SENSORS, rates, strict=True):
         epoch = rate.version.epoch
@@ -100,22 +127,71 @@ def test_epoch_lost_range_pending_rate_and_horizon(store):
     assert (summary.rates, get_horizon(summary)) == ({1: written.RATE}, START - 20)
 
 
-def test_alarms_their_log_and_drift_reports(store):
+def test_alarms_their_log_and_drift_reports(store, responses):
     records = store.get_summary(LINK).states
     state = LinkAlarmState(LINK, {key: record.value for key, record in records.items()})
     alarms = sorted(state.table.get_open_alarms(), key=lambda alarm: alarm.id)
-    assert {alarm.trigger.condition for alarm in alarms} == {"high", "drift"}
+    assert {alarm.trigger.condition for alarm in alarms} >= {"high", "drift"}
     assert_has_fields(
         [create_alarm_view(alarm, SENSORS) for alarm in alarms],
-        sorted(RESPONSES["alarms"]["alarms"], key=itemgetter("id")),
+        sorted(responses["alarms"]["alarms"], key=itemgetter("id")),
     )
     events = [create_event_view(event, SENSORS) for event in state.log.get_committed_events()]
-    assert_has_fields(events, RESPONSES["alarms/events"]["events"][::-1])
+    assert_has_fields(events, responses["alarms/events"]["events"][: len(events)][::-1])
     assert state.log.cursors.keys() == {"hook", "mail"}
     assert state.progress.evaluated == {sensor.address: [(START, END)] for sensor in SENSORS}
     active = [each for each in alarms if each.trigger.condition == "drift" and each.is_active]
     departures = {(each.address, each.start) for each in decode_state(records)}
     assert departures == {(alarm.address, alarm.started_at) for alarm in active} != set()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_first_owner_has_the_whole_alarm_log_in_chunks(directory, responses, tmp_path, is_restored):
+    path = directory / "data/store"
+    if is_restored:
+        source, path = path, tmp_path / "restored"
+        assert not merge_store(source, path, now=0).damage
+
+    async def read_log(store):
+        async def write_records(link, records):
+            store.write({link: records})
+
+        owned = OwnedLink(LINK, written.EPOCH, store.get_summary(LINK))
+        collection = AsyncMock(owned_links={LINK: owned}, write_records=write_records)
+        state = LinkAlarmState(
+            LINK, {key: each.value for key, each in owned.summary.states.items()}
+        )
+        checkpoint = Checkpoint(collection, owned, CHECKPOINT_KEY)
+        await StateCommitter(collection, owned, checkpoint, state, lambda _: None).commit_if_due()
+        reader = LogReader(store, LINK, store.get_summary(LINK).chunks.values())
+        scan = LogScan(LogQuery(Selection()))
+        for header in reader.headers:
+            scan.add_entries(await reader.read_original_entries(header), SENSORS)
+        return merge_log_parts([scan.create_part()], 5000)
+
+    with closing(Store(path)) as store:
+        page, expected = asyncio.run(read_log(store)), responses["alarms/events"]
+    assert_has_fields(page.events, expected["events"])
+    assert_has_fields(page.actions, expected.get("actions", []))
+    assert page.events and not list_segment_files(path)
+
+
+@pytest.mark.parametrize("release", ["a51c5a4"])
+def test_damaged_segment_file_is_kept_and_reported(directory, tmp_path):
+    damaged, intact = list_segment_files(path := directory / "data/store")
+    damaged.write_bytes(b"damaged")
+    assert len(merge_store(path, tmp_path / "restored", now=0).damage) == 1
+    with closing(Store(path)) as store:
+        assert store.get_summary(LINK).chunks.keys() == {intact.name}
+    assert list_segment_files(path) == [damaged]
+
+
+@pytest.mark.parametrize("release", ["a51c5a4"])
+def test_fragments_and_annotations(store, configuration, responses):
+    assert store.read_blocks(written.RECORD_LINK, [(0, START, END)]) == written.FRAGMENTS
+    log = msgspec.msgpack.decode(configuration.documents["annotations"], type=AnnotationLog)
+    [flag], [expected] = log.annotations, responses["annotations"]["annotations"]
+    assert (flag.id, flag.text, flag.start) == (expected["id"], "frozen", START + 300)
 
 
 def test_acknowledgements_can_be_restored(store):
@@ -124,8 +200,8 @@ def test_acknowledgements_can_be_restored(store):
     expected = state.table.get_open_alarms()
     unacknowledged = [msgspec.structs.replace(alarm, acknowledgement=None) for alarm in expected]
     state.table = AlarmTable(LINK, unacknowledged, state.log)
-    saved = AcknowledgementSet(written.EPOCH)
-    saved.merge_records(records.values())
+    saved = AcknowledgementSet()
+    saved.merge_chunk(None, state.log.get_committed_entries())
     saved.restore_acknowledgements(state)
     assert state.table.get_alarms() == expected != unacknowledged
 
@@ -146,17 +222,17 @@ def test_inventory_and_tokens(configuration):
     assert configuration.tokens[hash_token(written.TOKEN_SECRET)] == written.TOKEN
 
 
-def test_rules_and_channels(configuration):
+def test_rules_and_channels(configuration, responses):
     settings = msgspec.msgpack.decode(configuration.documents["alarms"], type=AlarmSettings)
     rules = sorted(settings.rules, key=lambda rule: rule.name)
-    assert_has_fields(rules, RESPONSES["alarms/rules"]["rules"])
+    assert_has_fields(rules, responses["alarms/rules"]["rules"])
     channels = [channel.redact_secrets() for channel in settings.channels]
-    assert_has_fields(channels, RESPONSES["alarms/channels"]["channels"])
+    assert_has_fields(channels, responses["alarms/channels"]["channels"])
 
 
-def test_mqtt_settings_and_position(configuration, store):
+def test_mqtt_settings_and_position(configuration, store, responses):
     settings = msgspec.msgpack.decode(configuration.documents["mqtt"], type=FeedSettings)
-    assert_has_fields([settings.broker], [RESPONSES["mqtt"]["broker"]])
+    assert_has_fields([settings.broker], [responses["mqtt"]["broker"]])
     position = find_position(store.get_summary(LINK), settings)
     assert decode_cursor(position.cursor).selection.origin_link == LINK
 

@@ -1,9 +1,11 @@
 """A link's alarm monitor with an in-memory store of blocks and state records."""
 
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
 
+from rokstad.alarms.chunks import ChunkWriter
 from rokstad.alarms.model import Acknowledgement, Alarm
 from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.rule_updates import RuleUpdate
@@ -16,6 +18,7 @@ from rokstad.protocol.ranges import add_range
 from rokstad.protocol.records import Block, NewestReading
 
 NOW = 1_800_000_000.0
+_CHUNK_NUMBERS = itertools.count()
 
 
 def create_sensors(count: int, **fields) -> list[SensorInfo]:
@@ -31,12 +34,13 @@ class MonitorHarness:
         self.blocks: list[Block] = []
         self.records: dict[str, bytes] = {}
         self.series_starts: dict[int, int] = {}
-        self.has_archive, self.segments = True, []
+        self.has_archive, self.chunks = True, {}
         self.fail_over()
 
     def fail_over(self) -> None:
         """Replace the monitor by one that knows only the records and the stored blocks."""
         self.state = LinkAlarmState("link", self.records)
+        self._writer = ChunkWriter(lambda: str(next(_CHUNK_NUMBERS)))
         self.monitor = LinkMonitor(
             self.prepare_update(self.rules),
             max_age=60,
@@ -81,9 +85,10 @@ class MonitorHarness:
         log = self.state.log
         self.records[CHECKPOINT_KEY] = self.state.encode_checkpoint()
         log.committed_sequence = log.next_sequence
-        while self.has_archive and (entries := log.get_next_segment()):
-            self.segments.append(entries)
-            log.archived_sequence = entries[-1].sequence + 1
+        if self.has_archive:
+            chunks = self._writer.append_entries(log.get_committed_entries(log.archived_sequence))
+            self.chunks |= {chunk.header.key: chunk for chunk in chunks}
+            log.archived_sequence = log.committed_sequence
         while page := log.get_next_page():
             self.records.update([encode_page(*page)])
             log.confirm_page(*page)

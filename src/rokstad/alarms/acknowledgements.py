@@ -1,62 +1,55 @@
-"""Acknowledgements, stored apart from the checkpoint so that no later write supersedes them.
+"""Acknowledgements in the log that the checkpoint lacks.
 
-An owner with a bare majority can continue from an old checkpoint and overwrite a newer one. Each
-epoch therefore also writes the acknowledgements under a key of its own, and all keys are merged.
+An owner with a bare majority can continue from an old checkpoint and overwrite a newer one. The
+chunks of the newer one return with their replicas, and their acknowledgements then apply again.
 """
 
-from collections.abc import Iterable
-from typing import Literal
+from collections.abc import Collection, Iterable
 
-import msgspec
-
-from rokstad.alarms.model import Alarm, Condition
+from rokstad.alarms.chunks import find_overlaps
+from rokstad.alarms.model import Alarm, AlarmEvent, Condition, LogEntry
 from rokstad.alarms.state import LinkAlarmState, Progress
-from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import StateRecord
-
-_KEY_PREFIX = "alarms/acknowledged/"
-
-
-class _Record(msgspec.Struct, array_like=True):
-    version: Literal[1, 2]
-    alarms: list[Alarm]
+from rokstad.protocol.records import ChunkHeader
 
 
 class AcknowledgementSet:
-    """The newest acknowledged alarm of each address and condition."""
+    """The newest acknowledged alarm of each address and condition, in the log's other branches."""
 
-    def __init__(self, epoch: Epoch) -> None:
-        self.key = f"{_KEY_PREFIX}{epoch.number}.{epoch.nonce}"
-        # The keys of other epochs. They may be emptied once `key` holds their content.
-        self.merged_keys: set[str] = set()
+    def __init__(self) -> None:
+        self._merged_headers: set[ChunkHeader] = set()
         self._alarms: dict[tuple[int, Condition], Alarm] = {}
 
-    def merge_records(self, records: Iterable[StateRecord]) -> None:
-        for record in records:
-            if record.key.startswith(_KEY_PREFIX) and record.key != self.key and record.value:
-                self.merged_keys.add(record.key)
-                self.add_alarms(msgspec.msgpack.decode(record.value, type=_Record).alarms)
+    def find_unmerged_chunks(
+        self, headers: Collection[ChunkHeader], archived_sequence: int
+    ) -> list[ChunkHeader]:
+        """Return the new `headers` that may belong to another branch than the checkpoint's."""
+        overlaps = find_overlaps(headers)
+        return [
+            header
+            for header in headers
+            if header.key in overlaps or header.end > archived_sequence
+            if header not in self._merged_headers
+        ]
 
-    def add_alarms(self, alarms: Iterable[Alarm]) -> None:
-        """Add those of `alarms` that are acknowledged."""
-        for alarm in (each for each in alarms if each.acknowledgement):
-            key = alarm.address, alarm.trigger.condition
-            candidates = alarm, self._alarms.get(key, alarm)
-            self._alarms[key] = max(candidates, key=_rank_alarm)
+    def merge_chunk(self, header: ChunkHeader, entries: Iterable[LogEntry]) -> None:
+        """Add the acknowledgements among the `entries` of a chunk."""
+        self._merged_headers.add(header)
+        for entry in entries:
+            if isinstance(entry, AlarmEvent) and entry.type == "acknowledged":
+                key = entry.alarm.address, entry.alarm.trigger.condition
+                candidates = entry.alarm, self._alarms.get(key, entry.alarm)
+                self._alarms[key] = max(candidates, key=_rank_alarm)
 
     def restore_acknowledgements(self, state: LinkAlarmState) -> None:
         """Acknowledge the alarms of `state` whose occurrences were all acknowledged before."""
-        for alarm in state.table.get_alarms():
+        for alarm in state.table.get_alarms() if self._alarms else ():
             saved = self._alarms.get((alarm.address, alarm.trigger.condition))
             if saved and saved.acknowledgement and _is_repeat(alarm, saved, state.progress):
                 state.table.restore_acknowledgement(alarm, saved.acknowledgement)
 
-    def encode_value(self) -> bytes:
-        return msgspec.msgpack.encode(_Record(2, list(self._alarms.values())))
-
 
 def _is_repeat(alarm: Alarm, saved: Alarm, progress: Progress) -> bool:
-    if alarm.acknowledgement or not alarm.trigger.is_equivalent(saved.trigger):
+    if not alarm.trigger.is_equivalent(saved.trigger):
         return False
     # Backfill withdraws it for a further occurrence, or for a new peak of a closed alarm.
     was_closed = not saved.is_active or alarm.withdrawn_acknowledgement == saved.acknowledgement
@@ -72,6 +65,13 @@ def _is_repeat(alarm: Alarm, saved: Alarm, progress: Progress) -> bool:
     return is_covered and not (alarm.is_backfilled and is_extended)
 
 
-def _rank_alarm(alarm: Alarm) -> tuple[int, int, float]:
+def _rank_alarm(alarm: Alarm) -> tuple[int, int, float, float]:
+    """Of several acknowledgements of the same facts, the first ranks highest."""
     assert alarm.acknowledgement is not None
-    return alarm.last_raise.second, alarm.occurrence_count, alarm.acknowledgement.wall_time
+    withdrawn = alarm.withdrawn_acknowledgement
+    return (
+        alarm.last_raise.second,
+        alarm.occurrence_count,
+        withdrawn.wall_time if withdrawn else 0.0,
+        -alarm.acknowledgement.wall_time,
+    )

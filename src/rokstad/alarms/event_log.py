@@ -1,7 +1,7 @@
 """The newest part of a link's alarm log, which is also the outbox of its notifications."""
 
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import count
 from operator import attrgetter
 
@@ -14,8 +14,6 @@ from rokstad.configuration.actions import OperatorAction
 PAGE_EVENT_COUNT = 64
 # The pages that are kept after their entries were sent and archived.
 RETAINED_PAGE_COUNT = 32
-# The entries of one segment of the archive.
-SEGMENT_EVENT_COUNT = 1024
 # The log grows to this size while a notification channel has not taken its oldest events.
 MAX_PAGE_COUNT = 256
 
@@ -24,7 +22,7 @@ class EventLog:
     """Events in sequence order, stored as full pages in reusable slots plus an unpaged tail.
 
     `cursors` holds each notification channel's next sequence number. The entries before
-    `archived_sequence` are in segments, and no later one is ever overwritten.
+    `archived_sequence` are in chunks, and no later one is ever overwritten.
     """
 
     def __init__(
@@ -42,11 +40,18 @@ class EventLog:
         self.archived_sequence = archived_sequence
         self.committed_sequence = self.next_sequence
         self.dropped_notification_count = 0
+        # By the cause in their ids: the repetition number of the newest retained event.
+        self._repetitions = dict(_split_ids(self._events))
 
     @property
     def next_sequence(self) -> int:
         """The sequence number of the next event."""
         return self._events[-1].sequence + 1 if self._events else 0
+
+    def create_event_id(self, cause_id: str) -> str:
+        """Return the id of the next event of a cause, which repeats if a rule is set again."""
+        repetition = self._repetitions[cause_id] = self._repetitions.get(cause_id, -1) + 1
+        return f"{cause_id}.{repetition}"
 
     def append_event(self, event: AlarmEvent) -> None:
         """Number `event`, and add it as uncommitted."""
@@ -65,7 +70,11 @@ class EventLog:
 
     def get_committed_entries(self, start: int = 0) -> list[LogEntry]:
         """Return the retained entries from sequence number `start` that a majority has stored."""
-        return self._events[self._find_index(start) : self._find_index(self.committed_sequence)]
+        return self.get_entries(start, self.committed_sequence)
+
+    def get_entries(self, start: int, end: int) -> list[LogEntry]:
+        """Return the retained entries with the sequence numbers `[start, end)`."""
+        return self._events[self._find_index(start) : self._find_index(end)]
 
     def get_tail(self) -> list[LogEntry]:
         """Return the events that are in no page."""
@@ -79,12 +88,6 @@ class EventLog:
         """Record that the channel `name`, if it still exists, needs no event before `sequence`."""
         if name in self.cursors:
             self.cursors[name] = max(self.cursors[name], sequence)
-
-    def get_next_segment(self) -> list[LogEntry]:
-        """Return the oldest committed entries that are not archived, if they fill a segment."""
-        if self.committed_sequence - self.archived_sequence < SEGMENT_EVENT_COUNT:
-            return []
-        return self.get_committed_entries(self.archived_sequence)[:SEGMENT_EVENT_COUNT]
 
     def get_next_page(self) -> tuple[int, list[LogEntry]] | None:
         """Return a slot and a full page of committed events to store in it, if there is one."""
@@ -104,6 +107,9 @@ class EventLog:
         """Record that the result of `get_next_page` is stored, and drop what it overwrote."""
         if self._pages and self._pages[0][1] == slot:
             page_end, _ = self._pages.pop(0)
+            for cause_id, repetition in _split_ids(self._events[: self._find_index(page_end)]):
+                if self._repetitions.get(cause_id) == repetition:
+                    del self._repetitions[cause_id]
             del self._events[: self._find_index(page_end)]
             for name, cursor in self.cursors.items():
                 self.dropped_notification_count += max(0, page_end - cursor)
@@ -118,3 +124,10 @@ class EventLog:
 
     def _find_index(self, sequence: int) -> int:
         return bisect_left(self._events, sequence, key=attrgetter("sequence"))
+
+
+def _split_ids(entries: Iterable[LogEntry]) -> Iterator[tuple[str, int]]:
+    for entry in entries:
+        if isinstance(entry, AlarmEvent) and entry.derived_id:
+            cause_id, _, repetition = entry.derived_id.partition(".")
+            yield cause_id, int(repetition)

@@ -75,7 +75,7 @@ class HealthEvaluator:
                 progress.return_seconds[address] = return_second
             elif return_second - since > timeout:
                 # Otherwise the sensor sampled throughout, and only its radio was silent.
-                self._table.correct_end(alarm, return_second)
+                self._table.correct_end(alarm, return_second, now=now)
 
     def check_timeouts(self, second: int, *, now: float, is_link_time: bool) -> None:
         """Raise and clear the alarms that depend on the time `second`."""

@@ -7,10 +7,10 @@ from typing import Annotated
 
 import msgspec
 
+from rokstad.alarms.chunks import Clock, get_entry_time
 from rokstad.alarms.model import LINK_ADDRESS, ActionEvent, LogEntry
 from rokstad.alarms.rule_effects import SELECTOR_NAMES
 from rokstad.alarms.rules import find_matched_scopes
-from rokstad.alarms.segments import Clock, Segment, get_entry_time
 from rokstad.alarms.views import (
     ActionView,
     EventList,
@@ -23,6 +23,7 @@ from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import ChunkHeader
 
 # (wall-clock time, sequence number, id). All copies of an entry have the same position.
 Position = tuple[float, int, str]
@@ -54,10 +55,11 @@ class LogScan:
         self._query = query
         self._matches: dict[Position, tuple[LogEntry, Sequence[SensorInfo]]] = {}
 
-    def needs_segment(self, segment: Segment) -> bool:
-        """Return whether `segment` can change the result."""
+    def needs_chunk(self, header: ChunkHeader) -> bool:
+        """Return whether the chunk of `header` can change the result."""
         query = self._query
-        (first, last), (oldest, newest) = segment.times[query.clock], segment.times["recorded"]
+        oldest, newest = header.recorded
+        first, last = header.recorded if query.clock == "recorded" else header.sampled
         is_displaced = (
             len(self._matches) > query.limit and newest < next(reversed(self._matches))[0]
         )

@@ -29,6 +29,7 @@ Condition = Literal[
     "backlog_wait",
     "invalid_value",
     "link_unavailable",
+    "evaluation_failure",
 ]
 EventType = Literal[
     "raised",
@@ -36,6 +37,7 @@ EventType = Literal[
     "cancelled",
     "acknowledged",
     "commented",
+    "corrected",
     "limit_changed",
     "shelved",
     "unshelved",
@@ -190,10 +192,23 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_silent: bool = False
     # The silent events and the actions in the log, up to and including this entry.
     silent_count: int = 0
+    # Empty for a reminder, and for an event that an earlier release has logged.
+    derived_id: str = ""
+
+    @property
+    def cause(self) -> tuple[object, ...]:
+        """What happened. Any owner that evaluates the same readings finds the same cause."""
+        alarm, trigger = self.alarm, self.alarm.trigger
+        subject = self.type, alarm.address, trigger.threshold, trigger.severity
+        if self.sample and self.type != "corrected":
+            return *subject, self.sample.second
+        return *subject, alarm.id, self.sample, self.response
 
     @property
     def id(self) -> str:
         """The key for deduplication. After a rollback, another event can have the same sequence."""
+        if self.derived_id:
+            return self.derived_id
         second = self.sample.second if self.sample else int(self.wall_time)
         # An outage is sent from a temporary log, and keeps its id in that of the link.
         is_outage = self.sample and self.alarm.trigger.condition == "link_unavailable"
@@ -219,7 +234,7 @@ def get_id_prefix(link: str) -> str:
     return hashlib.blake2s(link.encode(), digest_size=3).hexdigest()
 
 
-def create_alarm_id(link: str, *context: int | str) -> str:
+def derive_id(link: str, *context: object) -> str:
     """Return an id that is a function of `link` and `context`."""
     digest = hashlib.blake2s(msgspec.msgpack.encode((link, context)), digest_size=6)
     return f"{get_id_prefix(link)}-{digest.hexdigest()}"

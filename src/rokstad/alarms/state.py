@@ -97,8 +97,8 @@ class Progress(msgspec.Struct, array_like=True):
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
-    # Version 1 lacks only trailing fields, which have defaults.
-    version: Literal[1, 2] = 2
+    # Earlier versions lack only trailing fields, which have defaults.
+    version: Literal[1, 2, 3] = 3
     progress: Progress = msgspec.field(default_factory=Progress)
     alarms: list[Alarm] = []
     tail: list[LogEntry] = []
@@ -107,7 +107,7 @@ class _Checkpoint(msgspec.Struct, array_like=True):
 
 
 class _Page(msgspec.Struct, array_like=True):
-    version: Literal[1, 2]
+    version: Literal[1, 2, 3]
     events: list[LogEntry]
 
 
@@ -134,7 +134,7 @@ class LinkAlarmState:
         self.table.remove_closed_alarms(self._can_late_block_extend)
         alarms = self.table.get_alarms()
         checkpoint = _Checkpoint(
-            2,
+            3,
             self.progress,
             alarms,
             self.log.get_tail(),
@@ -157,4 +157,4 @@ class LinkAlarmState:
 
 def encode_page(slot: int, events: list[LogEntry]) -> tuple[str, bytes]:
     """Return the key and value of the state record of a log page."""
-    return f"{_PAGE_KEY_PREFIX}{slot}", msgspec.msgpack.encode(_Page(2, events))
+    return f"{_PAGE_KEY_PREFIX}{slot}", msgspec.msgpack.encode(_Page(3, events))

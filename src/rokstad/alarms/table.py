@@ -18,7 +18,7 @@ from rokstad.alarms.model import (
     Shelf,
     ShelfOutcome,
     Trigger,
-    create_alarm_id,
+    derive_id,
 )
 from rokstad.alarms.rules import SEVERITY_RANKS
 
@@ -84,10 +84,10 @@ class AlarmTable:
                 "cancelled" if is_cancelled else "cleared", alarm, Sample(second), now
             )
 
-    def correct_end(self, alarm: Alarm, second: int) -> None:
-        """Move the end of a cleared `alarm` back to `second`, with no event."""
+    def correct_end(self, alarm: Alarm, second: int, *, now: float) -> None:
+        """Move the end of a cleared `alarm` back to `second`."""
         if alarm.cleared_at is not None and second < alarm.cleared_at:
-            self._put_alarm(replace(alarm, cleared_at=second))
+            self._correct_alarm(alarm, replace(alarm, cleared_at=second), now)
 
     def change_trigger(self, alarm: Alarm, trigger: Trigger, *, now: float) -> None:
         """Continue the active `alarm` under `trigger`, with its start, peak and acknowledgement."""
@@ -110,7 +110,8 @@ class AlarmTable:
             return  # A repeated request, or another node's report of the same period.
         for event in events:
             alarm = replace(_continue_alarm(previous, event.alarm), id=ended.id)
-            self._record_event(event.type, alarm, event.sample, event.wall_time, is_silent=True)
+            self._put_alarm(alarm)
+            self._log.append_event(replace(event, alarm=alarm, is_silent=True))
 
     def apply_newest_excursions(
         self, address: int, trigger: Trigger, excursions: Sequence[Excursion], *, now: float
@@ -169,7 +170,7 @@ class AlarmTable:
             alarm = replace(alarm, trigger=trigger, is_backfilled=True, acknowledgement=None)
             self._record_event("raised", _inherit_urgency(previous, alarm), sample, now)
         else:
-            self._put_alarm(alarm)
+            self._correct_alarm(previous, alarm, now)
 
     def index_known_alarms(self) -> dict[str, Alarm]:
         """Return the current alarms and those of the recent events, by id."""
@@ -195,8 +196,14 @@ class AlarmTable:
         ]
 
     def restore_acknowledgement(self, alarm: Alarm, acknowledgement: Acknowledgement) -> None:
-        """Acknowledge `alarm` again after a rollback."""
-        self._acknowledge_alarm(alarm, acknowledgement, None)
+        """Apply an `acknowledgement` that a rollback hid. A later one becomes a comment."""
+        if alarm.acknowledgement is None:
+            self._acknowledge_alarm(alarm, acknowledgement, None)
+        elif acknowledgement.wall_time < alarm.acknowledgement.wall_time:
+            comments = (alarm.acknowledgement, *alarm.later_comments)[-_MAX_COMMENT_COUNT:]
+            self._put_alarm(
+                replace(alarm, acknowledgement=acknowledgement, later_comments=comments)
+            )
 
     def shelve_alarms(
         self, alarm_ids: Collection[str], shelf: Shelf
@@ -257,6 +264,17 @@ class AlarmTable:
             self._record_event("commented", alarm, None, response.wall_time, response)
         return alarm
 
+    def _correct_alarm(self, previous: Alarm, alarm: Alarm, now: float) -> None:
+        """Replace `previous`. A changed time is logged, because earlier events have stated it."""
+        if alarm.started_at != previous.started_at:
+            self._record_event("corrected", alarm, Sample(alarm.started_at), now)
+        elif alarm.last_raise.second != previous.last_raise.second:
+            self._record_event("corrected", alarm, Sample(alarm.last_raise.second), now)
+        elif alarm.cleared_at is not None and alarm.cleared_at != previous.cleared_at:
+            self._record_event("corrected", alarm, Sample(alarm.cleared_at), now)
+        else:
+            self._put_alarm(alarm)
+
     def _activate_alarm(
         self,
         address: int,
@@ -273,13 +291,13 @@ class AlarmTable:
     def _create_alarm(
         self, address: int, trigger: Trigger, excursions: Sequence[Excursion]
     ) -> Alarm:
-        start, sequence = excursions[0].first.second, self._log.next_sequence
+        """Return an alarm that gets its id from its first event."""
         return Alarm(
-            id=create_alarm_id(self._link, address, trigger.condition, start, sequence),
+            id="",
             address=address,
             trigger=trigger,
             is_backfilled=False,
-            started_at=start,
+            started_at=excursions[0].first.second,
             cleared_at=excursions[-1].end,
             last_raise=excursions[-1].first,
             peak=trigger.select_peak(*(excursion.peak for excursion in excursions)),
@@ -293,17 +311,20 @@ class AlarmTable:
         sample: Sample | None,
         now: float,
         response: Acknowledgement | None = None,
-        *,
-        is_silent: bool = False,
     ) -> None:
+        event = AlarmEvent(0, event_type, now, alarm, sample, response)
+        event_id = self._log.create_event_id(derive_id(self._link, *event.cause))
         if event_type == "raised":
-            alarm = replace(alarm, raise_wall_time=now)
+            alarm_id = alarm.id or derive_id(self._link, event_id)
+            alarm = replace(alarm, id=alarm_id, raise_wall_time=now)
         # An operator can respond to an alarm that is only in the log.
         newest = self.find_alarm(alarm.address, alarm.trigger.condition)
         if response is None or (newest and newest.id == alarm.id):
             self._put_alarm(alarm)
-        is_silent |= alarm.shelf is not None and response is None
-        self._log.append_event(AlarmEvent(0, event_type, now, alarm, sample, response, is_silent))
+        is_silent = alarm.shelf is not None and response is None
+        self._log.append_event(
+            replace(event, alarm=alarm, is_silent=is_silent, derived_id=event_id)
+        )
 
     def _put_alarm(self, alarm: Alarm) -> None:
         address, condition = alarm.address, alarm.trigger.condition

@@ -36,6 +36,7 @@ from rokstad.protocol.rates import Epoch, Mode, Session
 from rokstad.protocol.records import (
     Block,
     LinkSummary,
+    LogChunk,
     LostRange,
     NewestReading,
     RateRecord,
@@ -157,7 +158,7 @@ class LinkCollector:
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
         for record in records:
-            if isinstance(record, StateRecord) or record.address >= len(self._series):
+            if isinstance(record, StateRecord | LogChunk) or record.address >= len(self._series):
                 continue
             match record:
                 case Block() | LostRange():

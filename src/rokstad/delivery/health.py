@@ -20,6 +20,7 @@ Component = Literal[
     "etcd_member",
     "etcd_lease",
     "certificates",
+    "alarms",
     "notifications",
     "mqtt",
     "drift",

@@ -86,13 +86,40 @@ class NewestReading(_Record, frozen=True, tag=6):
         return pack_symbols(np.array([self.symbol], np.int64))
 
 
+class ChunkHeader(_Record, frozen=True):
+    """Describes the entries with the sequence numbers `[start, end)` of one owner's alarm log.
+
+    `recorded` and `sampled` are their least and greatest times by the two clocks.
+    """
+
+    key: str
+    start: int
+    end: int
+    recorded: tuple[float, float]
+    sampled: tuple[float, float]
+
+    def is_expired(self, horizon: int) -> bool:
+        """Return whether every entry precedes the retention `horizon` by both clocks."""
+        return max(self.recorded[1], self.sampled[1]) < horizon
+
+
+class LogChunk(_Record, frozen=True, tag=7):
+    """Consecutive entries of the alarm log. The greatest `end` of a key wins.
+
+    A key has one writer, which only appends, so no merge can remove an entry.
+    """
+
+    header: ChunkHeader
+    payload: bytes
+
+
 # The records that hold symbols.
 SymbolRecord = Block | NewestReading
-Record = Block | SeriesStart | LostRange | RateRecord | StateRecord | NewestReading
+Record = Block | SeriesStart | LostRange | RateRecord | StateRecord | NewestReading | LogChunk
 
 
 class LinkSummary(msgspec.Struct):
-    """The merged records of a link, without block payloads. Integer keys are addresses.
+    """The merged records of a link, without payloads. Integer keys are addresses.
 
     `covered` and `lost` hold sorted, disjoint `(start, end)` ranges.
     """
@@ -103,3 +130,4 @@ class LinkSummary(msgspec.Struct):
     rates: dict[int, RateRecord] = {}
     states: dict[str, StateRecord] = {}
     newest: dict[int, NewestReading] = {}
+    chunks: dict[str, ChunkHeader] = {}

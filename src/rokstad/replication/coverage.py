@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Mapping
 
 from rokstad.protocol.ranges import Range, add_range
-from rokstad.protocol.records import LinkSummary, Record
+from rokstad.protocol.records import ChunkHeader, LinkSummary, Record
 from rokstad.storage.coverage import (
     MAX_SECOND,
     MIN_SECOND,
@@ -66,6 +66,20 @@ def find_quorum_coverage(
         if held := _find_quorum_ranges(ranges, is_quorum):
             result[address] = held
     return result
+
+
+def find_quorum_chunks(
+    headers: Mapping[str, list[ChunkHeader]], is_quorum: Callable[[Collection[str]], bool]
+) -> list[ChunkHeader]:
+    """Return the longest version of each chunk whose entries a quorum of the nodes holds."""
+    versions = [(header, node) for node in headers for header in headers[node]]
+    holders: dict[str, set[str]] = {}
+    result: dict[str, ChunkHeader] = {}
+    for header, node in sorted(versions, key=lambda version: -version[0].end):
+        holders.setdefault(header.key, set()).add(node)
+        if is_quorum(holders[header.key]):
+            result.setdefault(header.key, header)
+    return list(result.values())
 
 
 def _find_quorum_ranges(

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import Block, LogChunk
 from rokstad.storage.batches import PackedRecord
 from rokstad.storage.coverage import SensorRange
 from rokstad.storage.errors import StorageError
@@ -68,19 +68,22 @@ class ReadOperation:
 
     link: str
     ranges: list[SensorRange]
-    callback: Callable[[list[Block]], None]
+    callback: Callable[[list[Block], list[LogChunk]], None]
+    chunk_keys: Sequence[str] = ()
     blocks: list[Block] = field(default_factory=list)
+    chunks: list[LogChunk] = field(default_factory=list)
     errors: dict[str, Exception] = field(default_factory=dict)
 
     def execute_on(self, store: Store) -> None:
         try:
             self.blocks = store.read_blocks(self.link, self.ranges, MAX_BATCH_READINGS)
+            self.chunks = store.read_chunks(self.link, self.chunk_keys)
         except (StorageError, ValueError) as error:
             self.errors[self.link] = error
 
     def run_callbacks(self) -> None:
         if not self.errors:
-            self.callback(self.blocks)
+            self.callback(self.blocks, self.chunks)
 
 
 DiskOperation = WriteOperation | ReadOperation

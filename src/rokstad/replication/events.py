@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Literal
 
 from rokstad.configuration.replica_set import ChangeReady
+from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, Record
@@ -33,6 +34,14 @@ class OwnedLink:
     # The inventory with which the link is collected. A change of it begins a new epoch.
     sensors: Sequence[SensorInfo] = ()
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
+    # Each sensor's critical limits, by address. None while the alarm rules are unknown.
+    limits: Sequence[Limits] | None = None
+
+    def set_limits(self, limits: Sequence[Limits]) -> None:
+        """Pass changed `limits` to the collector, or keep them until there is one."""
+        if self.collector and limits != self.limits:
+            self.collector.set_limits(limits)
+        self.limits = limits
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,7 +11,7 @@ import msgspec
 from rokstad.errors import DECODE_ERRORS
 from rokstad.replication.messages import GatewayReply, GatewayRequest, Message, NodeMessage
 
-# Version 3 has records of newest readings.
+# Version 3 has records of newest readings and of the alarm log.
 FORMAT_VERSION = 3
 # The first byte of every frame.
 _HEADER = bytes([FORMAT_VERSION])

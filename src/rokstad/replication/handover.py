@@ -4,7 +4,7 @@ from rokstad.replication import messages
 from rokstad.replication.coverage import find_missing_coverage, find_missing_metadata
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
-from rokstad.storage.summary import list_metadata_records
+from rokstad.storage.summary import find_missing_chunks, list_metadata_records
 
 
 class Handover:
@@ -32,8 +32,10 @@ class Handover:
             # The local summary lacks these records, and a queued write would run after the drop.
             return
         local = context.get_local_summary()
-        if find_missing_coverage(reply.summary, local.covered) or find_missing_metadata(
-            reply.summary, list_metadata_records(local)
+        if (
+            find_missing_coverage(reply.summary, local.covered)
+            or find_missing_chunks(reply.summary, local.chunks.values())
+            or find_missing_metadata(reply.summary, list_metadata_records(local))
         ):
             context.send_message(member, messages.RepairHint([context.runtime.name]))
         elif reply.is_recovered:

@@ -11,13 +11,15 @@ from rokstad.protocol.link import (
 )
 from rokstad.protocol.radio_limits import validate_budget
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, LinkSummary, Revision
+from rokstad.protocol.records import Block, LinkSummary, LogChunk, Revision
 from rokstad.replication.epochs import EPOCH_FIELD_LIMIT
 from rokstad.storage.batches import PackedRecord
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
 
 CHANNEL = "collection"
 MAX_REQUEST_RANGES = 4096
+# About 500 kB of the alarm log.
+MAX_REQUEST_CHUNKS = 16
 # The number of ticks that a gateway sends ahead of the owner's answers.
 TICK_WINDOW = 16
 # The number of ticks over which a gateway counts the packets that it receives.
@@ -123,13 +125,14 @@ class RepairHint(_Message, frozen=True, tag=11):
 
 
 class BlockRequest(_Message, frozen=True, tag=12):
-    """Asks for a bounded prefix of the stored parts of (address, start, end) ranges."""
+    """Asks for a bounded prefix of the stored (address, start, end) ranges, and for chunks."""
 
     request_id: int
     ranges: Annotated[
         list[tuple[int, _Second, _Second]], msgspec.Meta(max_length=MAX_REQUEST_RANGES)
     ]
     is_history: bool
+    chunk_keys: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_REQUEST_CHUNKS)] = ()
 
 
 class BlockReply(_Message, frozen=True, tag=13):
@@ -139,6 +142,7 @@ class BlockReply(_Message, frozen=True, tag=13):
     blocks: list[Block]
     is_history: bool
     is_recovered: bool
+    chunks: list[LogChunk] = []
 
 
 class SideBlocks(_Message, frozen=True, tag=14):

@@ -49,12 +49,16 @@ class Owner:
 
     def write_state(self, key: str, value: bytes, on_success: Callable[[], None]) -> None:
         """Replicate a `StateRecord`, and call `on_success` if a quorum syncs it."""
-        if self.writer.is_congested:
-            raise UnavailableError(f"link {self._context.link!r} has too many pending writes")
         self._state_sequence += 1
         # A bare majority with an old disk can repeat an epoch number; the nonce breaks the tie.
         revision = (self.epoch.number, self._state_sequence << 32 | self.epoch.nonce)
-        self.writer.submit_write([StateRecord(key, revision, value)], on_success)
+        self.write_records([StateRecord(key, revision, value)], on_success)
+
+    def write_records(self, records: list[Record], on_success: Callable[[], None]) -> None:
+        """Replicate `records`, and call `on_success` if a quorum syncs them."""
+        if self.writer.is_congested:
+            raise UnavailableError(f"link {self._context.link!r} has too many pending writes")
+        self.writer.submit_write(records, on_success)
 
     def confirm_ownership(self, on_success: Callable[[], None]) -> None:
         """Call `on_success` once the published summary has all that was acknowledged until now.

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 from rokstad.collector.link import LinkCollector
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, LinkSummary, Record
+from rokstad.protocol.records import Block, LinkSummary, LogChunk, Record
 from rokstad.replication.events import OwnedLink, OwnershipEnded, OwnershipStarted, RecordsCommitted
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import subtract_coverage
-from rokstad.storage.summary import copy_summary, merge_records
+from rokstad.storage.summary import copy_summary, find_missing_chunks, merge_records
 
 _LOCAL_WRITE_TIMEOUT_SECONDS = 2.0
 
@@ -53,7 +53,7 @@ class Publisher:
     def add_committed_write(self, sequence: int, records: list[Record], is_local: bool) -> None:
         """Account for a write that is on a quorum, and if `is_local` in the local store."""
         merge_records(self.durable, records)
-        if is_local or not any(isinstance(record, Block) for record in records):
+        if is_local or not any(isinstance(record, Block | LogChunk) for record in records):
             self._publish_records(records)
         else:
             deadline = self._clock.now + _LOCAL_WRITE_TIMEOUT_SECONDS
@@ -76,6 +76,8 @@ class Publisher:
 
     def set_collector(self, collector: LinkCollector) -> None:
         self.owned.collector = collector
+        if self.owned.limits is not None:
+            collector.set_limits(self.owned.limits)
 
     def set_second(self, second: int) -> None:
         """Publish the link time that the collector has reached."""
@@ -92,11 +94,16 @@ class Publisher:
 
     def refresh_summary(self) -> None:
         """Publish everything in `durable` that the local store holds."""
-        missing = subtract_coverage(self.durable.covered, self._context.get_local_summary().covered)
+        local = self._context.get_local_summary()
+        missing = subtract_coverage(self.durable.covered, local.covered)
+        missing_chunks = find_missing_chunks(local, self.durable.chunks.values())
         expected = LinkSummary()
         for write in self._unpublished.values():
             merge_records(expected, write.records)
-        self.is_behind = bool(subtract_coverage(missing, expected.covered))
+        self.is_behind = bool(
+            subtract_coverage(missing, expected.covered)
+            or find_missing_chunks(expected, missing_chunks)
+        )
         self.set_read_quorum(self.owned.has_read_quorum)
         summary = copy_summary(self.durable)
         if missing:

@@ -1,9 +1,9 @@
 """How an owner learns what earlier owners stored.
 
 The replicas' votes for the owner's claim carry their summaries. Metadata that some of them lack
-is written back before it is used. Blocks are not copied by the owner: a range is durable once a
+is written back before it is used. The owner copies no block or chunk: it is durable once a
 quorum reports it, and the replicas that lack it are told where to get it. The cost depends on the
-number of sensors and gaps, and not on the amount of stored or missing data.
+number of sensors, gaps and chunks, and not on the amount of stored or missing data.
 """
 
 from collections.abc import Callable, Iterable
@@ -14,6 +14,7 @@ from rokstad.replication import messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
     find_missing_metadata,
+    find_quorum_chunks,
     find_quorum_coverage,
 )
 from rokstad.replication.publication import Publisher
@@ -22,7 +23,9 @@ from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import Coverage, subtract_coverage
 from rokstad.storage.summary import (
+    find_missing_chunks,
     list_metadata_records,
+    merge_chunks,
     merge_coverage,
     merge_records,
     merge_summary,
@@ -50,6 +53,7 @@ class Reconciler:
         self._reports: _Reports = {}
         self._needs_merge = self._is_merging = False
         self._repairing: Coverage = {}
+        self._has_repairing_chunks = False
         # Whether the metadata that earlier owners committed, such as the rate table, is durable.
         self.has_complete_metadata = False
 
@@ -88,6 +92,7 @@ class Reconciler:
             node
             for node, is_recovered in reachable.items()
             if self._repairing
+            or self._has_repairing_chunks
             or node not in self._reports
             or self._reports[node].is_recovered != is_recovered
         ]
@@ -108,13 +113,13 @@ class Reconciler:
         for report in reports.values():
             if unanimous:
                 unanimous.intersection_update(list_metadata_records(report.summary))
-        self._send_repair_hints(reports, union.covered)
+        self._send_repair_hints(reports, union)
         self._writer.submit_write(
             [record for record in metadata if record not in unanimous],
-            partial(self._finish_merge, reports, metadata, union.covered),
+            partial(self._finish_merge, reports, metadata, union),
         )
 
-    def _finish_merge(self, reports: _Reports, metadata: list[Record], stored: Coverage) -> None:
+    def _finish_merge(self, reports: _Reports, metadata: list[Record], stored: LinkSummary) -> None:
         self._is_merging = False
         is_quorum = self._context.replica_set.is_quorum
         merge_records(self._durable, metadata)
@@ -124,23 +129,34 @@ class Reconciler:
         }
         covered = find_quorum_coverage(additions, is_quorum)
         merge_coverage(self._durable, covered)
-        self._repairing = find_missing_coverage(self._durable, stored)
+        self._repairing = find_missing_coverage(self._durable, stored.covered)
+        added_chunks = {
+            node: find_missing_chunks(self._durable, report.summary.chunks.values())
+            for node, report in reports.items()
+        }
+        merge_chunks(self._durable, find_quorum_chunks(added_chunks, is_quorum))
+        repairing_nodes = {
+            node for node in reports if find_missing_chunks(self._durable, added_chunks[node])
+        }
+        self._has_repairing_chunks = bool(repairing_nodes)
         # Every committed record is on a member of each recovered quorum.
         recovered = [node for node, report in reports.items() if report.is_recovered]
         self.has_complete_metadata |= is_quorum(recovered)
         for node in recovered:
-            if not subtract_coverage(additions[node], covered):
+            if not (node in repairing_nodes or subtract_coverage(additions[node], covered)):
                 self._writer.mark_reconciled(node, reports[node].token)
         self._on_merge(metadata, covered)
 
-    def _send_repair_hints(self, reports: _Reports, stored: Coverage) -> None:
+    def _send_repair_hints(self, reports: _Reports, stored: LinkSummary) -> None:
         for node, report in reports.items():
-            missing = find_missing_coverage(report.summary, stored)
+            missing = find_missing_coverage(report.summary, stored.covered)
+            chunks = find_missing_chunks(report.summary, stored.chunks.values())
             sources = []
             for source, source_report in reports.items():
                 remainder = subtract_coverage(missing, source_report.summary.covered)
-                if remainder != missing:
+                other_chunks = find_missing_chunks(source_report.summary, chunks)
+                if (remainder, other_chunks) != (missing, chunks):
                     sources.append(source)
-                    missing = remainder
+                    missing, chunks = remainder, other_chunks
             if sources:
                 self._context.send_message(node, messages.RepairHint(sources))

@@ -1,7 +1,7 @@
 """Repair by union, and recovery after a restart.
 
 A merge from a peer fetches its summary, syncs its epoch and metadata, and then copies the blocks
-that the local disk lacks, in bounded batches. Nothing is ever removed.
+and the chunks that the local disk lacks, in bounded batches. Nothing is ever removed.
 
 A replica has recovered once it has merged from recovered peers that intersect every majority, or
 from all peers. It then holds every record and epoch that its earlier votes helped to commit.
@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from rokstad.configuration.model import Freshness
+from rokstad.protocol.records import ChunkHeader
 from rokstad.replication import messages
 from rokstad.replication.coverage import (
     count_readings,
@@ -24,7 +25,7 @@ from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
 from rokstad.replication.transfers import TransferScheduler, plan_batch
 from rokstad.storage.coverage import Coverage
-from rokstad.storage.summary import list_metadata_records
+from rokstad.storage.summary import find_missing_chunks, list_metadata_records
 
 # The interval of the periodic merges after a start or a missed write.
 _MIN_ANTI_ENTROPY_SECONDS = 8.0
@@ -130,9 +131,11 @@ class Repairer:
             transfer.deadline = math.inf
         else:
             transfer = None
-        if reply.blocks:
+        if reply.blocks or reply.chunks:
             self._context.runtime.counters["repaired_blocks"] += len(reply.blocks)
-            self._promise.sync_records(reply.blocks, partial(self._finish_transfer, transfer))
+            self._promise.sync_records(
+                [*reply.blocks, *reply.chunks], partial(self._finish_transfer, transfer)
+            )
         else:
             self._finish_transfer(transfer, False)
 
@@ -157,7 +160,8 @@ class Repairer:
         local = self._context.get_local_summary()
         remaining: dict[str, Coverage] = {}
         for peer, reply in list(self._sources.items()):
-            if missing := find_missing_coverage(local, reply.summary.covered):
+            missing = find_missing_coverage(local, reply.summary.covered)
+            if missing or find_missing_chunks(local, reply.summary.chunks.values()):
                 remaining[peer] = missing
             else:
                 del self._sources[peer]
@@ -166,17 +170,25 @@ class Repairer:
         self.missing_readings = max(map(count_readings, remaining.values()), default=0)
         if remaining:
             peer = self._rng.choice(list(remaining))
-            self._schedule_transfer(peer, remaining[peer])
+            chunks = find_missing_chunks(local, self._sources[peer].summary.chunks.values())
+            self._schedule_transfer(peer, remaining[peer], chunks)
 
-    def _schedule_transfer(self, peer: str, missing: Coverage) -> None:
+    def _schedule_transfer(self, peer: str, missing: Coverage, chunks: list[ChunkHeader]) -> None:
         transfer = self._transfer = _Transfer(peer, self._rng.getrandbits(63))
-        request = messages.BlockRequest(transfer.request_id, plan_batch(missing), is_history=False)
+        request = messages.BlockRequest(
+            transfer.request_id,
+            plan_batch(missing) if missing else [],
+            is_history=False,
+            chunk_keys=tuple(each.key for each in chunks[: messages.MAX_REQUEST_CHUNKS]),
+        )
 
         def start_transfer() -> None:
             transfer.deadline = self._clock.now + _TRANSFER_TIMEOUT_SECONDS
             self._context.send_message(peer, request)
 
-        if self.missing_readings <= _SMALL_REPAIR_READINGS:
+        if self.missing_readings <= _SMALL_REPAIR_READINGS and len(chunks) == len(
+            request.chunk_keys
+        ):
             start_transfer()
         else:
             self._transfers.acquire_slot(self._context.link, start_transfer)

@@ -4,7 +4,7 @@ import math
 from functools import partial
 
 from rokstad.protocol.rates import NO_EPOCH
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import Block, LogChunk
 from rokstad.replication import messages
 from rokstad.replication.disk import ReadOperation
 from rokstad.replication.epochs import admits_epoch
@@ -35,13 +35,16 @@ def answer_summary_request(
 def answer_block_request(
     context: LinkContext, peer: str, request: messages.BlockRequest, *, is_recovered: bool
 ) -> None:
-    """Read one batch of blocks and send it to `peer`."""
+    """Read one batch of blocks and chunks, and send it to `peer`."""
 
-    def send_blocks(blocks: list[Block]) -> None:
-        reply = messages.BlockReply(request.request_id, blocks, request.is_history, is_recovered)
+    def send_blocks(blocks: list[Block], chunks: list[LogChunk]) -> None:
+        reply = messages.BlockReply(
+            request.request_id, blocks, request.is_history, is_recovered, chunks
+        )
         context.send_message(peer, reply)
 
-    context.runtime.disk.submit_read(ReadOperation(context.link, request.ranges, send_blocks))
+    read = ReadOperation(context.link, request.ranges, send_blocks, request.chunk_keys)
+    context.runtime.disk.submit_read(read)
 
 
 class Replica:

@@ -13,6 +13,7 @@ import structlog
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.errors import UnavailableError
 from rokstad.net.transport import PeerKind, get_peer_kind
+from rokstad.protocol.records import Record
 from rokstad.replication import events
 from rokstad.replication.data_plane import DataPlane
 from rokstad.replication.messages import CHANNEL
@@ -83,6 +84,10 @@ class DataPlaneService:
     async def write_state(self, link: str, key: str, value: bytes) -> None:
         """Sync a `StateRecord` on a majority. After `UnavailableError` it may still commit."""
         await self._run_request(link, partial(self._get_owner(link).write_state, key, value))
+
+    async def write_records(self, link: str, records: list[Record]) -> None:
+        """Sync `records` on a majority. After `UnavailableError` they may still commit."""
+        await self._run_request(link, partial(self._get_owner(link).write_records, records))
 
     async def confirm_ownership(self, link: str) -> events.OwnedLink:
         """Return the link once its summary has everything acknowledged before this call."""

@@ -15,21 +15,31 @@ _READ_QUORUM_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.05
 
 
-async def wait_for_current_state(context: NodeContext, owned: OwnedLink) -> None:
-    """Wait until the configuration is current, and briefly until `owned` has a read quorum."""
+async def wait_for_current_configuration(context: NodeContext) -> None:
+    """Wait until the configuration is current."""
     while not context.is_configuration_current:  # noqa: ASYNC110
         await asyncio.sleep(_POLL_SECONDS)
+
+
+async def wait_for_current_state(context: NodeContext, owned: OwnedLink) -> None:
+    """Wait until the configuration is current, and briefly until `owned` has a read quorum."""
+    await wait_for_current_configuration(context)
     deadline = time.monotonic() + _READ_QUORUM_TIMEOUT_SECONDS
     while not owned.has_read_quorum and time.monotonic() < deadline:  # noqa: ASYNC110
         await asyncio.sleep(_POLL_SECONDS)
+
+
+def require_ownership(collection: DataPlaneService, owned: OwnedLink) -> None:
+    """Raise `UnavailableError` unless `owned` is this node's current epoch of its link."""
+    if collection.owned_links.get(owned.link) is not owned:
+        raise UnavailableError(f"epoch {owned.epoch.number} of link {owned.link!r} has ended")
 
 
 async def write_owned_state(
     collection: DataPlaneService, owned: OwnedLink, key: str, value: bytes
 ) -> None:
     """Write a state record under the epoch of `owned`, never under a later one of this node."""
-    if collection.owned_links.get(owned.link) is not owned:
-        raise UnavailableError(f"epoch {owned.epoch.number} of link {owned.link!r} has ended")
+    require_ownership(collection, owned)
     await collection.write_state(owned.link, key, value)
 
 

@@ -19,6 +19,7 @@ from rokstad.storage.batches import BlockTable
 from rokstad.storage.buffer import ReadBuffer, require_complete
 from rokstad.storage.catalog import Catalog
 from rokstad.storage.coverage import (
+    DAY_SECONDS,
     HOUR_SECONDS,
     Coverage,
     SensorRange,
@@ -111,6 +112,8 @@ class Archiver:
         catalog.remove_segments(
             [name for name, item in catalog.segments.items() if item.end <= horizon]
         )
+        headers = self._store.log.list_chunk_headers(link)
+        self._store.log.release_chunks(link, [each for each in headers if each.is_expired(horizon)])
         previous = self._first_seen.get(link, {})
         first_seen = {
             key: previous.get(key, now) for key in self._store.log.list_hours(link).items()
@@ -131,6 +134,11 @@ class Archiver:
         # The rewrite also replaces entries that were damaged after start-up.
         if has_sealed or self._store.log.get_metadata_bytes(link) > _MAX_METADATA_BYTES:
             self._store.rewrite_metadata(link)
+        if has_sealed:
+            # Every chunk is read once a day, so that damage is found while other copies remain.
+            hour_count = DAY_SECONDS // HOUR_SECONDS
+            for header in headers[int(now // HOUR_SECONDS) % hour_count :: hour_count]:
+                self._store.read_chunks(link, [header.key])
 
     def _seal_hour(
         self, catalog: Catalog, link: str, hour: int, sensors: Sequence[SensorInfo], now: float

@@ -1,5 +1,6 @@
 """Backup and restore. A backup is itself a store, and both directions are the same union."""
 
+import functools
 import itertools
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
@@ -9,18 +10,19 @@ from shutil import copyfileobj
 
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Record
+from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_file
 from rokstad.storage.archiver import read_unsealed_blocks
 from rokstad.storage.batches import unpack_records
-from rokstad.storage.blobs import BlobStore
 from rokstad.storage.checksums import open_stored_file
 from rokstad.storage.coverage import subtract_coverage, unpack_coverage
 from rokstad.storage.database import DATABASE_NAME, Database, copy_database
 from rokstad.storage.errors import CorruptDatabaseError, DamagedDataError, translate_os_errors
 from rokstad.storage.files import ARCHIVE_DIRECTORY, create_staging_directory, sync_path
-from rokstad.storage.log import BlockEntry, RecordLog
+from rokstad.storage.log import BlockEntry, ChunkEntry, RecordLog
 from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, list_segment_paths
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
+from rokstad.storage.summary import find_missing_chunks
 
 _ENTRIES_PER_TRANSACTION = 2000
 
@@ -83,9 +85,14 @@ def merge_store(
         for link in store.archive.get_links():
             _remove_duplicates(store, link, source_names)
             store.rebuild_coverage(link)
-        damaged_blobs = BlobStore(destination).merge_blobs(source)
-        report.damage += [f"{path}: the digest does not match" for path in damaged_blobs]
         _merge_log(log_path, store, report)
+        store.import_segment_files(source)
+        keys = {key for link in store.get_links() for key in store.get_summary(link).chunks}
+        report.damage += [
+            f"{path}: the digest does not match"
+            for path in list_segment_files(source)
+            if path.name not in keys and read_segment_file(path) is None
+        ]
     # A segment also lacks its index for a moment while it is installed or removed.
     unindexed_paths &= _find_unindexed_paths(source)
     report.damage += [f"{path}: the index is missing" for path in sorted(unindexed_paths)]
@@ -162,13 +169,16 @@ def _remove_duplicates(store: Store, link: str, source_names: set[str]) -> None:
 def _merge_log(path: Path, store: Store, report: MergeReport) -> None:
     with closing(Database(path)) as database:
         log = RecordLog(database)
-        entries = log.replay_entries()
+        entries, get_summary = log.replay_entries(), functools.cache(store.get_summary)
         while batch := list(itertools.islice(entries, _ENTRIES_PER_TRANSACTION)):
             records: dict[str, list[Record]] = {}
             epochs: dict[str, Epoch] = {}
             for entry in batch:
                 if isinstance(entry, BlockEntry):
                     records.setdefault(entry.link, []).extend(unpack_records([entry.batch]))
+                elif isinstance(entry, ChunkEntry):
+                    if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
+                        records.setdefault(entry.link, []).append(entry.chunk)
                 else:
                     records.setdefault(entry.link, []).extend(entry.records)
                     epochs[entry.link] = max(entry.epoch, epochs.get(entry.link, entry.epoch))

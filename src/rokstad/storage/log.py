@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Record
+from rokstad.protocol.records import ChunkHeader, LogChunk, Record
 from rokstad.storage.batches import ADDRESS_MASK_BITS, BlockBatch, BlockTable
 from rokstad.storage.checksums import append_checksum, strip_checksum
 from rokstad.storage.compressed_rows import CompressedRows
@@ -45,14 +45,21 @@ class BlockEntry(msgspec.Struct, array_like=True, gc=False, tag=0):
 
 
 class MetadataEntry(msgspec.Struct, array_like=True, gc=False, tag=1):
-    """A link's promised epoch, and records other than blocks."""
+    """A link's promised epoch, and records other than blocks and chunks."""
 
     link: str
     epoch: Epoch
     records: list[Record]
 
 
-Entry = BlockEntry | MetadataEntry
+class ChunkEntry(msgspec.Struct, array_like=True, gc=False, tag=2):
+    """A chunk of a link's alarm log. It stays until a longer one replaces it, or it expires."""
+
+    link: str
+    chunk: LogChunk
+
+
+Entry = BlockEntry | MetadataEntry | ChunkEntry
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[int, Entry])
@@ -68,6 +75,9 @@ class RecordLog:
         # A write takes this lock, so other callers only copy or swap an index while they hold it.
         self._index_lock = threading.Lock()
         self._indexes: dict[str, dict[int | None, CompressedRows]] = defaultdict(dict)
+        # By link and key: the row id and the header of the longest chunk.
+        self._chunk_rows: dict[str, dict[str, tuple[int, ChunkHeader]]] = defaultdict(dict)
+        self._dropped_chunk_ids: list[int] = []
         self._dropped_indexes: list[CompressedRows] = []
         self._metadata_bytes: Counter[str] = Counter()
         self._row_ids = itertools.count(1)
@@ -144,6 +154,32 @@ class RecordLog:
             raise DamagedDataError(f"{count} log entries are damaged for {link=}, {hour=}")
         return BlockTable.from_batches(batches)
 
+    def list_chunk_headers(self, link: str) -> list[ChunkHeader]:
+        """Return the headers of the link's chunks."""
+        with self._index_lock:
+            return [header for _, header in self._chunk_rows.get(link, {}).values()]
+
+    def read_chunk(self, link: str, key: str) -> LogChunk | None:
+        """Return a chunk, or None. Raises `DamagedDataError` after unindexing a damaged one."""
+        while row := self._chunk_rows.get(link, {}).get(key):
+            for value in self.database.read_values([row[0]]):
+                match _decode_entry(value):
+                    case (_, ChunkEntry(chunk=chunk)) if chunk.header == row[1]:
+                        return chunk
+            # If the row is no longer indexed, a longer chunk has replaced it during this call.
+            if self.release_chunks(link, [row[1]]):
+                self.damaged_entry_count += 1
+                raise DamagedDataError(f"a chunk of the alarm log is damaged: {link=}, {key=}")
+        return None
+
+    def release_chunks(self, link: str, headers: Sequence[ChunkHeader]) -> int:
+        """Unindex the chunks that still have `headers`, queue their deletion, and count them."""
+        with self._index_lock:
+            rows = self._chunk_rows.get(link, {})
+            keys = [each.key for each in headers if each.key in rows and rows[each.key][1] == each]
+            self._dropped_chunk_ids += [rows.pop(key)[0] for key in keys]
+        return len(keys)
+
     def release_hour(self, link: str, hour: int, last_row_id: int) -> None:
         """Unindex the hour's entries up to `last_row_id`, and queue their deletion."""
         self._release_rows(link, hour, range(last_row_id + 1))
@@ -158,12 +194,15 @@ class RecordLog:
         """Unindex every entry of `link` without examining any, and queue their deletion."""
         with self._index_lock:
             self._dropped_indexes += self._indexes.pop(link, {}).values()
+            self._dropped_chunk_ids += [row[0] for row in self._chunk_rows.pop(link, {}).values()]
             del self._metadata_bytes[link]
 
     def collect_released_ids(self) -> RowIdSet:
         """Return the ids of the rows to delete. The caller removes those that it has deleted."""
         with self._index_lock:
             indexes, self._dropped_indexes = self._dropped_indexes, []
+            chunk_ids, self._dropped_chunk_ids = self._dropped_chunk_ids, []
+        self._released_ids.add_ids(chunk_ids)
         for index in indexes:
             self._released_ids.add_ids(_parse_index(index)["id"].tolist())
         return self._released_ids
@@ -172,6 +211,9 @@ class RecordLog:
         return self._indexes.get(link, {}).get(hour)
 
     def _index_entry(self, row_id: int, entry: Entry, byte_count: int) -> None:
+        if isinstance(entry, ChunkEntry):
+            self._index_chunk(entry.link, row_id, entry.chunk.header)
+            return
         hour: int | None
         if isinstance(entry, MetadataEntry):
             self._metadata_bytes[entry.link] += byte_count
@@ -185,6 +227,15 @@ class RecordLog:
         if hour not in indexes:
             indexes[hour] = CompressedRows(_INDEX_ROW.size)
         indexes[hour].append_rows(row)
+
+    def _index_chunk(self, link: str, row_id: int, header: ChunkHeader) -> None:
+        rows = self._chunk_rows[link]
+        previous = rows.get(header.key)
+        if previous is None or previous[1].end <= header.end:
+            rows[header.key] = row_id, header
+            self._dropped_chunk_ids += [previous[0]] if previous else []
+        else:
+            self._dropped_chunk_ids.append(row_id)
 
     def _release_rows(self, link: str, hour: int | None, row_ids: Container[int]) -> int:
         """Release the indexed entries among `row_ids`, and return their number."""

@@ -81,6 +81,7 @@ def plan_horizon(summary: LinkSummary, retention_days: int, now: float) -> int |
         raise ValueError(f"retention_days must be at least 1, got {retention_days}")
     horizon = compute_horizon(min(int(now), get_newest_second(summary)), retention_days)
     has_expired = any(ranges and ranges[0][0] < horizon for ranges in summary.covered.values())
+    has_expired |= any(header.is_expired(horizon) for header in summary.chunks.values())
     return horizon if has_expired else None
 
 

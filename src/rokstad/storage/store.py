@@ -13,7 +13,8 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import Block, LinkSummary, Record, StateRecord
+from rokstad.protocol.records import Block, LinkSummary, LogChunk, Record, StateRecord
+from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_files
 from rokstad.storage.archive import Archive
 from rokstad.storage.batches import BlockBatch, PackedRecord, compute_address_mask, pack_records
 from rokstad.storage.buffer import MAX_READ_SYMBOLS, ReadBuffer, require_complete
@@ -28,12 +29,13 @@ from rokstad.storage.coverage import (
 from rokstad.storage.database import DATABASE_NAME, Database
 from rokstad.storage.errors import CorruptDatabaseError, DamagedDataError, translate_os_errors
 from rokstad.storage.files import lock_directory, quarantine_files
-from rokstad.storage.log import BlockEntry, Entry, MetadataEntry, RecordLog
+from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
 from rokstad.storage.rollups import RollupQuery, Rollups
 from rokstad.storage.stored_link import StoredLink
 from rokstad.storage.summary import (
     get_horizon,
     list_metadata_records,
+    merge_chunks,
     merge_coverage,
     merge_hour,
 )
@@ -77,6 +79,9 @@ class Store:
             for link in self.archive.get_links():
                 self._links[link] = StoredLink(LinkSummary(self.archive.get_coverage(link)))
             self._apply_entries(self.log.replay_entries())
+            if directory is not None:
+                for path in self.import_segment_files(directory):
+                    path.unlink()
             self._cleanup = cleanup.pop_all()
         if self.log.damaged_entry_count:
             _logger.error("log_entries_damaged", count=self.log.damaged_entry_count)
@@ -112,6 +117,7 @@ class Store:
         summary = snapshot.build_summary()
         with self._state_lock:
             stored.adopt_summary(snapshot)
+        merge_chunks(summary, self.log.list_chunk_headers(link))
         return summary
 
     def get_states(self, link: str) -> dict[str, StateRecord]:
@@ -145,6 +151,15 @@ class Store:
             if entries:
                 self.log.append_entries(entries)
                 self._apply_entries(entries)
+
+    def import_segment_files(self, directory: Path) -> list[Path]:
+        """Store the alarm log files of the store in `directory` as chunks, and return the paths."""
+        paths = []
+        for link in self.get_links() if list_segment_files(directory) else ():
+            chunks = read_segment_files(directory, link, self.get_states(link))
+            self.write({link: list(chunks.values())})
+            paths += list(chunks)
+        return paths
 
     def drop_link(self, link: str) -> None:
         """Remove the records, epoch and segments of `link`. The archiver frees the space.
@@ -188,6 +203,15 @@ class Store:
                 runs, require_complete(self.read_ranges(link, runs), link)
             )
         ]
+
+    def read_chunks(self, link: str, keys: Iterable[str]) -> list[LogChunk]:
+        """Return the stored chunks of the alarm log among `keys`."""
+        try:
+            return [chunk for key in keys if (chunk := self.log.read_chunk(link, key))]
+        except DamagedDataError as error:
+            _logger.error("stored_data_damaged", link=link, error=str(error))
+            self._report_loss(link)
+            raise
 
     def read_rollups(
         self,
@@ -263,8 +287,11 @@ class Store:
             with suppress(DamagedDataError), self._track_rebuild(link):
                 has_loss = self._replace_coverage(link)
         if has_loss:
-            for listener in self._damage_listeners:
-                listener(link)
+            self._report_loss(link)
+
+    def _report_loss(self, link: str) -> None:
+        for listener in self._damage_listeners:
+            listener(link)
 
     @contextmanager
     def _track_rebuild(self, link: str) -> Iterator[None]:
@@ -282,7 +309,7 @@ class Store:
     def _replace_coverage(self, link: str) -> bool:
         """Return whether coverage was lost. Call this within `_track_rebuild`."""
         summary = self.get_summary(link)
-        summary.covered = {}
+        summary.covered, summary.chunks = {}, {}
         # Sealing adds to the archive before it removes from the log, so this order misses nothing.
         for hour in self.log.list_hours(link):
             merge_hour(summary, hour, self.log.read_blocks(link, hour).list_runs())
@@ -311,6 +338,8 @@ class Store:
         for record in records:
             if isinstance(record, BlockBatch):
                 entries.append(BlockEntry(link, record))
+            elif isinstance(record, LogChunk):
+                entries.append(ChunkEntry(link, record))
             else:
                 metadata.append(record)
         if metadata:

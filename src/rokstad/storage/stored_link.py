@@ -25,7 +25,7 @@ _encoder = msgspec.msgpack.Encoder()
 
 
 class StoredLink:
-    """A link's promised epoch and summary. The caller serializes all calls.
+    """A link's promised epoch and summary, without chunks. The caller serializes all calls.
 
     A replica rarely needs its summary. It is kept encoded, in an eighth of the memory, and new
     records are merged in bulk. Consecutive blocks of a sensor then cost one merge together.
@@ -92,7 +92,7 @@ class StoredLink:
         self._entry_count += 1
         if isinstance(entry, BlockEntry):
             self._add_batch(entry.batch)
-        else:
+        elif isinstance(entry, MetadataEntry):
             self._add_metadata(entry)
 
     def _add_batch(self, batch: BlockBatch) -> None:

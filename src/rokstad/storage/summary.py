@@ -9,7 +9,9 @@ from collections.abc import Iterable
 from rokstad.protocol.ranges import add_range
 from rokstad.protocol.records import (
     Block,
+    ChunkHeader,
     LinkSummary,
+    LogChunk,
     LostRange,
     NewestReading,
     RateRecord,
@@ -70,6 +72,8 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
             newest = summary.newest.get(record.address)
             if record.second >= (newest.end if newest else horizon):
                 summary.newest[record.address] = record
+        elif isinstance(record, LogChunk):
+            merge_chunks(summary, [record.header])
         else:
             _merge_state(summary, record)
             horizon = get_horizon(summary)
@@ -90,10 +94,27 @@ def merge_coverage(summary: LinkSummary, covered: Coverage) -> None:
             _merge_range(summary.covered, address, max(start, horizon), end)
 
 
+def find_missing_chunks(summary: LinkSummary, headers: Iterable[ChunkHeader]) -> list[ChunkHeader]:
+    """Return the unexpired `headers` that have entries which `summary` lacks."""
+    horizon = get_horizon(summary)
+    return [
+        header
+        for header in headers
+        if ((stored := summary.chunks.get(header.key)) is None or stored.end < header.end)
+        and not header.is_expired(horizon)
+    ]
+
+
+def merge_chunks(summary: LinkSummary, headers: Iterable[ChunkHeader]) -> None:
+    """Add the unexpired `headers`, whose keys are distinct, to `summary` in place."""
+    summary.chunks.update((header.key, header) for header in find_missing_chunks(summary, headers))
+
+
 def merge_summary(summary: LinkSummary, other: LinkSummary) -> None:
     """Merge `other` into `summary` in place."""
     merge_records(summary, list_metadata_records(other))
     merge_coverage(summary, other.covered)
+    merge_chunks(summary, other.chunks.values())
 
 
 def copy_summary(summary: LinkSummary) -> LinkSummary:
@@ -105,11 +126,12 @@ def copy_summary(summary: LinkSummary) -> LinkSummary:
         rates=summary.rates.copy(),
         states=summary.states.copy(),
         newest=summary.newest.copy(),
+        chunks=summary.chunks.copy(),
     )
 
 
 def list_metadata_records(summary: LinkSummary) -> list[Record]:
-    """Return records that reproduce all of `summary` except `covered`."""
+    """Return records that reproduce all of `summary` except `covered` and `chunks`."""
     return [
         *summary.states.values(),
         *summary.rates.values(),
@@ -153,3 +175,6 @@ def _expire_seconds(summary: LinkSummary, horizon: int) -> None:
     for address, start in summary.series_starts.items():
         summary.series_starts[address] = max(start, horizon)
     summary.newest = {key: each for key, each in summary.newest.items() if each.second >= horizon}
+    summary.chunks = {
+        key: each for key, each in summary.chunks.items() if not each.is_expired(horizon)
+    }

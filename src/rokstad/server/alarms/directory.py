@@ -1,7 +1,5 @@
 """Alarm requests from any node to the owners of the links concerned."""
 
-import asyncio
-from collections import defaultdict
 from collections.abc import AsyncIterator, Collection
 from typing import Generic, Literal, TypeVar
 
@@ -13,9 +11,10 @@ from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, ShelfOutcom
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.selection import Selection
-from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.errors import InvalidInputError
 from rokstad.net.calls import Call
 from rokstad.server.context import NodeContext
+from rokstad.server.delivery.calls import request_from_owners
 
 # The transport channel of every `Operation`.
 CHANNEL = "alarms"
@@ -71,7 +70,7 @@ class Request(msgspec.Struct):
 
     links: list[str]
     operation: Operation
-    version: Literal[2] = 2
+    version: Literal[3] = 3
 
 
 class Response(msgspec.Struct, Generic[_Result]):
@@ -158,36 +157,19 @@ class AlarmDirectory:
         is_partial: bool,
     ) -> tuple[list[_Result], list[str]]:
         """Return each owner's result, and the links that none of them covers."""
-        links_by_owner = defaultdict(list)
-        for link in sorted(links):
-            if owner := self._context.owners.get(link):
-                links_by_owner[owner].append(link)
-        replies = await asyncio.gather(
-            *(
-                self._send_request(owner, Request(owned, operation), response_type)
-                for owner, owned in links_by_owner.items()
-            )
-        )
-        responses = [reply for reply in replies if reply is not None]
-        missing = sorted(set(links).difference(*(response.links for response in responses)))
-        if missing and not is_partial:
-            raise UnavailableError(
-                f"the alarms of {len(missing)} of {len(links)} links are unavailable, "
-                f"such as {missing[0]!r}"
-            )
-        return [response.result for response in responses], missing
-
-    async def _send_request(
-        self, owner: str, request: Request, response_type: type[Response[_Result]]
-    ) -> Response[_Result] | None:
-        is_listing = isinstance(request.operation, ListAlarms)
+        call, results = create_call(response_type), []
+        is_listing = isinstance(operation, ListAlarms)
         timeout_seconds = _LISTING_TIMEOUT_SECONDS if is_listing else _DISK_TIMEOUT_SECONDS
-        try:
-            return await create_call(response_type).send_request(
-                self._context.transport, owner, request, timeout_seconds
+
+        async def query_node(node: str, owned: list[str]) -> list[str]:
+            response = await call.send_request(
+                self._context.transport, node, Request(owned, operation), timeout_seconds
             )
-        except UnavailableError:
-            return None
+            results.append(response.result)
+            return response.links
+
+        missing = await request_from_owners(self._context, links, query_node, is_partial=is_partial)
+        return results, missing
 
 
 def _require_alarms(

@@ -2,17 +2,21 @@
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import compress, islice
+from typing import Any
 
+from rokstad.alarms.findings import Finding
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
-from rokstad.alarms.model import Acknowledgement, Condition, Shelf
+from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Condition, Shelf
 from rokstad.alarms.views import AlarmList, create_alarm_view, list_dams
 from rokstad.configuration.actions import OperatorAction
+from rokstad.delivery.health import Component
 from rokstad.errors import UnavailableError
 from rokstad.processes import run_concurrently
-from rokstad.replication.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
-from rokstad.server.alarms.archive import LogArchive
+from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.directory import (
     AcknowledgeAlarms,
     ListAlarms,
@@ -30,7 +34,7 @@ from rokstad.server.alarms.worker import ConditionSource, LinkWorker, WorkerReso
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
-from rokstad.server.link_tasks import LinkTasks
+from rokstad.server.link_evaluation import LinkEvaluators
 
 
 class AlarmService:
@@ -42,67 +46,74 @@ class AlarmService:
         self.settings = AlarmSettingsHandle(context)
         self.sender = NotificationSender()
         mailer = Mailer(context.transport, self.sender, lambda: context.live_nodes)
-        self.workers: dict[str, LinkWorker] = {}
         self._sources: dict[Condition, ConditionSource] = {}
         self._context, self._collection, self._delivery = context, collection, delivery
-        self._archive = LogArchive(context)
-        self._resources = WorkerResources(
-            context, collection, self.settings, self.sender, mailer, self._archive, self._sources
-        )
+        resources = WorkerResources(
+            context, collection, self.settings, self.sender, mailer,
+            self._estimate_second, self._list_failures, self._sources,
+        )  # fmt: skip
+        self._evaluators = LinkEvaluators(context, collection, partial(LinkWorker, resources))
+        self.workers = self._evaluators.workers
+        self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
+        self.watch_evaluators("alarms", self._evaluators)
         self._watchdog = LinkWatchdog(
             context, self.settings, self.sender, mailer, self._get_served_links
         )
         context.add_listener(self._wake_workers)
-        self._tasks = LinkTasks(collection, self._run_worker)
-        collection.add_listener(self._handle_event)
         create_call(Response[object]).register_handler(context.transport, self._handle_request)
 
     async def run(self) -> None:
         """Run the workers until cancelled."""
-        await run_concurrently(self._tasks.run(), self._archive.run(), self._watchdog.run())
+        await run_concurrently(self._evaluators.run(), self._watchdog.run())
 
     def add_condition_source(self, condition: Condition, get_findings: ConditionSource) -> None:
         """Poll `get_findings`, the only source of `condition`, for each owned link."""
         if self._sources.setdefault(condition, get_findings) is not get_findings:
             raise ValueError(f"condition {condition!r} already has a source")
 
+    def watch_evaluators(self, component: Component, evaluators: LinkEvaluators[Any]) -> None:
+        """Report a failure of one of `evaluators` in the node's health, and as its link's alarm."""
+        check = partial(evaluators.describe_failure, component)
+        self._context.health_checks[component] = check
+        self._failure_checks.append(check)
+
     async def record_action(self, link: str, action: OperatorAction) -> None:
         """Log `action` on a majority of the replicas of `link`, which this node must own."""
-        if link not in (workers := self._find_current_workers([link])):
+        if link not in (workers := self._evaluators.find_current_workers([link])):
             raise UnavailableError(f"{self._context.name} does not serve the alarms of {link!r}")
         workers[link].state.log.append_action(action)
         await workers[link].committer.commit_state()
 
     def _wake_workers(self) -> None:
         for worker in self.workers.values():
-            worker.request_step()
+            worker.feed.wakeup.set()
 
     def _get_served_links(self) -> dict[str, str]:
-        workers = self._find_current_workers(self.workers)
+        workers = self._evaluators.find_current_workers(self.workers)
         return {
             link: worker.committer.action_id
             for link, worker in workers.items()
             if not worker.committer.is_failing
         }
 
-    def _handle_event(self, event: LinkEvent) -> None:
-        if isinstance(event, OwnershipStarted):
-            self.workers[event.link] = LinkWorker(self._resources, event.owned)
-        elif isinstance(event, OwnershipEnded):
-            self.workers.pop(event.link, None)
-        elif worker := self.workers.get(event.link):
-            worker.handle_event(event)
+    def _estimate_second(self, owned: OwnedLink) -> int:
+        return self._delivery.served.links[owned.link].estimate_second()
 
-    async def _run_worker(self, owned: OwnedLink) -> None:
-        get_second = self._delivery.served.links[owned.link].estimate_second
-        await self.workers[owned.link].run(get_second)
+    def _list_failures(self, owned: OwnedLink) -> list[Finding]:
+        messages = filter(None, (check([owned.link]) for check in self._failure_checks))
+        return [
+            Finding(LINK_ADDRESS, self._estimate_second(owned), f"{self._context.name} {message}")
+            for message in islice(messages, 1)
+        ]
 
     async def _handle_request(self, request: Request) -> Response[object]:
-        workers, operation = self._find_current_workers(request.links), request.operation
+        workers, operation = self._evaluators.find_current_workers(request.links), request.operation
         result: object = None
         if isinstance(operation, ListAlarms):
             result = await self._list_alarms(workers, operation)
         elif isinstance(operation, LogQuery):
+            checks = await asyncio.gather(*map(self._has_whole_log, workers.values()))
+            workers = dict(compress(workers.items(), checks))
             result = await self._query_log(workers, operation)
         elif isinstance(operation, RecordOutage):
             for worker in workers.values():
@@ -112,11 +123,11 @@ class AlarmService:
             result = [
                 each
                 for link, worker in workers.items()
-                if self.workers.get(link) is worker
                 for each in await self._apply_response(link, worker, operation)
             ]
-        links = [link for link, worker in workers.items() if self.workers.get(link) is worker]
-        return Response(links, result)
+        if any(self.workers.get(link) is not worker for link, worker in workers.items()):
+            raise UnavailableError(f"{self._context.name} lost a link during the request")
+        return Response(list(workers), result)
 
     async def _list_alarms(
         self, workers: dict[str, LinkWorker], operation: ListAlarms
@@ -132,17 +143,24 @@ class AlarmService:
             result.failing_channels += worker.notifier.failing_channels
         return result
 
+    async def _has_whole_log(self, worker: LinkWorker) -> bool:
+        """Return whether the worker's summary has every chunk that was committed until now."""
+        owned, confirm_ownership = worker.owned, self._collection.confirm_ownership
+        try:
+            return owned.has_read_quorum and await confirm_ownership(owned.link) is owned
+        except UnavailableError:
+            return False
+
     async def _query_log(self, workers: dict[str, LinkWorker], query: LogQuery) -> LogPart:
-        scan, inventory, segments = LogScan(query), self._context.configuration.links, []
+        scan, inventory, chunks = LogScan(query), self._context.configuration.links, []
         for link, worker in workers.items():
             scan.add_entries(worker.list_recent_entries(), inventory[link])
-            segments += [(link, segment) for segment in worker.list_segments()]
+            reader = worker.create_log_reader()
+            chunks += [(reader, header) for header in reader.headers]
             await asyncio.sleep(0)
-        for link, segment in sorted(segments, key=lambda item: -item[1].times["recorded"][1]):
-            if scan.needs_segment(segment):
-                scan.add_entries(
-                    await self._archive.read_segment(link, segment.digest), inventory[link]
-                )
+        for reader, header in sorted(chunks, key=lambda item: -item[1].recorded[1]):
+            if scan.needs_chunk(header):
+                scan.add_entries(await reader.read_original_entries(header), inventory[reader.link])
         return await asyncio.to_thread(scan.create_part)
 
     async def _apply_response(
@@ -164,16 +182,5 @@ class AlarmService:
             await worker.committer.commit_state()
             return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in shelved]
         results = table.acknowledge_alarms(alarm_ids, response, operation.occurrence_counts)
-        await worker.committer.commit_acknowledgements()
+        await worker.committer.commit_state()
         return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]
-
-    def _find_current_workers(self, links: Iterable[str]) -> dict[str, LinkWorker]:
-        """Return the loaded workers among `links`, except those that may have been replaced."""
-        placements = self._context.configuration.placements
-        return {
-            link: worker
-            for link in links
-            if (worker := self.workers.get(link))
-            and worker.is_loaded
-            and placements[link].is_quorum(self._collection.get_reachable_replicas(link))
-        }

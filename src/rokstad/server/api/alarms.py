@@ -7,10 +7,10 @@ from fastapi import APIRouter, Query, Response
 from msgspec.structs import replace
 from pydantic import BaseModel, ConfigDict, Field
 
+from rokstad.alarms.chunks import Clock
 from rokstad.alarms.log_export import LOG_SCHEMA, format_log_page
 from rokstad.alarms.log_query import LogQuery, parse_log_cursor
 from rokstad.alarms.model import MAX_ACKNOWLEDGED_COUNT, MAX_LISTED_COUNT, MAX_SHELF_SECONDS
-from rokstad.alarms.segments import Clock
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.formats import CsvEncoder
 from rokstad.delivery.selection import Selection

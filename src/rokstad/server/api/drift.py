@@ -27,7 +27,7 @@ from rokstad.server.api.limits import MAX_STEP_SECONDS, Quota
 from rokstad.server.api.parameters import LatestParameters, RangeParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.context import NodeContext
-from rokstad.server.delivery.calls import FAILOVER_TIMEOUT_SECONDS, survey_owners
+from rokstad.server.delivery.calls import call_owner, survey_owners
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift import calls
 
@@ -99,14 +99,10 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
         addresses, accepted = group_addresses(await select_sensors(scope, body)), []
         replies = await survey_owners(context, calls.DEPARTURES, SurveyRequest(addresses))
         for link in sorted(link for link, views in replies.items() if views):
-            if (owner := context.owners.get(link)) is None:
-                raise UnavailableError(f"link {link!r} has no owner")
             request = calls.AcceptRequest(
                 link, addresses[link], not body.sensor, caller.name, body.comment
             )
-            accepted += await calls.ACCEPT.send_request(
-                context.transport, owner, request, FAILOVER_TIMEOUT_SECONDS
-            )
+            accepted += await call_owner(context, link, calls.ACCEPT, request)
         if not accepted:
             selection = scope.restrict_selection(body.build_selection())
             if user := await _log_late_comment(

@@ -3,7 +3,8 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
+from itertools import starmap
 from typing import Any, TypeVar
 
 import msgspec
@@ -14,6 +15,7 @@ from rokstad.net.calls import Call
 from rokstad.protocol.ranges import Range
 from rokstad.server.context import NodeContext
 
+_Request = TypeVar("_Request")
 _Reply = TypeVar("_Reply")
 
 # How long a query waits for a link's next owner before it fails.
@@ -53,40 +55,40 @@ def discard_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
         task.add_done_callback(lambda done: done.cancelled() or done.exception())
 
 
-async def survey_owners(
+async def request_from_owners(
     context: NodeContext,
-    call: Call[messages.SurveyRequest, dict[str, _Reply]],
-    request: messages.SurveyRequest,
-) -> dict[str, _Reply]:
-    """Return the reply for each link of `request`, with one request per owner.
+    links: Iterable[str],
+    send_request: Callable[[str, list[str]], Coroutine[Any, Any, Iterable[str]]],
+    *,
+    is_partial: bool = False,
+) -> list[str]:
+    """Call `send_request` with each owner and its `links`. It returns those that were answered.
 
-    With `request.is_partial` there is one attempt, and links with no reply are omitted.
-    Otherwise such links are retried through a failover, and then raise UnavailableError.
+    With `is_partial` there is one attempt, and the unanswered links are returned. Otherwise they
+    are retried through a failover, and then raise UnavailableError.
     """
-    replies: dict[str, _Reply] = {}
+    missing = set(links)
     errors: dict[str, str] = {}
 
-    async def survey_node(node: str, links: list[str]) -> None:
-        addresses = {link: request.addresses[link] for link in links}
-        node_request = msgspec.structs.replace(request, addresses=addresses)
+    async def request_from_node(node: str, owned: list[str]) -> None:
+        task = asyncio.create_task(send_request(node, owned))
         try:
-            reply = await call.send_request(
-                context.transport, node, node_request, SURVEY_TIMEOUT_SECONDS
-            )
+            # A slow owner and a paused one differ only in that the latter gets replaced.
+            while not task.done() and node in map(context.owners.get, owned):
+                await asyncio.wait([task], timeout=_RETRY_DELAY_SECONDS)
+            missing.difference_update(task.result() if task.done() else ())
         except UnavailableError as error:
-            errors.update(dict.fromkeys(links, str(error)))
-            return
-        replies.update(reply)
+            errors.update(dict.fromkeys(owned, str(error)))
+        finally:
+            discard_tasks([task])
 
     deadline = time.monotonic() + FAILOVER_TIMEOUT_SECONDS
-    missing = set(request.addresses)
     while True:
         errors.clear()
-        groups = group_by_owner(missing, context.owners)
-        await asyncio.gather(*(survey_node(node, links) for node, links in groups.items()))
-        missing -= replies.keys()
-        if not missing or request.is_partial:
-            return replies
+        groups = group_by_owner(sorted(missing), context.owners)
+        await asyncio.gather(*starmap(request_from_node, groups.items()))
+        if not missing or is_partial:
+            return sorted(missing)
         if time.monotonic() >= deadline:
             reason = errors.get(min(missing), "no owner with a recovered majority of replicas")
             raise UnavailableError(
@@ -96,24 +98,40 @@ async def survey_owners(
         await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
 
-async def read_from_owner(context: NodeContext, request: messages.ReadRequest) -> bytes:
-    """Return the reply of the link's owner, following a failover."""
-    deadline = time.monotonic() + FAILOVER_TIMEOUT_SECONDS
-    reason = "it has no owner"
-    while (remaining_seconds := deadline - time.monotonic()) > 0:
-        if (owner := context.owners.get(request.link)) is not None:
-            task = asyncio.create_task(
-                READ.send_request(context.transport, owner, request, remaining_seconds)
-            )
-            try:
-                # A slow owner and a paused one differ only in that the latter gets replaced.
-                while context.owners.get(request.link) == owner:
-                    await asyncio.wait([task], timeout=_RETRY_DELAY_SECONDS)
-                    if task.done():
-                        return task.result()
-            except UnavailableError as error:
-                reason = str(error)
-            finally:
-                discard_tasks([task])
-        await asyncio.sleep(_RETRY_DELAY_SECONDS)
-    raise UnavailableError(f"link {request.link!r} cannot be read: {reason}")
+async def survey_owners(
+    context: NodeContext,
+    call: Call[messages.SurveyRequest, dict[str, _Reply]],
+    request: messages.SurveyRequest,
+) -> dict[str, _Reply]:
+    """Return the reply for each link of `request`. With `is_partial`, links can be missing."""
+    replies: dict[str, _Reply] = {}
+
+    async def survey_node(node: str, links: list[str]) -> Iterable[str]:
+        addresses = {link: request.addresses[link] for link in links}
+        node_request = msgspec.structs.replace(request, addresses=addresses)
+        reply = await call.send_request(
+            context.transport, node, node_request, SURVEY_TIMEOUT_SECONDS
+        )
+        replies.update(reply)
+        return reply
+
+    await request_from_owners(
+        context, request.addresses, survey_node, is_partial=request.is_partial
+    )
+    return replies
+
+
+async def call_owner(
+    context: NodeContext, link: str, call: Call[_Request, _Reply], request: _Request
+) -> _Reply:
+    """Return the reply of the owner of `link` to an idempotent `request`."""
+    replies = []
+
+    async def call_node(node: str, links: list[str]) -> list[str]:
+        replies.append(
+            await call.send_request(context.transport, node, request, FAILOVER_TIMEOUT_SECONDS)
+        )
+        return links
+
+    await request_from_owners(context, [link], call_node)
+    return replies[0]

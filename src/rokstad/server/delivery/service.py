@@ -161,6 +161,8 @@ class DeliveryService:
 
     def _request_page(self, page: Page) -> dict[str, asyncio.Task[bytes]]:
         return {
-            request.link: asyncio.create_task(calls.read_from_owner(self._context, request))
+            request.link: asyncio.create_task(
+                calls.call_owner(self._context, request.link, calls.READ, request)
+            )
             for request in page.build_requests()
         }

@@ -14,14 +14,14 @@ from rokstad.drift.series import SensorDrift
 from rokstad.drift.state import Acceptance, Departure
 from rokstad.drift.views import DepartureView
 from rokstad.errors import UnavailableError
-from rokstad.replication.events import LinkEvent, OwnedLink, RecordsCommitted
+from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.service import AlarmService
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift import calls
 from rokstad.server.drift.worker import DriftWorker
-from rokstad.server.link_tasks import LinkTasks, wait_for_current_state
+from rokstad.server.link_evaluation import LinkEvaluators
 
 
 class DriftService:
@@ -34,13 +34,14 @@ class DriftService:
         delivery: DeliveryService,
         alarms: AlarmService,
     ) -> None:
-        self._context, self._collection, self._alarms = context, collection, alarms
-        self._served = delivery.served
-        self._workers: dict[str, DriftWorker] = {}
-        self._load_lock = asyncio.Lock()
-        self._tasks = LinkTasks(collection, self._run_worker)
-        collection.add_listener(self._handle_event)
-        context.health_checks["drift"] = self._check_workers
+        self._context, load_lock = context, asyncio.Lock()
+
+        def create_worker(owned: OwnedLink) -> DriftWorker:
+            served = delivery.served.links[owned.link]
+            return DriftWorker(context, collection, alarms, served, load_lock)
+
+        self._evaluators = LinkEvaluators(context, collection, create_worker)
+        alarms.watch_evaluators("drift", self._evaluators)
         for condition in DRIFT_CONDITIONS:
             alarms.add_condition_source(condition, partial(self._get_findings, condition))
         calls.DEPARTURES.register_handler(context.transport, self._answer_departures)
@@ -49,33 +50,15 @@ class DriftService:
 
     async def run(self) -> None:
         """Run the workers until cancelled."""
-        await self._tasks.run()
-
-    def _handle_event(self, event: LinkEvent) -> None:
-        if not isinstance(event, RecordsCommitted):
-            self._workers.pop(event.link, None)
-        elif worker := self._workers.get(event.link):
-            worker.handle_event(event)
-
-    async def _run_worker(self, owned: OwnedLink) -> None:
-        await wait_for_current_state(self._context, owned)
-        worker = DriftWorker(self._context, self._collection, self._alarms, owned)
-        self._workers[owned.link] = self._served.links[owned.link].drift = worker
-        await worker.run(self._load_lock)
-
-    def _check_workers(self) -> str | None:
-        for link, worker in self._workers.items():
-            if worker.failure:
-                return f"cannot evaluate the drift of link {link!r}: {worker.failure}"
-        return None
+        await self._evaluators.run()
 
     def _get_findings(self, condition: Condition, owned: OwnedLink) -> list[Finding] | None:
-        worker = self._workers.get(owned.link)
-        return worker.findings[condition] if worker else None
+        worker = self._evaluators.workers.get(owned.link)
+        return worker.findings[condition] if worker and worker.is_loaded else None
 
     async def _answer_departures(self, request: SurveyRequest) -> dict[str, list[DepartureView]]:
         replies = {}
-        for link, worker in self._find_current_workers(request.addresses).items():
+        for link, worker in self._evaluators.find_current_workers(request.addresses).items():
             addresses = set(request.addresses[link])
             active = (each for each in worker.departures if each.end is None)
             selected = (each for each in active if each.address in addresses)
@@ -84,7 +67,7 @@ class DriftService:
 
     async def _answer_references(self, request: SurveyRequest) -> dict[str, list[SensorDrift]]:
         replies = {}
-        for link, worker in self._find_current_workers(request.addresses).items():
+        for link, worker in self._evaluators.find_current_workers(request.addresses).items():
             if monitor := worker.monitor:
                 starts = worker.drifting_since
                 accepted = {each.address: each.acceptance for each in worker.departures}
@@ -95,22 +78,13 @@ class DriftService:
         return replies
 
     async def _accept_departures(self, request: calls.AcceptRequest) -> list[DepartureView]:
-        if not (worker := self._find_current_workers([request.link]).get(request.link)):
+        if not (worker := self._evaluators.find_current_workers([request.link]).get(request.link)):
             raise UnavailableError(f"{self._context.name} does not serve link {request.link!r}")
         acceptance = Acceptance(request.user, time.time(), request.comment)
         accepted = await worker.accept_departures(
             request.addresses, acceptance, is_link_wide_only=request.is_link_wide_only
         )
         return self._build_views(worker, accepted)
-
-    def _find_current_workers(self, links: Iterable[str]) -> dict[str, DriftWorker]:
-        """Return the workers among `links`, except those that may have been replaced."""
-        self._served.sample_links()
-        return {
-            link: self._workers[link]
-            for link in links
-            if link in self._workers and self._served.links[link].has_quorum
-        }
 
     def _build_views(
         self, worker: DriftWorker, departures: Iterable[Departure]

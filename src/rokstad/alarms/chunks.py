@@ -1,0 +1,85 @@
+"""The permanent alarm log of a link, as append-only records of its replication.
+
+Each owner appends to chunks of its own. One that continues from an old checkpoint repeats sequence
+numbers, so its chunks *overlap* those of the branch that it has not seen. The log keeps both.
+"""
+
+import zlib
+from collections.abc import Callable, Iterable, Sequence
+from operator import attrgetter
+from typing import Literal
+
+import msgspec
+
+from rokstad.alarms.model import ActionEvent, LogEntry
+from rokstad.protocol.records import ChunkHeader, LogChunk
+
+# The entries of a full chunk. Each commit writes the open chunk again, at about 28 bytes an entry.
+CHUNK_ENTRY_COUNT = 1024
+# A chunk expires as a whole, so it takes no entry this long after its first.
+_MAX_CHUNK_SECONDS = 7 * 86_400
+
+Clock = Literal["recorded", "sampled"]
+
+
+class ChunkWriter:
+    """Divides consecutive entries into chunks. `create_key` never returns a key twice."""
+
+    def __init__(self, create_key: Callable[[], str]) -> None:
+        self._create_key = create_key
+        self._key = create_key()
+        self._entries: list[LogEntry] = []
+
+    def append_entries(self, entries: Iterable[LogEntry]) -> list[LogChunk]:
+        """Return the chunks that `entries` begin or extend."""
+        changed = {}
+        for entry in entries:
+            if self._entries and not self._can_append(entry):
+                self._key, self._entries = self._create_key(), []
+            self._entries.append(entry)
+            changed[self._key] = self._entries
+        return [_encode_chunk(key, each) for key, each in changed.items()]
+
+    def _can_append(self, entry: LogEntry) -> bool:
+        age = get_entry_time(entry, "recorded") - get_entry_time(self._entries[0], "recorded")
+        is_next = entry.sequence == self._entries[-1].sequence + 1
+        return is_next and len(self._entries) < CHUNK_ENTRY_COUNT and age < _MAX_CHUNK_SECONDS
+
+
+def get_entry_time(entry: LogEntry, clock: Clock) -> float:
+    """Return when `entry` was recorded, or the sample time of the occurrence that it concerns."""
+    if isinstance(entry, ActionEvent):
+        return entry.action.wall_time
+    return (
+        entry.wall_time if clock == "recorded" else (entry.sample or entry.alarm.last_raise).second
+    )
+
+
+def decode_entries(chunk: LogChunk) -> list[LogEntry]:
+    """Return the entries of `chunk`."""
+    data = zlib.decompress(chunk.payload)
+    # Version 1 lacks only trailing fields, which have defaults.
+    return msgspec.msgpack.decode(data, type=tuple[Literal[1, 2], list[LogEntry]])[1]
+
+
+def find_overlaps(headers: Iterable[ChunkHeader]) -> dict[str, list[ChunkHeader]]:
+    """Return the group of each chunk that shares sequence numbers with another, oldest first."""
+    groups: list[list[ChunkHeader]] = []
+    end = 0
+    for header in sorted(headers, key=attrgetter("start")):
+        if header.start >= end:
+            groups.append([])
+        groups[-1].append(header)
+        end = max(end, header.end)
+    ordered = (sorted(each, key=attrgetter("recorded", "key")) for each in groups if len(each) > 1)
+    return {header.key: group for group in ordered for header in group}
+
+
+def _encode_chunk(key: str, entries: Sequence[LogEntry]) -> LogChunk:
+    def get_time_range(clock: Clock) -> tuple[float, float]:
+        times = [float(get_entry_time(entry, clock)) for entry in entries]
+        return min(times), max(times)
+
+    start, end = entries[0].sequence, entries[-1].sequence + 1
+    header = ChunkHeader(key, start, end, get_time_range("recorded"), get_time_range("sampled"))
+    return LogChunk(header, zlib.compress(msgspec.msgpack.encode((2, entries))))
