@@ -13,6 +13,7 @@ from playwright.sync_api import expect
 
 from rokstad.client.settings import load_client_settings
 from rokstad.delivery.times import format_time
+from rokstad.errors import InvalidInputError
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from tests.support.browser import (
@@ -140,7 +141,7 @@ def test_plot_keeps_spike_shades_missing_range_and_zooms_to_seconds(page, cluste
     page.get_by_label("Show neighbours").check()
     expect(page.locator(".plot .legend").first).to_contain_text("weir-2")
     lines = download_text(page, page.get_by_text("Download CSV")).splitlines()
-    assert lines[0].endswith("sensor_id,timestamp,value,state,is_invalid,flag,note")
+    assert lines[0].endswith("sensor_id,timestamp,value,state,is_invalid,flag,note,utc_offset")
     assert lines[-1].startswith("weir-2,")
 
 
@@ -174,7 +175,7 @@ def test_url_restores_zoom_and_comparison_after_reload_and_back(page, cluster):
     expect(page.locator(".plot .legend").first).to_contain_text("weir-2")
     page.locator(".plot").first.dblclick()
     expect(page.get_by_text("Means over 2 s")).to_be_visible()
-    expect(page).to_have_url(f"/{MARKUP_ROUTE}?neighbours=on")
+    expect(page).to_have_url(f"/{MARKUP_ROUTE}?zone=UTC&neighbours=on")
 
 
 def test_url_restores_map_filters_order_and_page(page, cluster):
@@ -235,6 +236,66 @@ def test_local_time_does_not_fold_the_plot_when_summer_time_ends(page, cluster):
     expect(page).to_have_url(re.compile("start=2026-10-24T23%3A30%3A00Z&end=2026-10-25T01%3A05"))
 
 
+def test_edited_time_keeps_its_offset_in_the_repeated_hour(page, cluster):
+    route = "#sensor/level?start=2026-10-25T00:55:00Z&end=2026-10-25T01:05:00Z&zone=Europe/Oslo"
+    sign_in(page, cluster, "editor", route=route)
+    lines = download_text(page, page.get_by_text("Download CSV")).splitlines()
+    assert re.fullmatch(r"level,2026-10-25 02:55:00,.*,UTC\+02:00", lines[1])
+    assert re.fullmatch(r"level,2026-10-25 02:04:59,.*,UTC\+01:00", lines[-1])
+    page.get_by_role("button", name="Range…").first.click()
+    page.get_by_label("From (Europe/Oslo)").fill("2026-03-29T02:30")
+    page.get_by_role("button", name="Show").click()
+    expect(page.get_by_role("dialog")).to_contain_text("02:30 does not exist in Europe/Oslo")
+    page.get_by_label("From (Europe/Oslo)").fill("2026-10-25T02:01")
+    expect(page.get_by_label("UTC offset of From")).to_have_value("UTC+2")
+    page.get_by_label("UTC offset of From").select_option("UTC+1")
+    page.get_by_label("Until (Europe/Oslo)").fill("2026-10-25T02:06")
+    page.get_by_role("button", name="Show").click()
+    expect(page).to_have_url(re.compile("start=2026-10-25T01%3A01%3A00Z&end=2026-10-25T01%3A06"))
+
+
+def test_url_copied_in_utc_overrides_the_zone_of_its_recipient(page, cluster):
+    sign_in(page, cluster, "sender", route="#nodes")
+    url = page.url
+    page.get_by_label("Time zone").select_option("Asia/Tokyo")
+    recipient = page.context.new_page()
+    recipient.goto(url)
+    expect(recipient.locator("#updated")).to_contain_text("All times are in UTC")
+
+
+@pytest.mark.parametrize("name", ["table.js", "style.css"])
+def test_page_loads_again_if_one_of_its_files_fails(page, cluster, name):
+    sign_in(page, cluster, name, route="#nodes")
+    page.route(f"**/{name}", lambda route: route.abort(), times=1)
+    page.reload()
+    if name.endswith(".js"):
+        expect(page.locator("#banner")).to_contain_text(
+            "could not be loaded. Retrying. Open node-01"
+        )
+    expect(page.locator("header")).to_have_css("display", "flex")
+    expect(page.locator("h1")).to_have_text("Nodes")
+
+
+def test_back_closes_a_dialog_and_keeps_its_entries_for_its_own_sensor(page, cluster):
+    sign_in(page, cluster, "flagger", "operator", "#sensor/weir-1")
+    page.goto("/#sensor/level")
+    expect(page.locator(".plot .legend").first).to_contain_text("level")
+    page.get_by_role("button", name="Flag as invalid").click()
+    page.get_by_label("Reason").fill("<b>ice</b>")
+    for navigate, sensor_id, expected in (
+        (page.go_back, "weir-1", ""),
+        (page.go_forward, "level", "<b>ice</b>"),
+    ):
+        navigate()
+        expect(page.locator("h1")).to_have_text(sensor_id)
+        expect(page.get_by_role("dialog")).to_have_count(0)
+        expect(page.locator("#draft")).to_contain_text("Reason: <b>ice</b>")
+        page.get_by_role("button", name="Flag as invalid").click()
+        expect(page.get_by_label("Reason")).to_have_value(expected)
+        page.get_by_role("button", name="Cancel").click()
+    expect(page.locator("#draft")).to_be_hidden()
+
+
 def test_refresh_keeps_keyboard_focus(page, cluster):
     sign_in(page, cluster, "keyboard", "operator")
     for control in (
@@ -280,6 +341,31 @@ def test_second_acknowledgement_is_reported_and_its_comment_is_logged(page, clus
     expect(page.get_by_role("row", name="Commented by kari")).to_contain_text("<b>weir blocked")
     report = get_report(cluster, "North dam", START)
     assert re.search("Acknowledged by admin.*on site.*\nCommented by kari.*&lt;b&gt;weir", report)
+
+
+def test_second_operator_is_told_of_a_shelf_and_the_log_has_its_duration(page, cluster):
+    sign_in(page, cluster, "liv", "operator", "#alarms")
+    row = page.get_by_role("region", name="Open alarms").get_by_role("row", name="t-0")
+    alarms = send_request(cluster, "GET", "alarms")["alarms"]
+    ids = [
+        each["id"] for each in alarms if (each["sensor_id"], each["condition"]) == ("t-0", "drift")
+    ]
+    for label, seconds, reason in (
+        ("Shelve", 28_800, "admin shelved it first"),
+        ("Unshelve", 0, "no longer shelved"),
+    ):
+        row.get_by_role("button", name=label, exact=True).click()
+        send_request(cluster, "POST", "alarms/shelves", ids=ids, duration_seconds=seconds)
+        page.get_by_label("Comment").fill(f"late {label}")
+        page.get_by_label("Comment").press("Enter")
+        expect(page.get_by_role("dialog", name="was not changed")).to_contain_text(reason)
+        page.get_by_role("button", name="Close").click()
+        expect(page.get_by_role("row", name=f"Commented by liv late {label}")).to_be_visible()
+    expect(page.get_by_role("row", name="Shelved for 8.0 h by admin")).to_be_visible()
+    assert re.search(
+        ",shelved,admin,.*,28800,", download_text(page, page.get_by_text("Export CSV"))
+    )
+    assert "Shelved for 8 h by admin" in get_report(cluster, "South dam", START)
 
 
 def test_sensor_page_overrides_one_limit_and_previews_every_change(page, cluster):
@@ -366,7 +452,11 @@ def test_log_has_rule_changes_a_time_filter_and_an_export(page, cluster):
     sign_in(page, cluster, "auditor", route="#alarms")
     log = page.get_by_role("region", name="Alarm log")
     expect(log.get_by_role("row", name="high from 120 to 121")).to_contain_text("changed by admin")
-    assert "high from 120 to 121" in download_text(page, log.get_by_text("Export CSV"))
+    page.get_by_label("Time zone").select_option("Asia/Tokyo")
+    time_text = log.get_by_role("row", name="high from 120 to 121").locator("td").first.inner_text()
+    exported = download_text(page, log.get_by_text("Export CSV"))
+    assert re.search(rf"{time_text},.*high from 120 to 121.*,UTC\+09:00,\n", exported)
+    page.get_by_label("Time zone").select_option("UTC")
     report = get_report(cluster, "North dam", int(time.time()))
     assert "high from 120 to 121" in report and "<td>121</td>" in report
     log.get_by_role("button", name="Range…").click()
@@ -394,6 +484,11 @@ def test_drift_is_plotted_apart_from_readings_and_can_be_accepted(page, cluster)
     confirm_dialog(page, "Accept", "of t-0")
     expect(panel).to_contain_text(re.compile("accepted by eva.*new drain"))
     expect(panel).not_to_contain_text("Drifting")
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match="already accepted by eva; your comment is"):
+            send_request(cluster, "POST", "drift/acceptances", sensor=["t-0"], comment="grouted")
+    refresh_view(page)
+    expect(page.get_by_role("row", name="Drift commented by admin grouted")).to_have_count(1)
     assert re.search(
         "<h2>Drift.*>t-0<.*Other alarms", get_report(cluster, "South dam", START), re.S
     )
@@ -442,12 +537,37 @@ def test_ticket_is_refused_from_another_site_and_after_revocation(page, cluster)
     assert not is_accepted(node_url)
 
 
+def test_tabs_move_between_the_nodes_of_one_host_without_ending_the_session(cluster, browser):
+    urls = load_client_settings(cluster.directory).urls
+    token = send_request(cluster, "POST", "tokens", name="tabs")["token"]
+    with open_page(cluster, browser) as page:
+        page.goto(urls[1])
+        page.get_by_label("Access token").fill(token)
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.locator("#updated")).to_contain_text("node-01")
+        # The node fails after it has served the files, and the other host is out of reach.
+        for pattern in (f"{urls[1]}/api/**", f"{urls[1]}/readyz", f"{urls[0]}/**"):
+            page.context.route(pattern, lambda route: route.abort())
+        requests = []
+        page.context.on("request", lambda request: requests.append(request))
+        tabs = [page, page.context.new_page(), page.context.new_page()]
+        for tab in tabs[1:]:
+            tab.goto(urls[1])
+        for tab in tabs:
+            expect(tab.locator("#updated")).to_contain_text("node-02")
+        handovers = [request for request in requests if request.method == "POST"]
+        assert ["rokstad_key" in each.header_value("cookie") for each in handovers] == [True] * 3
+
+
 def test_node_failure_moves_sessions_to_another_host_unless_signed_out(page, cluster, browser):
     urls = load_client_settings(cluster.directory).urls
-    route = f"{MARKUP_ROUTE}?span=5+min&neighbours=on"
+    route = f"{MARKUP_ROUTE}?span=5+min&neighbours=on&zone=UTC"
+    note = "blåis & 100% #2 " * 60
     with open_page(cluster, browser) as leaving_page:
         sign_in(leaving_page, cluster, "leaving")
-        sign_in(page, cluster, "wall-display", route=route)
+        sign_in(page, cluster, "wall-display", "operator", route)
+        page.get_by_role("button", name="Add note").click()
+        page.get_by_label("Note", exact=True).fill(note)
         leaving_tab, moving_tab = leaving_page.context.new_page(), page.context.new_page()
         for tab in (leaving_tab, moving_tab):
             tab.goto("/#nodes")
@@ -459,6 +579,9 @@ def test_node_failure_moves_sessions_to_another_host_unless_signed_out(page, clu
             expect(tab.locator("#user")).to_contain_text("wall-display")
         expect(page.locator("#banner")).to_contain_text("node-00 does not respond.")
         assert page.url in [f"{url}/{route}" for url in urls[1:]]
+        page.get_by_role("button", name="Add note").click()
+        expect(page.get_by_label("Note", exact=True)).to_have_value(note)
+        page.get_by_role("button", name="Cancel").click()
         for tab in (leaving_page, leaving_tab):
             expect(tab.locator("h1")).to_have_text("Signed out")
         page.get_by_role("button", name="Sign out").click()

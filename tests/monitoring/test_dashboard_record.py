@@ -107,10 +107,21 @@ def test_slow_instrument_has_a_value_an_unbroken_line_and_calendar_means(page, c
     page.get_by_role("button", name="Year").click()
     expect(page.locator(".plot").first).to_contain_text("Replaced: corroded")
     page.get_by_label("Step").select_option("By month")
-    page.wait_for_function(f"() => {GET_PLOT}.data.at(-1).x.length === 3")
+    page.wait_for_function(f"() => {GET_PLOT}.data.at(-1).x.length === 6")
     line = get_line(page)
-    assert line["x"][2] == parse_time("April", "2099-04-01T00:00:00+02:00")
-    assert line["y"][2] == pytest.approx(2.0905, abs=0.001)
+    assert line["x"][4] == parse_time("April", "2099-04-01T00:00:00+02:00")
+    assert line["y"][4] == pytest.approx(2.0905, abs=0.001)
+    last_row = download_text(page, page.get_by_text("Download CSV")).splitlines()[-1]
+    assert re.fullmatch(r"joint,2099-04-01 00:00:00,.*,UTC\+02:00", last_row)
+
+
+def test_interval_that_begins_before_the_visible_range_is_drawn_across_it(page, cluster):
+    start, end = "2099-03-05T06:00:00Z", "2099-03-05T18:00:00Z"
+    sign_in(page, cluster, "zoomer", route=f"#sensor/level?start={start}&end={end}&step=day")
+    expect(page.locator(".plot .legend").first).to_contain_text("level")
+    line = get_line(page)
+    assert line["x"] == [parse_time("start", start), parse_time("end", end)]
+    assert line["y"] == pytest.approx([63, 63], abs=0.05)
 
 
 def test_invalid_value_is_marked_and_not_plotted(page, cluster):
@@ -199,7 +210,16 @@ def test_report_of_the_button_and_of_the_command_accounts_for_every_second(page,
     # Summer time begins in March, which therefore has 743 hours.
     assert [sum(row) for row in seconds] == [743 * HOUR] * 3
     assert seconds[0][0] + seconds[1][0] == 743
-    assert seconds[2] == [718, 1, 719 * (HOUR - 1), 0, DAY, 0, 0, 0]
+    assert seconds[2] == [718, 1, 719 * (HOUR - 1), 0, DAY, 0, 0, 0, 0]
+
+
+def test_report_of_an_unfinished_period_does_not_count_the_future_as_missing(cluster):
+    period = {"dam": DAM, "start": "2099-04-01", "end": "2099-05-01"}
+    with cluster.create_client() as client:
+        report = client.send_request("GET", "/api/v1/report", period).text
+    # Two hourly sensors have readings until 2 April, of which one is an error code.
+    assert "Expected samples without a valid reading: 1 of 96" in report
+    assert f"not yet due {2 * 28 * DAY:,};" in report
 
 
 def test_administrator_creates_and_revokes_a_limited_token(page, cluster):
@@ -212,10 +232,10 @@ def test_administrator_creates_and_revokes_a_limited_token(page, cluster):
     dialog = page.get_by_role("dialog")
     dialog.get_by_label("Name").fill("guest")
     dialog.get_by_label("Dams").select_option(DAM)
-    dialog.get_by_label("Expires").fill("2001-01-01T12:00")
+    dialog.get_by_label("Expires (Europe/Oslo)").fill("2001-01-01T12:00")
     dialog.get_by_role("button", name="Create").click()
     expect(dialog).to_contain_text("must be in the future")
-    dialog.get_by_label("Expires").fill("2099-01-01T12:00")
+    dialog.get_by_label("Expires (Europe/Oslo)").fill("2099-01-01T12:00")
     dialog.get_by_role("button", name="Create").click()
     expect(page.get_by_label("Secret")).to_have_value(re.compile(r"\S{20}"))
     dialog.get_by_role("button", name="Close").click()

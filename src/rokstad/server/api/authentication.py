@@ -48,7 +48,9 @@ class AuthenticationMiddleware:
         request = Request(scope)
         if not await self._confirm_configuration(request):
             body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
-            response = JSONResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE, {"Retry-After": "1"})
+            # With Refresh, a browser that asked for a page loads it again.
+            headers = {"Retry-After": "1", "Refresh": "3"}
+            response = JSONResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE, headers)
             await response(scope, receive, send)
             return
         secret = _get_secret(request)

@@ -1,14 +1,19 @@
 """The routes of the dashboard. Only the sign-in page needs no token."""
 
+import base64
+import hashlib
+import html
 import importlib.util
 from pathlib import Path
 from string import Template
 from typing import Annotated
 from urllib.parse import parse_qsl, quote
 
+import msgspec
 from fastapi import APIRouter, HTTPException, Query, Request, Response, status
 from fastapi.responses import FileResponse, HTMLResponse, RedirectResponse
 
+from rokstad.configuration.model import Token
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import convert_optional_second
 from rokstad.server.api.authentication import SIGN_IN_PATH, Viewer
@@ -27,7 +32,12 @@ from rokstad.server.delivery.service import DeliveryService
 
 _DIRECTORY = Path(__file__).parent
 _PLOTLY_FILE = "plotly.min.js"
-_MAX_FORM_BYTES = 8000
+# The form of a handover has the view, with the entries of an open dialog.
+_MAX_FORM_BYTES = 100_000
+# The script that is part of the page, so that it runs even if no other file can be loaded.
+_LOADER = (_DIRECTORY / "static" / "loader.js").read_text(encoding="utf-8")
+# Lets the content security policy admit that script alone.
+_LOADER_HASH = base64.b64encode(hashlib.sha256(_LOADER.encode()).digest()).decode()
 
 
 def _create_headers(node_urls: list[str]) -> dict[str, str]:
@@ -37,6 +47,7 @@ def _create_headers(node_urls: list[str]) -> dict[str, str]:
         # Plotly sets inline styles, and renders a downloaded image from a blob.
         "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; "
         "img-src 'self' data: blob:; base-uri 'none'; frame-ancestors 'none'; "
+        f"script-src 'self' 'sha256-{_LOADER_HASH}'; "
         f"connect-src {origins}; form-action {origins}",
         "Cache-Control": "no-cache",
     }
@@ -50,6 +61,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
     router = APIRouter(include_in_schema=False)
     files, tickets = _list_static_files(), SessionTickets(context.radio_key)
     sign_in_page = Template((_DIRECTORY / "sign-in.html").read_text(encoding="utf-8"))
+    index_page = Template((_DIRECTORY / "index.html").read_text(encoding="utf-8"))
 
     def render_sign_in(error: str, status_code: int) -> Response:
         return HTMLResponse(sign_in_page.substitute(error=error), status_code, _HEADERS)
@@ -87,8 +99,20 @@ def create_page_router(context: NodeContext) -> APIRouter:
         return response
 
     @router.get("/", dependencies=[NO_DAM_DATA])
-    async def get_index_page() -> Response:
-        return FileResponse(files["index.html"], headers=_create_headers(_list_node_urls(context)))
+    async def get_index_page(caller: Viewer, request: Request) -> Response:
+        """The page has all that it needs to move to another node, even if no request succeeds."""
+        other_nodes = [
+            {"name": name, "url": node.api_url, "is_reachable": name in context.live_nodes}
+            for name, node in context.configuration.nodes.items()
+            if name != context.name
+        ]
+        page = index_page.substitute(
+            loader=_LOADER,
+            session=_encode_attribute(_describe_session(caller, request, tickets)),
+            nodes=_encode_attribute(other_nodes),
+        )
+        headers = _create_headers(_list_node_urls(context)) | {"Cache-Control": "no-store"}
+        return HTMLResponse(page, headers=headers)
 
     @router.get("/dashboard/{name:path}", dependencies=[NO_DAM_DATA])
     async def get_static_file(name: str) -> Response:
@@ -108,14 +132,7 @@ def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> API
     @router.get("/session", dependencies=[NO_DAM_DATA])
     async def get_session(caller: Viewer, request: Request) -> dict[str, object]:
         """The caller's token without its secret, and a ticket that moves a browser's session."""
-        ticket = tickets.issue_ticket(SessionCookies.read_cookies(request.cookies).encrypted_token)
-        return {
-            "name": caller.name,
-            "role": caller.role,
-            "dams": caller.dams or None,
-            "expires_at": convert_optional_second(caller.expires_at),
-            "ticket": ticket,
-        }
+        return _describe_session(caller, request, tickets)
 
     @router.get("/search")
     async def search_text(
@@ -142,6 +159,24 @@ def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> API
         return {"neighbours": [neighbour.sensor_id for neighbour in nearest]}
 
     return router
+
+
+def _describe_session(
+    caller: Token, request: Request, tickets: SessionTickets
+) -> dict[str, object]:
+    return {
+        "name": caller.name,
+        "role": caller.role,
+        "dams": caller.dams or None,
+        "expires_at": convert_optional_second(caller.expires_at),
+        "ticket": tickets.issue_ticket(
+            SessionCookies.read_cookies(request.cookies).encrypted_token
+        ),
+    }
+
+
+def _encode_attribute(value: object) -> str:
+    return html.escape(msgspec.json.encode(value).decode())
 
 
 def _list_node_urls(context: NodeContext) -> list[str]:

@@ -31,6 +31,13 @@ export function createCommentField() {
   return createTextField("Comment (optional)", "comment", "", { maxLength: 200, autofocus: true });
 }
 
+function openRefusalNotice(title, alarms, formatReason) {
+  openNotice(title, [
+    createAlarmSummary(alarms, formatReason),
+    createElement("p", {}, "Any comment that you entered is in the alarm log."),
+  ]);
+}
+
 function reportRefusals({ alarms, outcomes }) {
   const refused = alarms.filter((alarm) => outcomes[alarm.id] !== "acknowledged");
   if (refused.length === 0) return;
@@ -39,13 +46,8 @@ function reportRefusals({ alarms, outcomes }) {
       ? `It was raised again after you opened the dialog. ${formatOccurrences(alarm)}`
       : `${alarm.acknowledged_by} acknowledged it first, at ${formatTime(alarm.acknowledged_at)}` +
         (alarm.comment && `: ${alarm.comment}`);
-  openNotice(
-    `You acknowledged ${alarms.length - refused.length} of ${formatCount(alarms.length, "alarm")}`,
-    [
-      createAlarmSummary(refused, formatReason),
-      createElement("p", {}, "Any comment that you entered is in the alarm log."),
-    ],
-  );
+  const counts = `${alarms.length - refused.length} of ${formatCount(alarms.length, "alarm")}`;
+  openRefusalNotice(`You acknowledged ${counts}`, refused, formatReason);
 }
 
 // Acknowledges only the occurrences that `alarms` have now.
@@ -69,6 +71,16 @@ export function openAcknowledgement(alarms) {
   );
 }
 
+function reportShelfRefusal({ alarms: [alarm], outcomes }) {
+  const reason = {
+    already_shelved:
+      `${alarm.shelved_by} shelved it first, until ${formatTime(alarm.shelved_until)}` +
+      (alarm.shelf_comment && `: ${alarm.shelf_comment}`),
+    not_shelved: "It was no longer shelved.",
+  }[outcomes[alarm.id]];
+  if (reason) openRefusalNotice("The shelf was not changed", [alarm], () => reason);
+}
+
 export function openShelving(alarm) {
   const isShelved = alarm.shelved_until !== null;
   const label = isShelved ? "Unshelve" : "Shelve";
@@ -79,11 +91,12 @@ export function openShelving(alarm) {
     createCommentField(),
   ];
   openDialog(`${label} this alarm`, content, label, async ({ elements }) => {
-    await postResource("alarms/shelves", {
+    const result = await postResource("alarms/shelves", {
       ids: [alarm.id],
       duration_seconds: isShelved ? 0 : Number(elements.duration.value),
       comment: elements.comment.value,
     });
     requestRefresh();
+    reportShelfRefusal(result);
   });
 }

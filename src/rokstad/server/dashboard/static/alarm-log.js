@@ -1,20 +1,22 @@
 // The log of alarm events and of operators' actions, such as rule changes.
 
 import { ALARM_COLUMNS } from "./alarm-list.js";
-import { CSV_DIALECT, formatUrl, getResource, requestRefresh } from "./api.js";
-import { createRangeFields, openDialog, readRange } from "./dialog.js";
+import { formatCsvUrl, getResource, requestRefresh } from "./api.js";
+import { openDialog } from "./dialog.js";
 import { createButton, createCaption, createElement, createPanel } from "./dom.js";
-import { formatLabel } from "./format.js";
+import { formatDuration, formatLabel } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { getParameter, setParameters } from "./route.js";
 import { createTable, createTimeColumn } from "./table.js";
 import { convertToSeconds, DAY, formatTime } from "./time.js";
+import { createRangeFields, readRange } from "./time-fields.js";
 
 const ENTRY_COUNT = 500;
 
 function renderEvent(row) {
   const isBackfilled = row.type === "raised" && row.is_backfilled;
-  const text = formatLabel(row.type) + (isBackfilled ? " from backfill" : "");
+  const duration = row.shelf_seconds ? ` for ${formatDuration(row.shelf_seconds)}` : "";
+  const text = formatLabel(row.type) + duration + (isBackfilled ? " from backfill" : "");
   return [row.user ? `${text} by ${row.user}` : text, createCaption(row.comment)];
 }
 
@@ -55,7 +57,7 @@ function openRangeForm(start, end) {
 
 function renderControls(query, cursor, nextCursor) {
   const { start, end } = query;
-  const href = formatUrl("alarms/events", { ...query, format: "csv", dialect: CSV_DIALECT });
+  const href = formatCsvUrl("alarms/events", query);
   return [
     (start ?? end) && createCaption(`${formatTime(start)} to ${formatTime(end)}`),
     (start ?? end ?? cursor) && createButton("Newest", () => selectEntries(null, null)),

@@ -8,10 +8,11 @@ import {
   requestRefresh,
   sendRequest,
 } from "./api.js";
-import { createRangeFields, createTextField, openDialog, readRange } from "./dialog.js";
+import { createTextField, openDialog } from "./dialog.js";
 import { createAnchor, createButton, createCaption, createElement, createPanel } from "./dom.js";
 import { createTable, createTimeColumn } from "./table.js";
 import { formatTime } from "./time.js";
+import { createRangeFields, readRange } from "./time-fields.js";
 
 const TYPES = {
   flag: {
@@ -39,7 +40,7 @@ function openAnnotationForm(type, selectors, range) {
     createTextField(fieldLabel, "text", "", { required: true, maxLength: 1000, autofocus: true }),
     createCaption(effect),
   ];
-  openDialog(action, content, action, async (form) => {
+  openDialog(`${action}: ${selectors.sensor ?? selectors.dam}`, content, action, async (form) => {
     await postResource("annotations", {
       type,
       ...selectors,

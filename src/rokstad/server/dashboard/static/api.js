@@ -1,9 +1,10 @@
 // Requests to the node that served the page. The session cookie authenticates them.
 
 import { encodeParameters } from "./route.js";
+import { getTimeZone } from "./time.js";
 
 const TIMEOUT_MS = 15000;
-export const CSV_DIALECT = (0.5).toLocaleString().includes(",") ? "excel-semicolon" : "excel";
+const CSV_DIALECT = (0.5).toLocaleString().includes(",") ? "excel-semicolon" : "excel";
 
 export class ConnectionError extends Error {}
 
@@ -32,6 +33,12 @@ export function formatUrl(name, parameters = {}) {
   return `/api/v1/${name}${encodeParameters(parameters)}`;
 }
 
+// Returns the URL of a resource as CSV for a spreadsheet, with times in the displayed zone.
+export function formatCsvUrl(name, parameters) {
+  const csvParameters = { format: "csv", dialect: CSV_DIALECT, timezone: getTimeZone() };
+  return formatUrl(name, { ...parameters, ...csvParameters });
+}
+
 export function getResource(name, parameters = {}) {
   return sendRequest("GET", formatUrl(name, parameters));
 }
@@ -44,5 +51,5 @@ export function requestRefresh() {
   dispatchEvent(new Event("refresh"));
 }
 
-export const session = await getResource("session");
+export const session = JSON.parse(document.body.dataset.session);
 export const isOperator = session.role !== "viewer";

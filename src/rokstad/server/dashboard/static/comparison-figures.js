@@ -37,7 +37,7 @@ export async function loadOverlayFigure(sensors, range) {
   ]);
   const { layout, getAxisId } = createUnitAxes(sensors);
   const traces = sensors.flatMap((sensor, index) => {
-    const rows = series.getRows(sensor);
+    const rows = series.getPoints(sensor);
     const color = SERIES_COLORS[index];
     const shared = { yaxis: getAxisId(sensor), legendgroup: `${index}` };
     return [

@@ -1,14 +1,8 @@
 // Modal forms and their fields.
 
 import { createButton, createElement, createErrorMessage } from "./dom.js";
+import { trackForm } from "./drafts.js";
 import { formatSentence } from "./format.js";
-import {
-  convertFromLocal,
-  convertToSeconds,
-  convertToTimestamp,
-  formatInstant,
-  getTimeZone,
-} from "./time.js";
 
 const DECIMAL_PATTERN = /^[+-]?(\d+[.,]?\d*|[.,]\d+)(e[+-]?\d+)?$/i;
 // The comma of such a number may be a thousands separator.
@@ -40,30 +34,6 @@ export function createSelectField(label, name, options, selected = null) {
   return createField(label, createElement("select", { name }, elements));
 }
 
-// `range` holds the initial start and end, in seconds or null.
-export function createRangeFields(range) {
-  const fields = [["start", "From"], ["end", "Until"]].map(([name, label], index) => {
-    const seconds = range[index];
-    const value = seconds === null ? "" : formatInstant(seconds).replace(" ", "T");
-    const bounds = { min: "1970-01-02T00:00", max: "9999-01-01T00:00" };
-    const properties = { type: "datetime-local", step: 1, required: true, ...bounds };
-    const input = createElement("input", { ...properties, name, value });
-    // The text of a repeated local time does not identify its instant.
-    input.initial = { value: input.value, seconds };
-    return createField(`${label} (${getTimeZone()})`, input);
-  });
-  return createElement("div.fields", {}, fields);
-}
-
-// Returns the `start` and `end` of the fields of `createRangeFields`, as timestamps.
-export function readRange(form) {
-  const [start, end] = [form.elements.start, form.elements.end].map(({ value, initial }) =>
-    value === initial.value ? initial.seconds : convertFromLocal(convertToSeconds(`${value}Z`))
-  );
-  if (start >= end) throw new FieldError("end", "Until must be later than From.");
-  return { start: convertToTimestamp(start), end: convertToTimestamp(end) };
-}
-
 // Returns the number in a text input, or null if it is empty. An input of type "number" is not
 // usable: depending on the browser's language, it drops a decimal comma while the user types.
 export function readNumber({ name, ariaLabel, value }) {
@@ -86,6 +56,7 @@ export function readNumber({ name, ariaLabel, value }) {
 
 // Shows a modal form, which closes once `submit(form)` resolves to anything but false.
 // If `submit` rejects, the form shows the error and focuses the input that `error.field` names.
+// Leaving the view closes the form, which would otherwise act on something that is not shown.
 // The returned promise tells whether the form was submitted.
 export function openDialog(title, content, submitLabel, submit) {
   const message = createErrorMessage();
@@ -107,7 +78,10 @@ export function openDialog(title, content, submitLabel, submit) {
     submitButton.ariaDisabled = "true";
     showError(null);
     try {
-      if ((await submit(form)) !== false) dialog.close("submitted");
+      if ((await submit(form)) !== false) {
+        discardDraft();
+        dialog.close("submitted");
+      }
     } catch (error) {
       showError(error);
     }
@@ -121,10 +95,18 @@ export function openDialog(title, content, submitLabel, submit) {
   const dialog = createElement("dialog", { ariaLabel: title }, form);
   document.body.append(dialog);
   dialog.showModal();
+  const { discardDraft, releaseForm } = trackForm(form, title);
+  const interruptDialog = () => dialog.close("interrupted");
+  if (submit) addEventListener("hashchange", interruptDialog);
   return new Promise((resolve) => {
     dialog.onclose = () => {
+      const isSubmitted = dialog.returnValue === "submitted";
+      // A user who cancels while the node is failing had no way to submit.
+      const isForced = dialog.returnValue === "interrupted" || document.body.matches(".outdated");
+      releaseForm(isForced && !isSubmitted);
+      removeEventListener("hashchange", interruptDialog);
       dialog.remove();
-      resolve(dialog.returnValue === "submitted");
+      resolve(isSubmitted);
     };
   });
 }

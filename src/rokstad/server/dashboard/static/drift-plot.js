@@ -7,7 +7,7 @@ import { createAnchors, createBadge, createButton, createElement, createPanel } 
 import { formatKind } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { createValueAxis, getSeverityColor, SERIES_COLORS } from "./plotting.js";
-import { createFixedGrid, createGridQuery } from "./series.js";
+import { createFixedGrid, createGridQuery, positionRows } from "./series.js";
 import { createEnvelopeTrace, createLineTrace } from "./series-traces.js";
 import { convertToSeconds, formatTime } from "./time.js";
 import { createTimePlot } from "./time-plot.js";
@@ -31,15 +31,14 @@ export function confirmDriftAcceptance(selectors) {
   );
 }
 
-function createFigure(sensor, points) {
-  const rows = points.map((point) => ({ ...point, start: convertToSeconds(point.timestamp) }));
+function createFigure(sensor, rows) {
   const color = getSeverityColor("advisory");
   const createTrace = (field, name, yaxis, line) => ({
-    ...createLineTrace(sensor, rows.map((row) => ({ start: row.start, mean: row[field] })), line),
+    ...createLineTrace(sensor, rows.map((row) => ({ ...row, mean: row[field] })), line),
     name,
     yaxis,
   });
-  const band = rows.map(({ start, tolerance }) => ({ start, min: -tolerance, max: tolerance }));
+  const band = rows.map(({ x, tolerance }) => ({ x, min: -tolerance, max: tolerance }));
   return {
     traces: [
       createTrace("measured", "Measured", "y2", { color: SERIES_COLORS[0], width: 1.6 }),
@@ -90,9 +89,10 @@ export function createDriftPlot(id, linkedPlots) {
     });
     patchChildren(status, renderStatus(drift));
     button.hidden = !isOperator || drift.drifting_since === null;
-    return drift.neighbours.length === 0
-      ? null
-      : { ...createFigure(sensor, drift.series), description: grid.description };
+    if (drift.neighbours.length === 0) return null;
+    const rows = drift.series.map((row) => ({ ...row, start: convertToSeconds(row.timestamp) }));
+    const figure = createFigure(sensor, positionRows(rows, grid, range));
+    return { ...figure, description: grid.description };
   }
 
   function showSensor(newSensor) {

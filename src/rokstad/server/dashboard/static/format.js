@@ -24,8 +24,8 @@ export function formatReading({ latest, unit }) {
     : `${formatValue(latest.value, countDecimals(latest))} ${unit}`.trim();
 }
 
-export function formatPercent(fraction) {
-  return fraction == null ? UNKNOWN : `${(100 * fraction).toFixed(1)} %`;
+export function formatPercent(fraction, decimalCount = 1) {
+  return fraction == null ? UNKNOWN : `${(100 * fraction).toFixed(decimalCount)} %`;
 }
 
 export function formatDuration(seconds) {

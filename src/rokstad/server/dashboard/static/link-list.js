@@ -1,7 +1,7 @@
 // The state and radio statistics of links.
 
 import { createAlarmBadges, SEVERITIES } from "./alarm-list.js";
-import { createAnchor, createAnchors, createBadge, createPanel } from "./dom.js";
+import { createAnchor, createAnchors, createBadge, createCaption, createPanel } from "./dom.js";
 import {
   formatCount,
   formatDuration,
@@ -48,6 +48,8 @@ function getCatchUpSeconds(health, link) {
 export const LINK_STATISTICS = [
   createStatistic("Budget used", (health) => health.budget_used, formatPercent),
   createStatistic("Bits per reading", (health) => health.bits_per_reading, formatValue),
+  createStatistic("Saving", (health) => health.saving, formatPercent),
+  createStatistic("Spare sensors", (health) => health.spare_sensors, formatCount),
   createStatistic("Loss", (health) => health.loss, formatPercent),
   createStatistic("Oldest age", (_, link) => link.age, formatDuration),
   createStatistic("Backlog", (health) => health.backlog_readings, formatCount),
@@ -59,12 +61,28 @@ const getStateRank = (link) => [...SEVERITIES, ""].indexOf(STATE_SEVERITIES[link
 const COLUMNS = [
   { title: "Link", key: ({ link }) => link, render: ({ link }) => createAnchor("link", link) },
   { title: "Dam", key: ({ dams }) => dams[0], render: ({ dams }) => createAnchors("dam", dams) },
-  { title: "State", key: getStateRank, render: renderLinkState },
+  {
+    title: "State",
+    style: "text",
+    key: getStateRank,
+    render: (link) => [renderLinkState(link), renderWeakSensors(link)],
+  },
   { title: "Sensors", style: "number", key: (link) => link.sensor_count },
   ...LINK_STATISTICS,
   { title: "Owner", key: (link) => link.owner ?? UNKNOWN },
   { title: "Alarms", render: (link) => createAlarmBadges(link.alarmCounts, link.hasAlarmList) },
 ];
+
+function renderWeakSensors(link) {
+  const { weak_sensors: [worst] = [], weak_count: count = 0 } = link.paths ?? {};
+  return count > 0 && createCaption(
+    createBadge("Weak", "warning"),
+    " ",
+    createAnchor("sensor", worst.sensor_id),
+    ` loses ${formatPercent(worst.loss)}`,
+    count > 1 && `, and ${formatCount(count - 1)} more`,
+  );
+}
 
 export function createLinkList(pageSize) {
   const table = createTable("links", COLUMNS, ({ link }) => link, { pageSize });
@@ -75,7 +93,12 @@ export function createLinkList(pageSize) {
       alarmCounts: alarms.link_counts[link.link],
       hasAlarmList: !alarms.unavailable_links.includes(link.link),
     }));
-    table.setRows(rows.sort((first, second) => getStateRank(first) - getStateRank(second)));
+    const countWeakSensors = (link) => link.paths?.weak_count ?? 0;
+    rows.sort((first, second) =>
+      getStateRank(first) - getStateRank(second) ||
+      countWeakSensors(second) - countWeakSensors(first)
+    );
+    table.setRows(rows);
   }
 
   return { element: createPanel("Links", [], table.element), showLinks };

@@ -3,6 +3,7 @@
 import { createAlarmBadges } from "./alarm-list.js";
 import { ConnectionError, getResource, session } from "./api.js";
 import { createElement } from "./dom.js";
+import { exportDraft, importDraft } from "./drafts.js";
 import { findFailoverUrl } from "./failover.js";
 import { formatCount } from "./format.js";
 import { patchChildren } from "./patch.js";
@@ -50,7 +51,7 @@ let requestNumber = 0;
 let updatedAt = new Date();
 // True once the session has ended or moved, after which the page sends no more requests.
 let isClosed = false;
-let otherNodes = [];
+let otherNodes = JSON.parse(document.body.dataset.nodes);
 
 function showBanner(isOutdated, ...content) {
   document.body.className = isOutdated ? "outdated" : "";
@@ -150,10 +151,16 @@ async function checkSession() {
   if (isClosed) return;
   if (isSessionEnded()) return signOut();
   const url = hasSession() ? failoverUrl : getSessionDestination();
-  // Leaving would discard what the user has typed into a dialog.
-  if (url === null || findElement("dialog")) return;
+  if (url === null) return;
   closePage();
+  exportDraft();
   moveSession(url);
+}
+
+function openSignIn() {
+  if (isClosed || !hasSession()) return;
+  exportDraft();
+  location.assign(`/sign-in${location.hash}`);
 }
 
 // A request that hangs, or a suspended computer, must not leave old values looking current.
@@ -170,9 +177,10 @@ if (session.role === "admin") {
   findElement("nav").append(createElement("a", { href: "#tokens" }, "Tokens"));
 }
 findElement("nav").after(createSearch("Search", "Search dams, links and sensors"));
-addEventListener("unauthorized", () => hasSession() && location.assign(`/sign-in${location.hash}`));
+addEventListener("unauthorized", openSignIn);
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 addEventListener("hashchange", openRoute);
 addEventListener("refresh", refreshView);
 document.addEventListener("visibilitychange", () => document.hidden || refreshView());
+importDraft();
 openRoute();

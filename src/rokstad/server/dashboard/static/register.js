@@ -80,11 +80,14 @@ export function confirmAbandonment({ sensor_id: id }) {
     createTextField("Reason", "reason", "", { required: true }),
   ];
   openDialog(`Give up the backlog of ${id}?`, content, "Give up", async ({ elements }) => {
-    await postResource("installations/abandonments", {
+    const { installations } = await postResource("installations/abandonments", {
       sensor: [id],
       reason: elements.reason.value,
     });
     requestRefresh();
+    if (installations.length === 0) {
+      throw new Error("The backlog was delivered or given up meanwhile, so nothing was saved.");
+    }
   });
 }
 

@@ -1,10 +1,11 @@
 // The dialog that downloads a dam's periodic report.
 
 import { formatUrl, sendRequest } from "./api.js";
-import { createRangeFields, openDialog, readRange } from "./dialog.js";
+import { openDialog } from "./dialog.js";
 import { createCaption, createElement } from "./dom.js";
 import { createCalendarGrid } from "./series.js";
 import { getTimeZone } from "./time.js";
+import { createRangeFields, readRange } from "./time-fields.js";
 
 // A node sends nothing until the whole report is ready.
 const REPORT_TIMEOUT_MS = 600000;

@@ -1,5 +1,7 @@
 // The URL fragment, `#VIEW/ID?PARAMETERS`. It holds the whole state of a view.
 
+import { getTimeZone } from "./time.js";
+
 // An array in `parameters` becomes a repeated parameter. Null and "" are omitted.
 export function encodeParameters(parameters) {
   const pairs = Object.entries(parameters).flatMap(([name, values]) =>
@@ -10,7 +12,7 @@ export function encodeParameters(parameters) {
 
 export function formatRoute(view, id = null, parameters = {}) {
   const path = id === null ? view : `${view}/${encodeURIComponent(id)}`;
-  return `#${path}${encodeParameters(parameters)}`;
+  return `#${path}${encodeParameters({ zone: getTimeZone(), ...parameters })}`;
 }
 
 function splitFragment() {

@@ -3,7 +3,14 @@
 import { getResource } from "./api.js";
 import { createFilter } from "./controls.js";
 import { createAnchor, createBadge, createElement, createPanel } from "./dom.js";
-import { formatDuration, formatLabel, formatReading, UNKNOWN } from "./format.js";
+import {
+  formatDuration,
+  formatLabel,
+  formatPercent,
+  formatReading,
+  formatValue,
+  UNKNOWN,
+} from "./format.js";
 import { createTable, createTimeColumn } from "./table.js";
 
 // Adds `latest` and `problem`, the reason that a sensor has no current value, or null.
@@ -43,6 +50,18 @@ export function renderDrift(sensor) {
   return sensor.is_drifting ? [createBadge("Drifting", "advisory"), isKnown && ` ${text}`] : text;
 }
 
+export function renderLoss({ loss, is_weak: isWeak }) {
+  return [isWeak && [createBadge("Weak", "warning"), " "], formatPercent(loss)];
+}
+
+export function formatRetries(sensor) {
+  return formatValue(sensor.retries_per_block);
+}
+
+export function formatAirtime(sensor) {
+  return formatPercent(sensor.airtime_share, 2);
+}
+
 export const SENSOR_COLUMNS = [
   {
     title: "Sensor",
@@ -70,6 +89,9 @@ const COLUMNS = [
   },
   { title: "Drift", style: "number", key: (sensor) => sensor.drift_score, render: renderDrift },
   { title: "Coding", key: (sensor) => formatLabel(sensor.mode) },
+  { title: "Loss", style: "number", key: (sensor) => sensor.loss, render: renderLoss },
+  { title: "Retries", style: "number", key: (row) => row.retries_per_block, render: formatRetries },
+  { title: "Airtime", style: "number", key: (row) => row.airtime_share, render: formatAirtime },
 ];
 
 export function createSensorList() {
@@ -81,8 +103,8 @@ export function createSensorList() {
 
   function showSensors(newSensors) {
     sensors = newSensors;
-    const isMatch = ({ sensor_id: id, kind, description, problem }) =>
-      filter.isMatch(id, kind, description, problem);
+    const isMatch = ({ sensor_id: id, kind, description, problem, is_weak: isWeak }) =>
+      filter.isMatch(id, kind, description, problem, isWeak ? "weak" : "");
     table.setRows(sensors.filter(isMatch));
   }
 

@@ -42,11 +42,14 @@ export function createSeriesPlot(id, linkedPlots) {
       loadSeries([sensor, ...others], range),
       loadMarkShapes([id], range),
     ]);
-    const rows = series.getRows(sensor);
+    const rows = series.getPoints(sensor);
     const traces = [
       ...(series.isEveryReading ? [] : [createEnvelopeTrace(rows, SERIES_COLORS[0])]),
       ...others.map((other, index) =>
-        createLineTrace(other, series.getRows(other), { color: SERIES_COLORS[index + 1], width: 1 })
+        createLineTrace(other, series.getPoints(other), {
+          color: SERIES_COLORS[index + 1],
+          width: 1,
+        })
       ),
       { ...createLineTrace(sensor, rows, { color: SERIES_COLORS[0], width: 1.8 }), legendrank: 1 },
     ];

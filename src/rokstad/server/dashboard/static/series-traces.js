@@ -1,4 +1,4 @@
-// Plotly traces and shapes for the intervals that `loadSeries` returns for one sensor.
+// Plotly traces and shapes for the points that `loadSeries` returns for one sensor.
 
 import { countDecimals } from "./format.js";
 import { escapeLabel, getSeverityColor } from "./plotting.js";
@@ -19,7 +19,7 @@ export function createLineTrace(sensor, rows, line) {
   const isIsolated = (index) => values[index - 1] == null && values[index + 1] == null;
   return {
     name: escapeLabel(sensor.sensor_id),
-    x: rows.map((row) => row.start),
+    x: rows.map((row) => row.x),
     y: values,
     customdata: rows.map((row) => formatInstant(row.start)),
     mode: values.some((value, index) => value !== null && isIsolated(index))
@@ -35,8 +35,8 @@ export function createLineTrace(sensor, rows, line) {
 export function createEnvelopeTrace(rows, color) {
   const runs = findRuns(rows, (row) => Number.isFinite(row.min) && Number.isFinite(row.max));
   const points = runs.flatMap((run) => [
-    ...run.map((row) => [row.start, row.max]),
-    ...run.map((row) => [row.start, row.min]).reverse(),
+    ...run.map((row) => [row.x, row.max]),
+    ...run.map((row) => [row.x, row.min]).reverse(),
     [null, null],
   ]);
   return {

@@ -1,6 +1,6 @@
 // Loads the readings of a range of time, at a step that suits a plot.
 
-import { CSV_DIALECT, getResource } from "./api.js";
+import { getResource } from "./api.js";
 import { formatDuration } from "./format.js";
 import { getParameter } from "./route.js";
 import {
@@ -14,6 +14,8 @@ import {
 } from "./time.js";
 
 const MAX_POINT_COUNT = 1200;
+// With fewer intervals in the range, each is drawn over its whole length.
+const MIN_POINT_COUNT = 20;
 const STEPS = [1, 2, 5, 10, 30, 60, 300, 900, HOUR, 3 * HOUR, 12 * HOUR];
 // A spreadsheet holds about a million rows.
 const MAX_DOWNLOAD_ROW_COUNT = 1e6;
@@ -57,6 +59,19 @@ export function createGridQuery(grid, [start, end]) {
   };
 }
 
+// Returns `rows` with the time `x` at which each is plotted. A calendar or a long interval gets a
+// point at each end of its visible part, since its start can be far outside `range`.
+export function positionRows(rows, grid, [start, end]) {
+  const { step } = grid.parameters;
+  const isDense = typeof step === "number" &&
+    (step === 1 || (end - start) / step >= MIN_POINT_COUNT);
+  return rows.flatMap((row) => {
+    if (isDense) return { ...row, x: row.start };
+    const times = [Math.max(row.start, start), Math.min(grid.getEdge(row.start, 1) - 1, end)];
+    return times.map((x) => ({ ...row, x }));
+  });
+}
+
 // Returns the runs of consecutive rows that satisfy `predicate`.
 export function findRuns(rows, predicate) {
   const runs = [];
@@ -83,6 +98,7 @@ function removeSamplingPauses(rows, intervalSeconds) {
 }
 
 // `getRows(sensor)` returns a sensor's intervals, each with its `start` and `end` in seconds.
+// `getPoints(sensor)` returns them as `positionRows` does.
 export async function loadSeries(sensors, range, minimumStep = 1) {
   const unit = getParameter("step");
   const isCalendar = unit === "day" || unit === "month";
@@ -99,14 +115,13 @@ export async function loadSeries(sensors, range, minimumStep = 1) {
   const isAggregated = isCalendar ||
     (range[1] - range[0]) * sensors.length > MAX_DOWNLOAD_ROW_COUNT;
   const csvRows = isAggregated ? {} : { step: null, column: ["flag", "note"] };
+  const getRows = ({ sensor_id: id, interval_seconds: intervalSeconds }) =>
+    removeSamplingPauses(rows.filter((row) => row.sensor_id === id), intervalSeconds);
   return {
     isEveryReading: query.step === 1,
-    getRows: (sensor) =>
-      removeSamplingPauses(
-        rows.filter((row) => row.sensor_id === sensor.sensor_id),
-        sensor.interval_seconds,
-      ),
+    getRows,
+    getPoints: (sensor) => positionRows(getRows(sensor), grid, range),
     description: grid.description,
-    csvQuery: { ...query, ...csvRows, format: "csv", dialect: CSV_DIALECT },
+    csvQuery: { ...query, ...csvRows },
   };
 }

@@ -7,35 +7,36 @@ import { getResource, session } from "./api.js";
 import { createElement } from "./dom.js";
 
 const KEY_COOKIE = "__Host-rokstad_key";
-// The local storage item that tells other tabs to which node the session has moved.
-const DESTINATION_ITEM = "session-destination";
+// Tells other tabs to which node the session has moved. Like the key, all ports of a host share it.
+const DESTINATION_COOKIE = "__Host-rokstad_destination";
 // The time within which the destination is expected to have set its cookies.
 const MOVE_TIMEOUT_MS = 5000;
 const TICKET_RENEWAL_MS = 60000;
 
 let { ticket } = session;
 let ticketTime = Date.now();
-localStorage.removeItem(DESTINATION_ITEM);
 
-function getKey() {
-  return document.cookie.match(`(?:^|; )${KEY_COOKIE}=([^;]*)`)?.[1] ?? null;
+function getCookie(name) {
+  return document.cookie.match(`(?:^|; )${name}=([^;]*)`)?.[1] ?? null;
 }
 
-function deleteKey() {
-  document.cookie = `${KEY_COOKIE}=; Path=/; Secure; SameSite=Strict; Max-Age=0`;
+// A `value` of null deletes the cookie.
+function setCookie(name, value) {
+  const expiry = value === null ? "; Max-Age=0" : "";
+  document.cookie = `${name}=${value ?? ""}; Path=/; Secure; SameSite=Strict${expiry}`;
 }
 
 export function hasSession() {
-  return getKey() !== null;
+  return getCookie(KEY_COOKIE) !== null;
 }
 
 export function isSessionEnded() {
-  return !hasSession() && localStorage.getItem(DESTINATION_ITEM) === null;
+  return !hasSession() && getCookie(DESTINATION_COOKIE) === null;
 }
 
 // Returns the URL of the node to which another tab has moved the session, or null during the move.
 export function getSessionDestination() {
-  const { url, time } = JSON.parse(localStorage.getItem(DESTINATION_ITEM));
+  const { url, time } = JSON.parse(decodeURIComponent(getCookie(DESTINATION_COOKIE)));
   return Date.now() - time < MOVE_TIMEOUT_MS ? null : url;
 }
 
@@ -47,21 +48,24 @@ export async function renewTicket() {
 
 // Opens the current view on the node at `url`.
 export function moveSession(url) {
-  const values = { ticket, key: getKey() ?? "", route: location.hash.slice(1) };
+  const values = { ticket, key: getCookie(KEY_COOKIE) ?? "", route: location.hash.slice(1) };
   const fields = Object.entries(values).map(([name, value]) =>
     createElement("input", { type: "hidden", name, value })
   );
   const form = createElement("form", { method: "post", action: `${url}/sign-in` }, fields);
-  localStorage.setItem(DESTINATION_ITEM, JSON.stringify({ url, time: Date.now() }));
-  deleteKey();
+  // Nodes on one host share the key, and other tabs may be loading from the destination with it.
+  if (values.key && new URL(url).hostname !== location.hostname) {
+    setCookie(DESTINATION_COOKIE, encodeURIComponent(JSON.stringify({ url, time: Date.now() })));
+    setCookie(KEY_COOKIE, null);
+  }
   document.body.append(form);
   form.submit();
 }
 
 // Replaces the page. If this node does not answer, it offers the sign-in pages of `otherNodes`.
 export async function endSession(otherNodes) {
-  localStorage.removeItem(DESTINATION_ITEM);
-  deleteKey();
+  setCookie(DESTINATION_COOKIE, null);
+  setCookie(KEY_COOKIE, null);
   const anchors = [{ name: "this node", url: "" }, ...otherNodes].map(({ name, url }) =>
     createElement("a", { href: `${url}/sign-in` }, `Sign in on ${name}`)
   );

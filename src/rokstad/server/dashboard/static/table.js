@@ -8,8 +8,10 @@ import { formatTime } from "./time.js";
 
 const collator = new Intl.Collator("en", { numeric: true });
 
-function compareKeys(first, second) {
+// An unknown key comes last in either order.
+function compareKeys(first, second, isDescending) {
   if (first == null || second == null) return Number(first == null) - Number(second == null);
+  if (isDescending) return compareKeys(second, first, false);
   return typeof first === "string" ? collator.compare(first, second) : first - second;
 }
 
@@ -73,7 +75,7 @@ export function createTable(name, columns, getId, { pageSize = 25, emptyText = "
   function renderPage() {
     const { column, isDescending } = getOrder();
     if (column) {
-      rows.sort((a, b) => (isDescending ? -1 : 1) * compareKeys(column.key(a), column.key(b)));
+      rows.sort((a, b) => compareKeys(column.key(a), column.key(b), isDescending));
     }
     const requestedPage = Math.max(parseInt(getParameter(pageParameter)) || 1, 1);
     const pageNumber = Math.min(requestedPage, Math.ceil(rows.length / pageSize));

@@ -57,6 +57,7 @@ export function createTimeAxis(range, widthPixels) {
     ...AXIS,
     type: "linear",
     range: [start, end],
+    title: { text: getTimeZone(), standoff: 0, font: { size: 11 } },
     tickvals: ticks,
     ticktext: formatTicks(ticks, step),
     // The title could only show Unix seconds, so each trace gives the time itself.

@@ -2,15 +2,16 @@
 //
 // The URL holds either a fixed `start` and `end`, or a `span` that follows the newest readings.
 
-import { formatUrl } from "./api.js";
+import { formatCsvUrl } from "./api.js";
 import { createSelect } from "./controls.js";
-import { createRangeFields, openDialog, readRange } from "./dialog.js";
+import { openDialog } from "./dialog.js";
 import { createButton, createCaption, createElement, createErrorMessage } from "./dom.js";
 import { drawPlot, readAxisRanges, saveAxisRanges } from "./plotting.js";
 import { getParameter, setParameters } from "./route.js";
 import { STEP_OPTIONS } from "./series.js";
 import { convertToSeconds, convertToTimestamp, DAY, HOUR } from "./time.js";
 import { createTimeAxis } from "./time-axis.js";
+import { createRangeFields, readRange } from "./time-fields.js";
 
 const MIN_SAMPLE_COUNT = 20;
 const SPANS = new Map([
@@ -130,11 +131,12 @@ export function createTimePlot(loadFigure, linkedPlots = []) {
       showResult("", figure?.description ?? "");
       if (figure === null) return;
       const { traces, layout, csvQuery } = figure;
-      download.href = formatUrl("readings", csvQuery);
+      download.href = formatCsvUrl("readings", csvQuery);
       valueAxes = Object.keys(layout).filter((name) => /^[xy]axis/.test(name));
       const timeLayout = {
         xaxis: { ...createTimeAxis(range, plot.clientWidth), anchor: "free", position: 0 },
         hovermode: "x unified",
+        hoverdistance: -1,
       };
       const fullLayout = {
         ...(layout.xaxis ? {} : timeLayout),

@@ -1,4 +1,5 @@
-// The choice of time zone. The URL holds it, and the browser remembers it for URLs without one.
+// The choice of time zone. The URL always gets it, since a recipient may have chosen another.
+// The browser remembers it for URLs without one.
 
 import { getParameter, setParameters } from "./route.js";
 import { getTimeZone, setTimeZone } from "./time.js";
@@ -25,6 +26,6 @@ export function attachTimeZoneSelect(select, handleChange) {
     select.replaceChildren(
       ...[...names].map((name) => new Option(name, name, false, name === zone)),
     );
-    setParameters({ zone: zone === "UTC" ? null : zone });
+    setParameters({ zone });
   };
 }

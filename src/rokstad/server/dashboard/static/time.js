@@ -47,21 +47,26 @@ function listCandidateInstants(localSeconds) {
   );
 }
 
+// Returns the instants that have a local time: two if it is repeated, and none if it is skipped.
+export function listInstants(localSeconds) {
+  const candidates = new Set(listCandidateInstants(localSeconds));
+  return [...candidates].filter((instant) => convertToLocal(instant) === localSeconds);
+}
+
 // A repeated local time gives its first instant, and a skipped one moves forward.
 export function convertFromLocal(localSeconds) {
-  const candidates = listCandidateInstants(localSeconds);
-  return candidates.find((instant) => convertToLocal(instant) === localSeconds) ?? candidates[0];
+  return listInstants(localSeconds)[0] ?? listCandidateInstants(localSeconds)[0];
+}
+
+export function formatOffset(seconds) {
+  const offsetHours = (convertToLocal(seconds) - Math.floor(seconds)) / HOUR;
+  return `UTC${offsetHours < 0 ? "" : "+"}${offsetHours}`;
 }
 
 // A local time that occurs twice, at the end of summer time, is followed by its UTC offset.
 export function formatTime(timestamp) {
   if (timestamp == null) return UNKNOWN;
   const seconds = Math.floor(convertToSeconds(timestamp));
-  const localSeconds = convertToLocal(seconds);
-  const isRepeated = listCandidateInstants(localSeconds).some((instant) =>
-    instant !== seconds && convertToLocal(instant) === localSeconds
-  );
-  const offsetHours = (localSeconds - seconds) / HOUR;
-  const suffix = isRepeated ? ` UTC${offsetHours < 0 ? "" : "+"}${offsetHours}` : "";
-  return formatInstant(seconds) + suffix;
+  const isRepeated = listInstants(convertToLocal(seconds)).length > 1;
+  return formatInstant(seconds) + (isRepeated ? ` ${formatOffset(seconds)}` : "");
 }

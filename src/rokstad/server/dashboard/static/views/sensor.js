@@ -7,7 +7,14 @@ import { formatDuration, formatLabel, UNKNOWN } from "../format.js";
 import { patchChildren } from "../patch.js";
 import { createRegister } from "../register.js";
 import { createSensorRuleList } from "../rule-list.js";
-import { loadSensors, renderDrift, renderValue } from "../sensor-list.js";
+import {
+  formatAirtime,
+  formatRetries,
+  loadSensors,
+  renderDrift,
+  renderLoss,
+  renderValue,
+} from "../sensor-list.js";
 import { createSeriesPlot } from "../series-plot.js";
 import { formatTime } from "../time.js";
 
@@ -27,6 +34,11 @@ function createTiles(sensor) {
       "Coding",
       formatLabel(sensor.mode),
       `rate version ${sensor.rate_version ?? UNKNOWN}`,
+    ),
+    createTile(
+      "Loss",
+      renderLoss(sensor),
+      `${formatRetries(sensor)} retries per block, ${formatAirtime(sensor)} of the airtime`,
     ),
   ];
 }

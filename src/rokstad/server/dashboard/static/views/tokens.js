@@ -18,13 +18,8 @@ import {
 } from "../dom.js";
 import { formatLabel } from "../format.js";
 import { createTable, createTimeColumn } from "../table.js";
-import {
-  convertFromLocal,
-  convertToSeconds,
-  convertToTimestamp,
-  formatTime,
-  getTimeZone,
-} from "../time.js";
+import { formatTime } from "../time.js";
+import { createTimeField, readTime } from "../time-fields.js";
 import { listDams } from "./fleet.js";
 
 const ROLES = ["viewer", "operator", "admin"].map((role) => [role, role]);
@@ -41,7 +36,7 @@ async function openTokenForm(dams) {
   const fields = [
     createTextField("Name", "name", null, { required: true }),
     createSelectField("Role", "role", ROLES),
-    createTextField(`Expires (${getTimeZone()})`, "expires_at", null, { type: "datetime-local" }),
+    createTimeField("Expires", "expires_at"),
     createField(
       "Dams (all if none is selected)",
       createElement(
@@ -54,13 +49,10 @@ async function openTokenForm(dams) {
   let token = {};
   const isCreated = await openDialog("New token", fields, "Create", async (form) => {
     const data = new FormData(form);
-    const expiry = data.get("expires_at");
     token = await postResource("tokens", {
       name: data.get("name"),
       role: data.get("role"),
-      expires_at: expiry
-        ? convertToTimestamp(convertFromLocal(convertToSeconds(`${expiry}Z`)))
-        : null,
+      expires_at: readTime(form, "expires_at"),
       dams: data.has("dams") ? data.getAll("dams") : null,
     });
   });
