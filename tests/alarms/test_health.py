@@ -31,6 +31,24 @@ def test_dead_link_raises_one_alarm_also_while_sensors_return_in_turn():
     assert harness.get_events() == [("raised", "dead_link"), ("cleared", "dead_link")]
 
 
+def test_link_that_delivers_only_old_readings_is_late_and_not_dead():
+    harness = MonitorHarness(DEFAULT_RULES)
+    for second in range(10, 1000, 10):
+        harness.add_blocks([create_block(0, second // 10, [1.0])])
+        harness.monitor.check_timeouts(second, now=NOW)
+        if second == 500:
+            harness.commit_state()
+            harness.fail_over()
+    assert harness.get_events() == [("raised", "late_link")]
+    run_link(harness, 1000, 1300, {})
+    run_link(harness, 1300, 1400, {0: 1.0})
+    assert harness.get_events()[1:] == [
+        ("raised", "dead_link"),
+        ("cleared", "dead_link"),
+        ("cleared", "late_link"),
+    ]
+
+
 def test_link_that_never_delivered_is_dead():
     harness = MonitorHarness(DEFAULT_RULES, 3)
     run_link(harness, 0, 1000, {})

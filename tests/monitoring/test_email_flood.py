@@ -1,4 +1,4 @@
-"""Emails during an alarm flood, from two nodes' transports to a real SMTP server."""
+"""Notifications of an alarm flood, from two nodes' transports to real SMTP and HTTP servers."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,7 @@ WARNING_VALUE, CRITICAL_VALUE = 12, 25
 class AlarmedLink(MonitorHarness):
     """A link whose sensors exceed a limit one after another, at a second of its own."""
 
-    def __init__(self, second, sensor_count=100):
+    def __init__(self, second, sensor_count=200):
         super().__init__([LimitRule(name="limit", high=10, high_high=20)], sensor_count)
         self.sensors = [replace(sensor, dam=f"dam-{second}") for sensor in self.sensors]
         self.log, self.notifier = self.state.log, None
@@ -243,3 +243,78 @@ def test_critical_alarm_ends_the_webhook_interval_and_is_repeated_until_acknowle
     reminders = [event for event in webhook.get_events() if event["type"] == "reminder"]
     assert {event["alarm"]["condition"] for event in reminders} == {"high_high"}
     assert len({event["id"] for event in reminders}) == len(reminders) >= 2
+
+
+@pytest.mark.parametrize("other_recipients", [(), ("b@example.org",)])
+def test_recipient_that_is_deferred_and_then_rejected_is_not_retried(
+    tmp_path, mailbox, channel, other_recipients
+):
+    mailbox.deferred_recipients.add("c@example.org")
+    channel = replace(channel, recipients=(*other_recipients, "c@example.org"))
+
+    async def send_alarm():
+        async with start_links(tmp_path, channel) as ((*_, link), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            await asyncio.to_thread(wait_until, lambda: link.notifier.failing_channels)
+            mailbox.rejected_recipients.add("c@example.org")
+            await asyncio.to_thread(wait_until, link.is_notified)
+            return list(link.log.cursors), len(link.notifier.take_refusals())
+
+    assert asyncio.run(send_alarm()) == (["mail"], 0 if other_recipients else 1)
+    assert tuple(mailbox.recipients) == other_recipients
+
+
+def test_server_that_is_slower_than_the_other_timeouts_gets_one_email(
+    tmp_path, mailbox, channel, monkeypatch
+):
+    async def send_alarm():
+        async with start_links(tmp_path, channel) as ((*_, link), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            await asyncio.to_thread(wait_until, link.is_notified)
+
+    monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 2)
+    monkeypatch.setattr(mailer, "_RELAY_TIMEOUT_SECONDS", 2)
+    monkeypatch.setattr(mailer, "_RELAY_WAIT_SECONDS", 0.05)
+    mailbox.delay_seconds = 2.5
+    asyncio.run(send_alarm())
+    assert len(mailbox.messages) == 1
+
+
+def post_alarms(directory, count, get_status):
+    """Return the addresses of the events that a webhook accepts, and the reported refusals."""
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(directory, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, count)
+            await asyncio.to_thread(wait_until, link.is_notified)
+            refusals = link.notifier.take_refusals()
+            assert link.notifier.take_refusals() == []
+            return refusals
+
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        refusals = asyncio.run(send_alarms())
+    assert max(len(body) for _, body in webhook.requests) <= 64 << 10
+    return [int(event["alarm"]["sensor_id"][1:]) for event in webhook.get_events()], refusals
+
+
+@pytest.mark.parametrize(
+    ("count", "max_bytes", "status"), [(200, 100 << 10, 413), (50, 8 << 10, 413), (6, 4 << 10, 500)]
+)
+def test_webhook_with_a_size_limit_gets_every_event_in_order(tmp_path, count, max_bytes, status):
+    result = post_alarms(tmp_path, count, lambda body: 200 if len(body) <= max_bytes else status)
+    assert result == (list(range(count)), [])
+
+
+def test_only_the_events_that_a_webhook_refuses_alone_are_set_aside(tmp_path):
+    addresses, [refusal] = post_alarms(
+        tmp_path, 10, lambda body: 422 if re.search(b'"s[34]"', body) else 200
+    )
+    assert addresses == [0, 1, 2, 5, 6, 7, 8, 9]
+    assert "channel hook has refused the event" in refusal and "422" in refusal
+
+
+def test_webhook_that_refuses_everything_until_its_repair_loses_no_event(tmp_path):
+    statuses = iter([400] * 10)
+    assert post_alarms(tmp_path, 6, lambda _: next(statuses, 200))[0] == list(range(6))

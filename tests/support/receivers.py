@@ -1,5 +1,6 @@
 """Real HTTP, SMTP and MQTT servers on free loopback ports."""
 
+import asyncio
 import contextlib
 import email
 import email.policy
@@ -45,7 +46,7 @@ def write_server_identity(directory: Path) -> tuple[Path, str]:
 
 
 class WebhookServer(ThreadingHTTPServer):
-    """Answers with `status`, and records the requests that it answered with 200."""
+    """Answers with `get_status(body)`, and records the requests that it answered with 200."""
 
     def __init__(self, port: int = 0) -> None:
         super().__init__((HOST, port), _WebhookHandler)
@@ -54,6 +55,9 @@ class WebhookServer(ThreadingHTTPServer):
         self.refused_count = 0
         self.requests = []
 
+    def get_status(self, _body: bytes) -> int:
+        return self.status
+
     def get_events(self) -> list[dict]:
         return [event for _, body in self.requests for event in json.loads(body)["events"]]
 
@@ -61,10 +65,10 @@ class WebhookServer(ThreadingHTTPServer):
 class _WebhookHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         byte_count = int(self.headers["Content-Length"])
-        body, status = self.rfile.read(byte_count), self.server.status
+        body = self.rfile.read(byte_count)
         if len(body) < byte_count:
             return  # The sender was killed or cancelled during the request.
-        if status == 200:
+        if (status := self.server.get_status(body)) == 200:
             self.server.requests.append((self.headers, body))
         else:
             self.server.refused_count += 1
@@ -87,9 +91,9 @@ def start_webhook_server(port: int = 0) -> Iterator[WebhookServer]:
 
 
 class Mailbox:
-    """An aiosmtpd handler that refuses the recipient unknown@example.org.
+    """An aiosmtpd handler that rejects `rejected_recipients` and defers `deferred_recipients`.
 
-    It also refuses the next `failure_count` messages, and defers `deferred_recipients`.
+    It refuses the next `failure_count` messages, and confirms others after `delay_seconds`.
     """
 
     def __init__(self) -> None:
@@ -97,10 +101,12 @@ class Mailbox:
         self.messages = []
         self.recipients = []
         self.failure_count = 0
+        self.delay_seconds = 0
         self.deferred_recipients = set()
+        self.rejected_recipients = {"unknown@example.org"}
 
     async def handle_RCPT(self, _server, _session, envelope, address, _options) -> str:  # noqa: N802
-        if address == "unknown@example.org":
+        if address in self.rejected_recipients:
             return "550 No such user"
         if address in self.deferred_recipients:
             return "450 Mailbox busy"
@@ -113,6 +119,7 @@ class Mailbox:
             return "451 Try again later"
         self.recipients += envelope.rcpt_tos
         self.messages.append(email.message_from_bytes(envelope.content, policy=email.policy.SMTP))
+        await asyncio.sleep(self.delay_seconds)
         return "250 OK"
 
 

@@ -20,6 +20,7 @@ _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
     "duplicate_gateway": "warning",
     "backlog_wait": "warning",
     "evaluation_failure": "critical",
+    "notification_refused": "critical",
 }
 
 

@@ -1,16 +1,20 @@
 """Evaluation of the dead-link and no-data rules."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.alarms.model import LINK_ADDRESS, Trigger
+from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Trigger
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import LinkTriggers, select_triggers
 from rokstad.arrays import FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import find_gaps
+
+# Takes the role of the dead-link rule on a link that still delivers older readings.
+_LATE_LINK_TRIGGER = Trigger("late_link", "warning", BUILT_IN_RULE)
 
 
 class HealthEvaluator:
@@ -30,6 +34,10 @@ class HealthEvaluator:
         # The first checked second of each clock, by `is_link_time`.
         self._first_seconds: dict[bool, int] = {}
         self._checked_end = self._progress.newest_end
+        # Whether new readings, of any age, have been evaluated since the last check.
+        self._has_new_readings = False
+        # The seconds of the last check for which that was true, and of the first after an outage.
+        self._delivery_second = self._resumption_second = -math.inf
         self._next_silence_check: int | None = None
 
     def set_triggers(self, sensors: Sequence[SensorInfo], triggers: LinkTriggers) -> None:
@@ -51,6 +59,10 @@ class HealthEvaluator:
             self._progress.resumed_at = end
         if previous is None or end > previous:
             self._progress.newest_end = end
+
+    def observe_delivery(self) -> None:
+        """Record that the link has delivered readings that were not evaluated before."""
+        self._has_new_readings = True
 
     def observe_values(self, address: int, start: int, values: FloatArray, *, now: float) -> None:
         """End the silence of `address` with `values`, which have just become evaluated."""
@@ -92,16 +104,38 @@ class HealthEvaluator:
         return replace(trigger, limit=timeout)
 
     def _check_link(self, first_second: int, second: int, now: float) -> None:
+        """A link is dead if it delivers nothing, and late if it delivers only old readings."""
+        # The readings of a new owner's first check come from the store, and can be of any time.
+        has_delivered, self._has_new_readings = (
+            self._has_new_readings and second > first_second,
+            False,
+        )
+        if has_delivered:
+            if second - self._delivery_second > self._max_pause_seconds:
+                self._resumption_second = second
+            self._delivery_second = second
+        table, late_condition = self._table, _LATE_LINK_TRIGGER.condition
         if (trigger := self._dead_link_trigger) is None:
+            table.clear_alarm(LINK_ADDRESS, late_condition, second, now=now, is_cancelled=True)
             return
         timeout, newest_end = _get_timeout(trigger), self._progress.newest_end
         silent_since = first_second if newest_end is None else newest_end
         if second - silent_since <= timeout:
             if newest_end is not None and newest_end != self._checked_end:
-                self._table.clear_alarm(LINK_ADDRESS, "dead_link", newest_end, now=now)
+                table.clear_alarm(LINK_ADDRESS, "dead_link", newest_end, now=now)
+                if second - newest_end <= timeout // 2:
+                    table.clear_alarm(LINK_ADDRESS, late_condition, newest_end, now=now)
+        elif second - self._delivery_second <= timeout:
+            # After an outage, `dead_link` stays until the link has had time to send a new reading.
+            if has_delivered and second - self._resumption_second > self._max_age:
+                table.clear_alarm(LINK_ADDRESS, "dead_link", second, now=now)
+                message = f"the link delivers readings, but the newest is over {timeout} s old"
+                table.raise_alarm(
+                    LINK_ADDRESS, _LATE_LINK_TRIGGER, silent_since, now=now, message=message
+                )
         elif second - first_second > self._max_age:
             # The delay lets a new owner decode the packets that the gateway has retained.
-            self._table.raise_alarm(LINK_ADDRESS, trigger, silent_since, now=now)
+            table.raise_alarm(LINK_ADDRESS, trigger, silent_since, now=now)
 
     def _check_sensors(self, newest_end: int, now: float) -> None:
         if self._next_silence_check is not None and newest_end <= self._next_silence_check:

@@ -30,6 +30,8 @@ Condition = Literal[
     "invalid_value",
     "link_unavailable",
     "evaluation_failure",
+    "late_link",
+    "notification_refused",
 ]
 EventType = Literal[
     "raised",

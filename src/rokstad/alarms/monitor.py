@@ -111,6 +111,7 @@ class LinkMonitor:
             evaluated = progress.evaluated.setdefault(address, [])
             previous_end = evaluated[-1][1] if evaluated else block.start
             for start, end in _add_new_ranges(evaluated, block.start, block.end):
+                self._health.observe_delivery()
                 part = values[start - origin : end - origin]
                 if end > previous_end and math.isnan(part[-1]):
                     progress.silent_since.setdefault(address, previous_end)

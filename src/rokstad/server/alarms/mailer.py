@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Collection
-from typing import Literal
+from typing import Any, Literal, cast
 
 import msgspec
 
@@ -19,31 +19,42 @@ from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.net.transport import Transport
 from rokstad.server.alarms.senders import (
-    SEND_TIMEOUT_SECONDS,
     NotificationError,
     NotificationSender,
+    RefusalError,
 )
 
 # The digests that reach the relay within this time share one email.
 WINDOW_SECONDS = 1.0
-
-_RELAY_TIMEOUT_SECONDS = WINDOW_SECONDS + SEND_TIMEOUT_SECONDS + 1
+# The relay answers within this time, if necessary only that the email is still being sent.
+_RELAY_WAIT_SECONDS = 4.0
+# A relay that gives no answer within this time has failed.
+_RELAY_TIMEOUT_SECONDS = 12.0
+# How long the relay keeps a result for which the submitter has not asked again.
+_RESULT_RETENTION_SECONDS = 60.0
 
 
 class _Submission(msgspec.Struct):
     channel: EmailChannel
     digest: Digest
-    version: Literal[2] = 2
+    version: Literal[3] = 3
 
 
 class EmailResult(msgspec.Struct, frozen=True):
-    """The wait before a digest may be submitted again, or 0 if all but the deferred have it."""
+    """The wait before a digest may be submitted again, or 0 if only the deferred still need it.
+
+    `refusal` is the reason if the server has rejected every recipient.
+    """
 
     delay_seconds: float = 0.0
     deferred_recipients: list[str] = []
+    refusal: str = ""
 
 
-_SUBMIT = Call("alarms.email", _Submission, EmailResult)
+# The reply is None while the email is being sent, and the submitter then repeats its request.
+_SUBMIT: Call[_Submission, EmailResult | None] = Call(
+    "alarms.email", _Submission, cast(Any, EmailResult | None)
+)
 
 
 class Mailer:
@@ -58,6 +69,8 @@ class Mailer:
         self._transport, self._sender, self._get_live_nodes = transport, sender, get_live_nodes
         self._rate_limits: dict[EmailChannel, EmailRateLimit] = {}
         self._windows: dict[EmailChannel, tuple[list[Digest], asyncio.Task[EmailResult | str]]] = {}
+        # The task that sends each digest, by channel and identity, until its result is returned.
+        self._tasks: dict[tuple[EmailChannel, str], asyncio.Task[EmailResult | str]] = {}
         _SUBMIT.register_handler(transport, self._handle_submission)
 
     async def submit_digest(self, channel: EmailChannel, digest: Digest) -> EmailResult:
@@ -66,28 +79,45 @@ class Mailer:
         If the relay fails, this node sends the email itself, or raises `NotificationError`.
         """
         relay = min(self._get_live_nodes(), default=self._transport.name)
-        if relay != self._transport.name:
-            with contextlib.suppress(UnavailableError):
-                return await _SUBMIT.send_request(
-                    self._transport, relay, _Submission(channel, digest), _RELAY_TIMEOUT_SECONDS
+        submission, result = _Submission(channel, digest), None
+        with contextlib.suppress(UnavailableError):
+            while result is None and relay != self._transport.name:
+                result = await _SUBMIT.send_request(
+                    self._transport, relay, submission, _RELAY_TIMEOUT_SECONDS
                 )
-        return await self._join_window(channel, digest)
+        while result is None:
+            result = await self._handle_submission(submission)
+        return result
 
-    async def _handle_submission(self, submission: _Submission) -> EmailResult:
-        return await self._join_window(submission.channel, submission.digest)
-
-    async def _join_window(self, channel: EmailChannel, digest: Digest) -> EmailResult:
-        if channel not in self._windows:
-            limit = self._rate_limits.setdefault(channel, EmailRateLimit(channel.digest_seconds))
-            if delay := limit.acquire_token(digest.urgency, now=time.monotonic()):
-                return EmailResult(delay)
-            self._windows[channel] = [], asyncio.create_task(self._close_window(channel))
-        digests, task = self._windows[channel]
-        digests.append(digest)
+    async def _handle_submission(self, submission: _Submission) -> EmailResult | None:
+        channel, digest = submission.channel, submission.digest
+        if (task := self._tasks.get(key := (channel, digest.identity))) is None:
+            if channel not in self._windows:
+                limit = self._rate_limits.setdefault(
+                    channel, EmailRateLimit(channel.digest_seconds)
+                )
+                if delay := limit.acquire_token(digest.urgency, now=time.monotonic()):
+                    return EmailResult(delay)
+                self._windows[channel] = [], asyncio.create_task(self._close_window(channel))
+            digests, task = self._windows[channel]
+            digests.append(digest)
+            self._tasks[key] = task
+            call_later = asyncio.get_running_loop().call_later
+            task.add_done_callback(
+                lambda done: call_later(_RESULT_RETENTION_SECONDS, self._remove_task, key, done)
+            )
         # The end of one link's ownership must not cancel the email of the others.
-        if isinstance(result := await asyncio.shield(task), str):
+        await asyncio.wait([task], timeout=_RELAY_WAIT_SECONDS)
+        if not task.done():
+            return None
+        self._remove_task(key, task)
+        if isinstance(result := task.result(), str):
             raise NotificationError(result)
         return result
+
+    def _remove_task(self, key: tuple[EmailChannel, str], task: object) -> None:
+        if self._tasks.get(key) is task:
+            del self._tasks[key]
 
     async def _close_window(self, channel: EmailChannel) -> EmailResult | str:
         """Send the digests of the window that has just opened. Return the result or the error."""
@@ -95,6 +125,8 @@ class Mailer:
         digests, _ = self._windows.pop(channel)
         try:
             return EmailResult(0.0, await self._sender.send_email(channel, merge_digests(digests)))
+        except RefusalError as error:
+            return EmailResult(refusal=str(error))
         except NotificationError as error:
             self._rate_limits[channel].release_token(digests[0].urgency)
             return str(error)

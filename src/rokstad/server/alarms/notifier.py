@@ -17,14 +17,12 @@ from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.model import Alarm, AlarmEvent
 from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
-from rokstad.alarms.views import create_event_view
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.alarms.mailer import EmailResult, Mailer
 from rokstad.server.alarms.senders import NotificationError, NotificationSender
+from rokstad.server.alarms.webhooks import WebhookPoster
 
-# The events of one webhook request.
-_MAX_WEBHOOK_EVENT_COUNT = 500
 # The events that follow a webhook request within this time share the next, unless one is critical.
 _WEBHOOK_INTERVAL_SECONDS = 2.0
 
@@ -55,6 +53,10 @@ class LinkNotifier:
     def failing_channels(self) -> set[str]:
         """The names of the channels for which a notification has failed more than once."""
         return {channel.name for channel, each in self._followers.items() if each.is_failing}
+
+    def take_refusals(self) -> list[str]:
+        """Describe each channel that is refusing an event, or has done so since the last call."""
+        return [text for each in self._followers.values() if (text := each.take_refusal())]
 
     def count_pending_entries(self) -> dict[str, int]:
         """Return, by channel name, the log entries that its slowest recipient has not passed."""
@@ -93,6 +95,8 @@ class _ChannelFollower:
     def __init__(self, channel: Channel, outbox: Outbox, group: asyncio.TaskGroup) -> None:
         self._channel, self._outbox, self._log = channel, outbox, outbox.log
         self._has_deferral = asyncio.Event()
+        self._refusal, self._is_refusal_new = "", False
+        self._poster = self._create_poster()
         steps = [self._send_events, self._send_deferred_events]
         self._failure_counts = dict.fromkeys(steps, 0)
         self._tasks = [group.create_task(self._repeat_step(step)) for step in steps]
@@ -103,9 +107,31 @@ class _ChannelFollower:
     def is_failing(self) -> bool:
         return max(self._failure_counts.values()) > 1
 
+    def take_refusal(self) -> str:
+        is_new, self._is_refusal_new = self._is_refusal_new, False
+        if not (is_new or (self._poster and self._poster.refused_ids)):
+            self._refusal = ""
+        return self._refusal
+
     def cancel_tasks(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
+
+    def _create_poster(self) -> WebhookPoster | None:
+        if not isinstance(self._channel, WebhookChannel):
+            return None
+        return WebhookPoster(self._channel, self._outbox.sender, self._report_refusal)
+
+    def _report_refusal(self, events: Sequence[AlarmEvent], reason: str) -> None:
+        name = self._channel.name
+        _logger.error(
+            "notification_refused", channel=name, events=[each.id for each in events], error=reason
+        )
+        # The alarm would otherwise raise itself again without end.
+        ids = [each.id for each in events if each.alarm.trigger.condition != "notification_refused"]
+        if ids:
+            self._refusal = f"channel {name} has refused the event {ids[-1]}: {reason}"
+            self._is_refusal_new = True
 
     async def _repeat_step(self, step: Callable[[], Coroutine[Any, Any, None]]) -> None:
         while self._tasks:
@@ -128,18 +154,21 @@ class _ChannelFollower:
         if not (events := self._select_events(self._log.cursors[channel.name])):
             self._log.advance_cursor(channel.name, end)
             await self._outbox.has_committed.wait()
-        elif isinstance(channel, WebhookChannel):
-            await self._send_webhook(channel, events)
-        else:
+        elif isinstance(channel, EmailChannel):
             await self._send_email(channel, events)
+        else:
+            await self._send_webhook(events)
 
-    async def _send_webhook(self, channel: WebhookChannel, events: list[AlarmEvent]) -> None:
-        batch = events[:_MAX_WEBHOOK_EVENT_COUNT]
-        await self._post_events(channel, batch)
-        self._log.advance_cursor(channel.name, batch[-1].sequence + 1)
-        self._outbox.request_commit()
-        if batch == events:
-            await self._pause_sending(_WEBHOOK_INTERVAL_SECONDS, batch[-1].sequence + 1, "warning")
+    async def _send_webhook(self, events: list[AlarmEvent]) -> None:
+        assert self._poster is not None
+        end = events[-1].sequence + 1
+        while events:
+            count = await self._poster.post_prefix(events, self._outbox.get_sensors())
+            self._log.advance_cursor(self._channel.name, events[count - 1].sequence + 1)
+            self._outbox.request_commit()
+            self._failure_counts[self._send_events] = 0
+            del events[:count]
+        await self._pause_sending(_WEBHOOK_INTERVAL_SECONDS, end, "warning")
 
     async def _send_email(self, channel: EmailChannel, events: list[AlarmEvent]) -> None:
         omitted = _get_deferred_recipients(channel, self._log).keys()
@@ -148,6 +177,8 @@ class _ChannelFollower:
         if result.delay_seconds:
             urgency = max(map(get_urgency, events), key=SEVERITY_RANKS.__getitem__)
             return await self._pause_sending(result.delay_seconds, end, urgency)
+        if result.refusal:
+            self._report_refusal(events, result.refusal)
         for recipient in (*omitted, *result.deferred_recipients):
             self._log.cursors.setdefault(_get_cursor_key(channel, recipient), events[0].sequence)
             self._has_deferral.set()
@@ -167,7 +198,7 @@ class _ChannelFollower:
             end = log.cursors[channel.name]
             events = [each for each in self._select_events(log.cursors[key]) if each.sequence < end]
             try:
-                # The refusal of an email's only recipient is an error, not a deferral.
+                # The deferral of an email's only recipient is an error. A rejection is final.
                 delays.append((await self._mail_events(channel, [recipient], events)).delay_seconds)
             except NotificationError as error:
                 errors.append(error)
@@ -197,6 +228,7 @@ class _ChannelFollower:
     async def _deliver_reminders(self, due_time: float) -> None:
         channel, sensors = self._channel, self._outbox.get_sensors()
         recipients = list(channel.recipients) if isinstance(channel, EmailChannel) else []
+        poster, posted_ids = self._create_poster(), set[str]()
         for attempt_count in itertools.count(1):
             alarms = (
                 each
@@ -204,9 +236,14 @@ class _ChannelFollower:
                 if channel.is_subscribed(each, sensors)
             )
             events = create_reminders(alarms, channel.reminder_seconds, now=due_time)
+            events = [each for each in events if each.id not in posted_ids]
             try:
-                if isinstance(channel, WebhookChannel):
-                    return await self._post_events(channel, events)
+                while poster and events:
+                    count = await poster.post_prefix(events, sensors)
+                    posted_ids.update(each.id for each in events[:count])
+                    del events[:count]
+                if not isinstance(channel, EmailChannel):
+                    return
                 result = await self._mail_events(channel, recipients, events)
             except NotificationError as error:
                 await self._wait_for_retry(error, attempt_count)
@@ -214,12 +251,6 @@ class _ChannelFollower:
             if not (result.delay_seconds or (recipients := result.deferred_recipients)):
                 return
             await asyncio.sleep(result.delay_seconds or compute_retry_delay(attempt_count))
-
-    async def _post_events(self, channel: WebhookChannel, events: Sequence[AlarmEvent]) -> None:
-        views = [create_event_view(event, self._outbox.get_sensors()) for event in events]
-        for index in range(0, len(views), _MAX_WEBHOOK_EVENT_COUNT):
-            batch = views[index : index + _MAX_WEBHOOK_EVENT_COUNT]
-            await self._outbox.sender.send_webhook(channel, batch)
 
     async def _mail_events(
         self, channel: EmailChannel, recipients: Sequence[str], events: Sequence[AlarmEvent]

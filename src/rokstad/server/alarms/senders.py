@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import email.policy
 import logging
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
@@ -18,7 +19,14 @@ from rokstad.alarms.views import EventView
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import get_tls_context
 
+# The timeout of a webhook request, and of each SMTP command.
 SEND_TIMEOUT_SECONDS = 10
+# The timeout of the reply to a whole email, which the server may deliver without one (RFC 1047).
+_DATA_TIMEOUT_SECONDS = 300
+# The HTTP statuses with which a receiver can refuse the content of a request.
+_REFUSAL_STATUSES = frozenset({400, 403, 406, 409, 413, 415, 422})
+# The SMTP code that asks for authentication. It concerns the channel, and not a recipient.
+_AUTHENTICATION_REQUIRED = 530
 _MAX_CONNECTIONS_PER_CHANNEL = 4
 _TRANSMISSION_ERRORS = (
     httpx.HTTPError,
@@ -35,6 +43,10 @@ logging.getLogger("httpx").setLevel(logging.WARNING)
 
 class NotificationError(UnavailableError):
     """The receiver did not confirm a notification. The message holds no credential."""
+
+
+class RefusalError(NotificationError):
+    """The receiver has refused this notification, and would refuse a repetition."""
 
 
 class NotificationSender:
@@ -67,30 +79,39 @@ class NotificationSender:
             client.stream("POST", channel.url, headers=headers, content=body) as response,
         ):
             if not response.is_success:
-                raise NotificationError(f"the webhook returned status {response.status_code}")
+                is_refusal = response.status_code in _REFUSAL_STATUSES
+                error_type = RefusalError if is_refusal else NotificationError
+                raise error_type(f"the webhook returned status {response.status_code}")
 
     async def send_email(self, channel: EmailChannel, digest: Digest | None) -> list[str]:
         """Send `digest` to at least one recipient. Return those that the server has deferred."""
-        async with self._track_attempt(channel):
-            refused, _ = await aiosmtplib.send(
-                create_email(channel, digest, now=datetime.now(UTC)),
-                sender=channel.sender,
-                recipients=channel.recipients,
-                hostname=channel.host,
-                port=channel.port,
-                username=channel.username,
-                password=channel.password,
-                use_tls=channel.security == "tls",
-                start_tls=channel.security == "starttls",
-                tls_context=get_tls_context(channel.ca_certificate),
-                timeout=SEND_TIMEOUT_SECONDS,
+        async with self._track_attempt(channel), _create_smtp_client(channel) as client:
+            await client.mail(channel.sender)
+            codes = {}
+            for recipient in channel.recipients:
+                try:
+                    await client.rcpt(recipient)
+                except aiosmtplib.SMTPRecipientRefused as error:
+                    codes[recipient] = error.code
+            # RFC 5321, 4.2.1: a request that failed with a 5yz code should not be repeated.
+            deferred = [
+                recipient
+                for recipient, code in codes.items()
+                if code // 100 != 5 or code == _AUTHENTICATION_REQUIRED
+            ]
+            if codes:
+                _logger.error("email_recipients_refused", channel=channel.name, refused=codes)
+                self.counts[channel.name, "recipient_refused"] += len(codes)
+            if codes.keys() == set(channel.recipients):
+                error_type = NotificationError if deferred else RefusalError
+                raise error_type(
+                    f"the SMTP server refused every recipient with {sorted(set(codes.values()))}"
+                )
+            message = create_email(channel, digest, now=datetime.now(UTC))
+            await client.data(
+                message.as_bytes(policy=email.policy.SMTP), timeout=_DATA_TIMEOUT_SECONDS
             )
-        if refused:
-            codes = {recipient: response.code for recipient, response in refused.items()}
-            _logger.error("email_recipients_refused", channel=channel.name, refused=codes)
-            self.counts[channel.name, "recipient_refused"] += len(refused)
-        # RFC 5321, 4.2.1: a request that failed with a 5yz code should not be repeated.
-        return [recipient for recipient, response in refused.items() if response.code // 100 != 5]
+        return deferred
 
     @contextlib.asynccontextmanager
     async def _track_attempt(self, channel: Channel) -> AsyncIterator[None]:
@@ -101,8 +122,21 @@ class NotificationSender:
                 yield
             result = "sent"
         except TimeoutError:
-            raise NotificationError(f"no response in {SEND_TIMEOUT_SECONDS} s") from None
+            raise NotificationError("the receiver did not respond in time") from None
         except _TRANSMISSION_ERRORS as error:
             raise NotificationError(f"{type(error).__name__}: {error}") from None
         finally:
             self.counts[channel.name, result] += 1
+
+
+def _create_smtp_client(channel: EmailChannel) -> aiosmtplib.SMTP:
+    return aiosmtplib.SMTP(
+        hostname=channel.host,
+        port=channel.port,
+        username=channel.username,
+        password=channel.password,
+        use_tls=channel.security == "tls",
+        start_tls=channel.security == "starttls",
+        tls_context=get_tls_context(channel.ca_certificate),
+        timeout=SEND_TIMEOUT_SECONDS,
+    )

@@ -59,6 +59,7 @@ class AlarmService:
         self._watchdog = LinkWatchdog(
             context, self.settings, self.sender, mailer, self._get_served_links
         )
+        self.add_condition_source("notification_refused", self._take_refusals)
         context.add_listener(self._wake_workers)
         create_call(Response[object]).register_handler(context.transport, self._handle_request)
 
@@ -83,6 +84,11 @@ class AlarmService:
             raise UnavailableError(f"{self._context.name} does not serve the alarms of {link!r}")
         workers[link].state.log.append_action(action)
         await workers[link].committer.commit_state()
+
+    def _take_refusals(self, owned: OwnedLink) -> list[Finding]:
+        message = "; ".join(self.workers[owned.link].notifier.take_refusals())
+        second = self._delivery.served.links[owned.link].estimate_second()
+        return [Finding(LINK_ADDRESS, second, message)] if message else []
 
     def _wake_workers(self) -> None:
         for worker in self.workers.values():
