@@ -30,7 +30,7 @@ relay, so it answers "still sending" every 4 s instead.
 
 ## Late links
 
-With 40 sensors of white noise on 24 B/s, `dead_link` was raised twice although a block was verified at least every
-24 s. Its reference was the newest sample time. Packet arrivals would be the wrong replacement, since noise or sensors
+On two links of 24 B/s with 20 sensors of white noise each, both raised `dead_link` while they delivered their
+backlogs. Its reference was the newest sample time. Packet arrivals would be the wrong replacement, since noise or sensors
 with old keys would silence the alarm. The reference is now the last verified reading of any age. Limits are still
 checked on stale values on such a link, so it raises `late_link`.

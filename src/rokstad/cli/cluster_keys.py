@@ -57,4 +57,4 @@ def rotate_radio_key(directory: DirectoryArgument) -> None:
     cluster_directory = ClusterDirectory(directory)
     cluster_directory.add_radio_key(cluster_directory.read_nodes())
     typer.echo("Copy each node's radio.key to its host, and restart the nodes one at a time.")
-    typer.echo("Then run rotate-link-key for each link.")
+    typer.echo("Then run rotate-link-key for each link, and renew the offline copy of DIR.")

@@ -6,15 +6,17 @@ from collections.abc import Callable
 from pathlib import Path
 
 import structlog
+from msgspec.structs import replace
 
 from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError
+from rokstad.server.backup_secrets import ENCRYPTED_DOCUMENT, decrypt_secrets, encrypt_secrets
 from rokstad.server.control.configuration_store import (
     ConfigurationStore,
     NodeConfigurationStore,
     load_node_configuration,
 )
-from rokstad.server.settings import CONFIGURATION_DIRECTORY, load_settings
+from rokstad.server.settings import CONFIGURATION_DIRECTORY, load_settings, read_radio_key
 from rokstad.storage.backup import MergeReport, merge_store
 from rokstad.storage.database import DATABASE_NAME
 
@@ -42,10 +44,13 @@ def create_backup(
         raise InvalidInputError(f"--output must be empty or a backup, got {backup_directory}")
     previous = _load_backup_configuration(backup_directory, configuration.cluster_id)
     backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if previous is None or configuration.version > previous.version:
-        _open_configuration_store(backup_directory).copy_configuration(
-            configuration, NodeConfigurationStore(settings)
-        )
+    destination = _open_configuration_store(backup_directory)
+    origin: ConfigurationStore = NodeConfigurationStore(settings)
+    if previous is not None and previous.version > configuration.version:
+        # It is written again, since earlier releases did not encrypt its credentials.
+        configuration, origin = previous, destination
+    radio_key = read_radio_key(settings.directory)
+    destination.copy_configuration(encrypt_secrets(configuration, radio_key), origin)
     report = merge_store(
         source,
         backup_directory / STORE_DIRECTORY,
@@ -84,6 +89,16 @@ def restore_backup(
         verify_destination=True,
         report_progress=report_progress,
     )
+    if configuration.version > current.version and ENCRYPTED_DOCUMENT in configuration.documents:
+        radio_key = read_radio_key(settings.directory)
+        configuration, is_decrypted = decrypt_secrets(configuration, radio_key)
+        if not is_decrypted:
+            # A complete copy of this generation, on any node, must take precedence.
+            configuration = replace(configuration, updated_at_ns=configuration.updated_at_ns - 1)
+            report.damage.append(
+                "the notification channels and the MQTT broker, which the node's radio.key cannot "
+                "decrypt; restore again with the current radio.key, or set them again"
+            )
     if configuration.version > current.version:
         NodeConfigurationStore(settings).copy_configuration(
             configuration, _open_configuration_store(backup_directory)
