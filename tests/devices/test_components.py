@@ -4,6 +4,7 @@ import math
 import random
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from rokstad.cli.devices import provision_link
@@ -21,6 +22,7 @@ from rokstad.devices.device_files import (
     read_device_file,
     write_device_files,
 )
+from rokstad.devices.duty_cycle import load_duty_cycle
 from rokstad.devices.udp_radio import UdpRadio
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
@@ -104,6 +106,23 @@ def test_the_gateway_refuses_beacons_beyond_its_duty_cycle_also_across_a_clock_s
     radio.restart_time(90_000 * 10**6)
     assert count_beacons(range(90_000, 90_600)) == 0
     assert count_beacons(range(90_600, 91_000)) == 72
+
+
+def test_restarted_gateways_keep_the_duty_cycle_in_every_hour(tmp_path):
+    rng, path, durations_us = random.Random(1), tmp_path / "airtime.json", []
+    for second in range(3 * 3600):
+        if second == 0 or rng.random() < 0.002:
+            duty_cycle = load_duty_cycle(0.1, path)
+        durations_us.append(400_000 * duty_cycle.reserve_airtime(second * 10**6, 400_000))
+    shares = np.convolve(durations_us, np.ones(3600), "valid") / 3600e6
+    assert 0.08 < shares.min() <= shares.max() <= 0.1
+
+
+def test_a_foreign_airtime_file_is_refused_and_unchanged(tmp_path):
+    (tmp_path / "notes").write_text("notes")
+    with pytest.raises(InvalidInputError, match="--airtime-file: cannot use"):
+        load_duty_cycle(0.1, tmp_path / "notes")
+    assert (tmp_path / "notes").read_text() == "notes"
 
 
 @pytest.mark.parametrize(

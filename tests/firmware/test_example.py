@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from tests.support.cluster import start_cluster
-from tests.support.devices import DeviceLink, get_feed_time
+from tests.support.devices import DeviceLink, get_feed_time, open_recording
 from tests.support.firmware import FIRMWARE, CSensor, run_compiler
 from tests.support.protocol_vectors import OWN, format_bodies, format_exchange, is_documented
 
@@ -58,8 +58,9 @@ def test_a_cluster_collects_from_the_c_sensor_through_a_real_gateway(tmp_path):
         link = DeviceLink(cluster, "link", tmp_path)
         link.start_gateway()
         command = ["./sensor", "sensor-0000.toml", "flash", *link.address.split(":")]
-        start, lines = get_feed_time(), "\n".join(map(str, values))
-        subprocess.run(command, input=lines, text=True, cwd=tmp_path, check=True, timeout=240)
+        start = get_feed_time()
+        with open_recording(values) as recording:
+            subprocess.run(command, stdin=recording, cwd=tmp_path, check=True, timeout=240)
         seconds, actual = link.read_values("c")
     np.testing.assert_allclose(actual, values, rtol=0, atol=0.01)
     np.testing.assert_allclose(seconds, start + np.arange(len(values)), rtol=0, atol=1)

@@ -54,7 +54,8 @@ class DeviceLink:
 
     def start_gateway(self, clock_error_seconds=0):
         arguments = self.directory / "gateway.toml", self._cluster_option, "--listen", self.address
-        process = start_with_wrong_clock(clock_error_seconds, "gateway", *arguments)
+        airtime_option = f"--airtime-file={self.directory}/airtime.json"
+        process = start_with_wrong_clock(clock_error_seconds, "gateway", *arguments, airtime_option)
         self.cluster.commands.append(process)
         return process
 

@@ -1,14 +1,11 @@
-/* The sensor as a POSIX process. It samples one line of standard input each second, and exits once
- * the input has ended and every reading is acknowledged. */
+/* The sensor as a POSIX process. It samples standard input each second, and exits once the
+ * input has ended and every reading is acknowledged. */
 #include <err.h>
 #include <math.h>
-#include <poll.h>
-#include <stdlib.h>
-#include <string.h>
-#include <unistd.h>
 
 #include "nor_file.h"
 #include "provisioning_file.h"
+#include "sample_input.h"
 #include "udp_radio.h"
 
 /* The period of the main loop. */
@@ -23,32 +20,14 @@ typedef struct {
     bool has_input;
 } Timer;
 
-/* Gets the next line's value, or NaN if none is ready or valid. Returns false after the last. */
-static bool read_sample(double *value) {
-    static char line[1024];
-    static size_t length;
-    struct pollfd request = {.fd = STDIN_FILENO, .events = POLLIN};
-    *value = NAN;
-    while (poll(&request, 1, 0) > 0) {
-        bool has_ended = read(STDIN_FILENO, line + length, 1) <= 0;
-        if (has_ended && !length) return false;
-        if (has_ended || line[length] == '\n') {
-            char *end;
-            line[length] = '\0';
-            length = 0;
-            double number = strtod(line, &end);
-            if (end > line && !end[strspn(end, " \t\r")]) *value = number;
-            break;
-        }
-        if (++length == sizeof line) errx(2, "standard input: a line exceeds %zu bytes", length);
-    }
-    return true;
-}
-
 static void take_sample(Sensor *sensor, Timer *timer, uint64_t clock_id, int64_t second) {
     double value;
-    timer->has_input = timer->has_input && read_sample(&value);
-    if (timer->has_input) record_sample(sensor, clock_id, second, value);
+    bool is_overdue = read_monotonic_us() - timer->sample_us > MAX_INPUT_DELAY_US;
+    timer->has_input = timer->has_input && read_sample(is_overdue, &value);
+    /* The flash reads skipped seconds as MISSING, so a long suspend overwrites nothing. */
+    if (timer->has_input && !(is_overdue && isnan(value))) {
+        record_sample(sensor, clock_id, second, value);
+    }
     timer->sample_us += MICROSECONDS;
     timer->local_second++;
 }
@@ -78,15 +57,22 @@ int main(int argument_count, char **arguments) {
     static Sensor sensor;
     if (argument_count != 5) errx(2, "arguments: SENSOR_FILE FLASH_FILE GATEWAY_HOST GATEWAY_PORT");
     read_provisioning(arguments[1], &own);
-    open_nor_file(arguments[2]);
+    bool was_replaced = open_nor_file(arguments[2]);
     open_radio(&own, arguments[3], arguments[4]);
     boot_sensor(&sensor, &own, (uint32_t)(draw_random_bits() % UINT32_MAX + 1));
+    /* A sample of a clock that never gets link time makes the surrounding gap OVERWRITTEN. */
+    if (was_replaced && sensor.flash.next_index) {
+        append_symbol(&sensor.flash, draw_random_bits() | 1, 0, MISSING);
+    }
+    start_write_marks();
     Timer timer = {draw_random_bits() | 1, read_monotonic_us(), 0, 0, true};
     while (timer.has_input || !is_acknowledged(&sensor)) {
+        poll_input();
         int64_t offset_us, now_us = read_monotonic_us();
         if (get_link_offset(&offset_us)) {
             advance_link_time(&sensor, &timer, now_us, offset_us);
-        } else if (timer.sample_us <= now_us) {
+        }
+        while (timer.sample_us <= now_us) {
             take_sample(&sensor, &timer, timer.clock_id, timer.local_second);
         }
         poll_radio(POLL_INTERVAL_MS);

@@ -5,11 +5,18 @@
 #include <fcntl.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "flash.h"
 
+/* The inode number and the system time of the last write end sector 0. */
+#define MARK_ADDRESS (SECTOR_BYTES - 16)
+
 static int descriptor;
+static uint64_t inode;
+static bool writes_marks;
 
 static void write_bytes(uint32_t address, const uint8_t *bytes, size_t size) {
     if (pwrite(descriptor, bytes, size, address) != (ssize_t)size) err(1, "cannot write the flash");
@@ -22,10 +29,25 @@ static void write_erased_sector(uint32_t address) {
 }
 
 static void sync_file(void) {
+    if (writes_marks) {
+        uint8_t mark[16];
+        store_little_endian(store_little_endian(mark, inode, 8), (uint64_t)time(NULL) * 1000000, 8);
+        write_bytes(MARK_ADDRESS, mark, sizeof mark);
+    }
     if (fsync(descriptor)) err(1, "cannot sync the flash");
 }
 
-void open_nor_file(const char *path) {
+static bool was_replaced(void) {
+    struct stat status;
+    uint8_t mark[16];
+    if (fstat(descriptor, &status)) err(1, "cannot read the flash");
+    inode = status.st_ino;
+    read_nor(MARK_ADDRESS, mark, sizeof mark);
+    int64_t delay = status.st_ctime - (int64_t)load_little_endian(mark + 8, 8) / 1000000;
+    return load_little_endian(mark, 8) != inode || delay > 1 || delay < -60;
+}
+
+bool open_nor_file(const char *path) {
     descriptor = open(path, O_RDWR | O_CREAT, 0600);
     if (descriptor < 0 || flock(descriptor, LOCK_EX | LOCK_NB)) err(2, "%s", path);
     off_t size = lseek(descriptor, 0, SEEK_END);
@@ -33,6 +55,12 @@ void open_nor_file(const char *path) {
     for (uint32_t sector = 0; !size && sector < FLASH_SECTOR_COUNT; sector++) {
         write_erased_sector(sector * SECTOR_BYTES);
     }
+    sync_file();
+    return was_replaced();
+}
+
+void start_write_marks(void) {
+    writes_marks = true;
     sync_file();
 }
 

@@ -1,7 +1,12 @@
 #ifndef ROKSTAD_NOR_FILE_H
 #define ROKSTAD_NOR_FILE_H
 
-/* Creates or opens the file behind the functions of nor.h, and locks it. */
-void open_nor_file(const char *path);
+#include <stdbool.h>
+
+/* Creates or opens the file behind the functions of nor.h, and locks it. Returns whether another
+ * program has copied or changed it since the last write. */
+bool open_nor_file(const char *path);
+/* Declares the file's content current. Later writes renew that mark. */
+void start_write_marks(void);
 
 #endif

@@ -22,6 +22,11 @@
 /* A larger correction of the clock needs two replies. */
 #define MAX_CORRECTION_US 300000
 
+/* Linux stops CLOCK_MONOTONIC during a suspend. macOS does not, and has no CLOCK_BOOTTIME. */
+#ifndef CLOCK_BOOTTIME
+#define CLOCK_BOOTTIME CLOCK_MONOTONIC
+#endif
+
 enum { SUBSCRIPTION, UPLINK, DOWNLINK, TIME_REPLY };
 
 typedef struct {
@@ -42,7 +47,7 @@ static struct {
 
 int64_t read_monotonic_us(void) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
+    clock_gettime(CLOCK_BOOTTIME, &now);
     return now.tv_sec * MICROSECONDS + now.tv_nsec / 1000;
 }
 

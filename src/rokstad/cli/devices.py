@@ -1,5 +1,6 @@
 """The provision, gateway and sensor commands."""
 
+import hashlib
 import random
 import sys
 from contextlib import aclosing, suppress
@@ -83,8 +84,16 @@ def start_gateway(
     listen: Annotated[
         str, typer.Option(metavar="HOST:PORT", help="UDP address for sensors or a forwarder.")
     ] = DEFAULT_GATEWAY_ADDRESS,
+    airtime_file: Annotated[
+        Path | None,
+        typer.Option(
+            help="Keeps the duty cycle across restarts.", show_default="in the user's cache"
+        ),
+    ] = None,
 ) -> None:
     """Relay one link's radio packets between UDP and the cluster, until SIGINT or SIGTERM."""
+    from platformdirs import user_cache_path
+
     from rokstad.devices.device_files import GatewayFile, read_device_file
     from rokstad.devices.gateway_process import drive_gateway
     from rokstad.processes import run_until_signal
@@ -92,8 +101,10 @@ def start_gateway(
 
     address, settings = _parse_address("--listen", listen), read_device_file(file, GatewayFile)
     configure_logging(link=settings.link)
+    name = hashlib.blake2s(f"{settings.link} {listen}".encode(), digest_size=8).hexdigest()
+    airtime_path = airtime_file or user_cache_path("rokstad") / "airtime" / f"{name}.json"
     with suppress(KeyboardInterrupt):
-        run_until_signal(drive_gateway(settings, cluster, address))
+        run_until_signal(drive_gateway(settings, cluster, address, airtime_path))
 
 
 def start_sensor(

@@ -7,6 +7,7 @@ from pathlib import Path
 import structlog
 
 from rokstad.devices.device_files import GatewayFile
+from rokstad.devices.duty_cycle import DutyCycle, load_duty_cycle
 from rokstad.devices.udp_radio import SocketAddress, UdpRadio
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.gateway.link_time import MAX_ROUND_TRIP_US, ClockSample, LinkTime, select_voters
@@ -32,10 +33,14 @@ _logger = structlog.get_logger()
 class _UdpGateway(asyncio.DatagramProtocol):
     """Neither ticks nor answers sensors while link time awaits a vote."""
 
-    def __init__(self, settings: GatewayFile, session: ClusterSession) -> None:
+    def __init__(
+        self, settings: GatewayFile, session: ClusterSession, duty_cycle: DutyCycle
+    ) -> None:
         self._link, self._session = settings.link, session
         self._time = LinkTime(self._link, now_us=read_monotonic_us())
-        self._radio = UdpRadio(settings.budget, settings.datagram_key, now_us=0)
+        self._radio = UdpRadio(
+            settings.budget, settings.datagram_key, now_us=0, duty_cycle=duty_cycle
+        )
         self._driver = GatewayDriver(session, {self._link: settings.budget}, self._transmit_beacon)
 
     async def run(self, listen_address: tuple[str, int]) -> None:
@@ -125,12 +130,16 @@ class _UdpGateway(asyncio.DatagramProtocol):
 
 
 async def drive_gateway(
-    settings: GatewayFile, cluster_directory: Path, listen_address: tuple[str, int]
+    settings: GatewayFile,
+    cluster_directory: Path,
+    listen_address: tuple[str, int],
+    airtime_path: Path,
 ) -> None:
     """Relay between one link's radio and its owner, until cancelled."""
+    duty_cycle = load_duty_cycle(settings.budget.downlink_duty_cycle, airtime_path)
     async with aclosing(ClusterSession(cluster_directory, PeerKind.GATEWAY)) as session:
         if settings.link not in (await session.fetch_configuration()).links:
             raise InvalidInputError(
                 f"{cluster_directory}: the cluster has no link {settings.link!r}"
             )
-        await _UdpGateway(settings, session).run(listen_address)
+        await _UdpGateway(settings, session, duty_cycle).run(listen_address)

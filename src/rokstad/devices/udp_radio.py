@@ -30,13 +30,20 @@ _MAX_DEVICES_PER_SLOT = 2
 class UdpRadio:
     """Collects uplink packets by their second on air, and addresses beacons to subscribers."""
 
-    def __init__(self, budget: RadioBudget, datagram_key: bytes, *, now_us: int) -> None:
+    def __init__(
+        self,
+        budget: RadioBudget,
+        datagram_key: bytes,
+        *,
+        now_us: int,
+        duty_cycle: DutyCycle | None = None,
+    ) -> None:
         self.counters: Counter[str] = Counter()
         # Packets that started before this second have been drained.
         self.second = now_us // MICROSECONDS
         self._budget, self._airtime = budget, Airtime(budget)
         self._key = datagram_key
-        self._duty_cycle = DutyCycle(budget.downlink_duty_cycle)
+        self._duty_cycle = duty_cycle or DutyCycle(budget.downlink_duty_cycle)
         self._expiry_seconds: dict[SocketAddress, int] = {}
         self._packets: set[Packet] = set()
         self._charged_bytes: Counter[int] = Counter()
