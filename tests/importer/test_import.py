@@ -108,6 +108,13 @@ def test_dialects_give_the_same_readings(tmp_path, text):
             {"PZ-1/LEVEL": [1810.5, 1811.5, 1812.5], "PZ-2/LEVEL": [320.5, 321.5, 322.5]},
             "'ms' as the milliseconds",
         ),
+        ("row-counter-no.csv", "10:00", {"T1": [4.1, 4.12, 4.15]}, "record numbers: 'No'"),
+        (
+            "footer-with-comma.csv",
+            "10:00",
+            {"T1(oC)": [4.1, 4.12, 4.15], "T2(oC)": [5.2, 5.21, 5.19]},
+            "text on line 5",
+        ),
         ("diver-footer.csv", "10:00", {"Pressure[cm]": [1042.25, 1043.25]}, "text on line 6"),
         (
             "same-name-twice.csv",
@@ -121,6 +128,59 @@ def test_instrument_exports(tmp_path, names, start, expected, note):
     result, values = import_paths(tmp_path, [CASE_DIRECTORY / name for name in names.split()])
     assert (values, result.start[11:]) == (expected, f"{start}:00Z")
     assert note in "\n".join(result.notes)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        (CASE_DIRECTORY / "units-below-calibration.csv").read_text(),
+        "time,a,b\nGauge factor,0.12,1\nModel,VW,VW\nUnits:,kPa,Hz\n2024-03-13,1,2\n",
+        "time,a,b\n# Calibrated\n,kPa,Hz\n2024-03-13,1,2\n",
+    ],
+)
+def test_units_are_found_below_other_rows(tmp_path, text):
+    import_texts(tmp_path, text)
+    assert [sensor.unit for sensor in load_scenario(tmp_path / "output").sensors] == ["kPa", "Hz"]
+
+
+@pytest.mark.parametrize(
+    ("name", "cells", "is_sensor"),
+    [
+        ("Nr.", (7, 8, 9), False),
+        ("Sample #", (3, 2, 1), False),
+        ("ID", (1, 2, 3), False),
+        ("NO", (12, 13, 11), True),
+        ("tips", (1, 2, 3), True),
+    ],
+)
+def test_a_row_counter_needs_its_name_and_its_values(tmp_path, name, cells, is_sensor):
+    rows = [f"{cell},2024-03-{13 + index},5\n" for index, cell in enumerate(cells)]
+    assert (name in import_texts(tmp_path, f"{name},time,a\n" + "".join(rows))[1]) == is_sensor
+
+
+@pytest.mark.parametrize(
+    ("metadata", "time_name"),
+    [
+        ("Date format,ISO,with dashes", "Time"),
+        ("Time base,logger clock,not adjusted,see manual", "Time"),
+        ("Exported by,Ola,Date,unknown", "Zeit"),
+        ("Time base,logger clock", "Zeit"),
+        ("Operator:,Ola,Nordmann", "Zeit"),
+    ],
+)
+def test_a_header_is_told_from_metadata_by_the_rows_below_it(tmp_path, metadata, time_name):
+    text = f"{metadata}\n{time_name},a,b\n2024-03-13,1,2\nEnd of file, 1 row, no errors\n"
+    assert import_texts(tmp_path, text)[1] == {"a": [1], "b": [2]}
+    concatenated = text + text.replace("03-13", "03-14")
+    assert import_texts(tmp_path, concatenated)[1] == {"a": [1, 1], "b": [2, 2]}
+
+
+def test_a_remark_between_records_renames_no_sensor(tmp_path):
+    text = "time,a,b\n2024-03-13,1,2\n{}\n2024-03-14,3,4\n"
+    _, values = import_texts(tmp_path, text.format("Time adjusted,by Ola"))
+    assert values == {"a": [1, 3], "b": [2, 4]}
+    with pytest.raises(InvalidInputError, match=r"line 3: .*'Zeit' is not a date"):
+        import_texts(tmp_path, text.format("Zeit,b,a"))
 
 
 @pytest.mark.parametrize("timezone", [None, "+05:00"])
@@ -383,7 +443,7 @@ def test_row_order_resolves_the_repeated_hour(tmp_path, direction):
             [2],
         ),
         (
-            format_rows("00:00,1") + "Total,one\n",
+            format_rows("00:00,1") + "Total,1\n",
             "line 3: .*'Total' is not a date.*--skip-invalid-rows",
             {"skip_invalid_rows": True},
             [1],

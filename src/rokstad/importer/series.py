@@ -11,7 +11,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name, unescape_cell
 from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, parse_values
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import Column, Logger, Table, format_names
+from rokstad.importer.table import SAMPLED_CELLS, Column, Logger, Table, format_names
 from rokstad.importer.time_column import extract_time_column
 
 # The names of a long table's column of sensor ids.
@@ -27,6 +27,13 @@ _STATION_COLUMNS = (
 _VALUE_COLUMNS = ("value", "reading", "measurement")
 # The names of columns that number the rows.
 _RECORD_COLUMNS = ("record", "recnbr", "record_number", "row", "index", "#", "__index_level_0__")
+# The names of columns that number the rows if their values count. "NO" is also a gas.
+_COUNTER_NAME = re.compile(
+    r"(row|line|rec(ord)?|sample|scan|seq(uence)?|entry|point|lfd)?[\W_]*(n[or°º]?|num(ber)?|id)?\W*",
+    re.IGNORECASE,
+)
+# A value of such a column.
+_COUNT = re.compile(r"\d{1,15}(\.0)?")
 # The unit at the end of a name such as "Level (m)".
 _UNIT_SUFFIX = re.compile(r"\s[(\[]([^()\[\]]*[^\d,()\[\]][\d,]*)[)\]]$")
 
@@ -59,6 +66,10 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
         station_column = None
     label_columns = (sensor_column, unit_column, station_column)
     columns = [column for column in table.columns if column not in label_columns]
+    if counters := [each for each in columns if each is not value_column and _is_counter(each)]:
+        names = [column.name for column in counters]
+        table.notes.append(f"skipped record numbers: {format_names(names)}")
+        columns = [column for column in columns if column not in counters]
     if value_column and (sensor_column or options.value_column):
         if others := [column.name for column in columns if column is not value_column]:
             table.notes.append(f"skipped columns beside the value column: {format_names(others)}")
@@ -121,6 +132,17 @@ def _remove_ignored_columns(table: Table, options: ImportOptions) -> None:
     table.columns = groups.pop(None, [])
     for reason, columns in groups.items():
         table.notes.append(f"skipped {reason}: {format_names([column.name for column in columns])}")
+
+
+def _is_counter(column: Column) -> bool:
+    """Return whether `column` has a counter's name, and integers that mostly step by one."""
+    texts = list(map(str, column.cells[:SAMPLED_CELLS].to_pylist()))
+    if not (_COUNTER_NAME.fullmatch(column.name[:40]) and all(map(_COUNT.fullmatch, texts))):
+        return False
+    steps = np.diff(list(map(float, texts)))
+    if not steps.size:
+        return texts in (["0"], ["1"])
+    return bool(max(np.mean(steps == 1), np.mean(steps == -1)) > 0.5)
 
 
 def _parse_columns(

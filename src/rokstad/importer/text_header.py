@@ -1,9 +1,9 @@
 """The header of a text recording, and what the lines around it say about the table."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import compress, pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -19,13 +19,15 @@ from rokstad.formats.delimited import (
 )
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Logger
-from rokstad.importer.time_text import TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
+from rokstad.importer.time_text import CLOCK_PATTERN, TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
 from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
 
 # The first cell of a Campbell Scientific table.
 _CAMPBELL_SIGNATURES = ("TOA5", "TOACI1")
 # A cell that a row of units does not have.
 NUMBER_PATTERN = re.compile(r"[+-]?\d[\d.,]*")
+# The first cell of a row that is labelled as the units.
+_UNITS_LABEL_PATTERN = re.compile(r"\W*(units?|uom|einheit(en)?|enhet(er)?|unités?)\W*", re.I)
 # A column's width and type, which USGS RDB files have in the position of a unit.
 _RDB_TYPE_PATTERN = re.compile(r"\d+[sdn]")
 # A line that names where a logger is installed.
@@ -64,9 +66,8 @@ def parse_header(
         name: match[1] for name, line in pairwise(lines) if (match := _UNIT_PATTERN.match(line))
     }
     units = [labelled_units.get(name, "") for name in names]
-    has_unit_row = subheader and not all(map(_RDB_TYPE_PATTERN.fullmatch, subheader[0].cells))
-    if has_unit_row:
-        units = [*subheader[0].cells, *[""] * len(names)][: len(names)]
+    if unit_row := _find_unit_row(names, subheader):
+        units = [*unit_row.cells, *[""] * len(names)][: len(names)]
     notes = []
     if preamble and is_signature(preamble[-1]):
         cells = preamble[-1].cells
@@ -75,9 +76,9 @@ def parse_header(
         lines = join_labels(skipped_rows)
     else:
         logger = Logger(_find_value(_STATION_PATTERN, lines), _find_value(_SERIAL_PATTERN, lines))
-        skipped_rows = [*preamble, *subheader[1:]]
-        if has_unit_row:
-            notes.append(("read units", subheader[0].line_number))
+        skipped_rows = [*preamble, *(row for row in subheader if row is not unit_row)]
+        if unit_row:
+            notes.append(("read units", unit_row.line_number))
     notes += [("skipped text above the data", row.line_number) for row in skipped_rows]
     zone_lines = tuple(find_zone_statements(lines).values())
     if previous:
@@ -87,6 +88,24 @@ def parse_header(
         if names == previous.names and not any(units):
             units = list(previous.units)
     return Header(names, tuple(units), logger, zone_lines, tuple(notes))
+
+
+def _find_unit_row(names: Sequence[str], subheader: Sequence[Row]) -> Row | None:
+    """Return the row that is labelled as the units, or else the first with text under a name."""
+    unlabelled = (
+        row
+        for row in subheader
+        if len(row.cells) > 1
+        and any(name and cell for name, cell in zip(names, row.cells, strict=False))
+        and not all(map(_RDB_TYPE_PATTERN.fullmatch, row.cells))
+        and not is_property(row)
+    )
+    return next(chain(filter(has_units_label, subheader), unlabelled), None)
+
+
+def has_units_label(row: Row) -> bool:
+    """Return whether `row` says that it has the units."""
+    return bool(_UNITS_LABEL_PATTERN.fullmatch(next(filter(None, row.cells))))
 
 
 def is_signature(row: Row) -> bool:
@@ -120,32 +139,16 @@ def _find_value(pattern: re.Pattern[str], lines: Sequence[str]) -> str:
 def find_header(path: Path, options: ImportOptions) -> tuple[str, int]:
     """Return the delimiter, and the index of the first header among the rows.
 
-    The header is a row without a timestamp that fills at least half of the columns. One that
-    names a time column is preferred, then the widest, then the first.
+    The header is a row without a timestamp that fills at least half of the columns. Lines of
+    metadata can look like that too, so each is judged by the record below it.
     """
     candidates = []
     for delimiter in DELIMITERS:
         rows = read_first_rows(path, delimiter, options.encoding)
         sample = [Row(row.line_number, [cell.strip() for cell in row.cells]) for row in rows]
-        widths = [sum(map(bool, row.cells)) * (not is_signature(row)) for row in sample]
-        has_timestamp = [any(map(TIMESTAMP_PATTERN.fullmatch, row.cells)) for row in sample]
-        # The median, because a line above the header can hold an export date.
-        data_index = np.median(np.flatnonzero(has_timestamp)) if any(has_timestamp) else 0
-        column_count = 0
-        for index, row in enumerate(sample):
-            is_record = has_timestamp[index] and any(map(NUMBER_PATTERN.fullmatch, row.cells))
-            if is_record and widths[index] == column_count:
-                break
-            # A later header can have more columns.
-            data_width = next(compress(widths[index:], has_timestamp[index:]), max(widths))
-            if has_timestamp[index] or len(row.cells) < 2 or 2 * widths[index] < max(2, data_width):
-                continue
-            has_time_name = any(is_time_name(cell, options) for cell in row.cells)
-            if has_time_name:
-                column_count = widths[index]
-            if has_time_name or index < data_index:
-                score = (any(has_timestamp), has_time_name, widths[index], -index)
-                candidates.append((score, (delimiter, index)))
+        candidates += [
+            (score, (delimiter, index)) for score, index in _score_headers(sample, options)
+        ]
     if not candidates:
         raise InvalidInputError(
             f"{path}: the first {MAX_PREAMBLE_ROWS} rows have no header that names a time column "
@@ -153,6 +156,56 @@ def find_header(path: Path, options: ImportOptions) -> tuple[str, int]:
             "add one, or name the time column with --time-column"
         )
     return max(candidates, key=lambda candidate: candidate[0])[1]
+
+
+def _score_headers(
+    rows: Sequence[Row], options: ImportOptions
+) -> Iterator[tuple[tuple[int, ...], int]]:
+    """Yield the score and the index of each row that may be the first header."""
+    widths = [sum(map(bool, row.cells)) * (not is_signature(row)) for row in rows]
+    dated_indices = [index for index, row in enumerate(rows) if has_timestamp(row)]
+    record_indices = [
+        index for index in dated_indices if any(map(NUMBER_PATTERN.fullmatch, rows[index].cells))
+    ]
+    # The median, because a line above the header can hold an export date.
+    data_index = np.median(dated_indices) if dated_indices else 0
+    column_count = 0
+    for index, row in enumerate(rows):
+        if index in record_indices and widths[index] == column_count:
+            break
+        # A later header can have more columns.
+        record_index = next((each for each in record_indices + dated_indices if each > index), 0)
+        record = rows[record_index] if record_index else None
+        data_width = widths[record_index] if record else max(widths)
+        if index in dated_indices or len(row.cells) < 2 or 2 * widths[index] < max(2, data_width):
+            continue
+        time_names = [cell for cell in row.cells if is_time_name(cell, options)]
+        names_time = bool(time_names) and (record is None or fits_record(row, time_names, record))
+        if names_time:
+            column_count = widths[index]
+        if time_names or index < data_index:
+            cell_pairs = zip(row.cells, (record or row).cells, strict=False)
+            named_count = sum(bool(name and cell) for name, cell in cell_pairs)
+            is_label = is_property(row) or row.cells[0].endswith((":", "="))
+            has_width = len(row.cells) == len((record or row).cells)
+            fit = named_count, not is_label, has_width
+            # Metadata with a time name is above the header, and units without one are below it.
+            order = (-record_index, index if names_time and record else -index)
+            yield (bool(dated_indices), names_time, *fit, *order), index
+
+
+def fits_record(header: Row, time_names: Collection[str], record: Row) -> bool:
+    """Return whether `record` has a time under one of `time_names`, and no cell beyond `header`."""
+    is_time = TIMESTAMP_PATTERN.fullmatch
+    return not any(record.cells[len(header.cells) :]) and any(
+        name in time_names and (is_time(cell) or (":" in cell and CLOCK_PATTERN.fullmatch(cell)))
+        for name, cell in zip(header.cells, record.cells, strict=False)
+    )
+
+
+def has_timestamp(row: Row) -> bool:
+    """Return whether a cell of `row` is a date, with or without a clock time."""
+    return any(map(TIMESTAMP_PATTERN.fullmatch, row.cells))
 
 
 def is_time_name(cell: str, options: ImportOptions) -> bool:

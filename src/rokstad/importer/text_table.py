@@ -4,7 +4,8 @@ import re
 from array import array
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import chain, islice, takewhile
+from copy import copy
+from itertools import chain, islice, takewhile, tee
 from pathlib import Path
 
 import numpy as np
@@ -26,7 +27,10 @@ from rokstad.importer.text_header import (
     NUMBER_PATTERN,
     Header,
     find_header,
+    fits_record,
     has_data,
+    has_timestamp,
+    has_units_label,
     is_property,
     is_signature,
     is_time_name,
@@ -38,8 +42,12 @@ from rokstad.importer.zones import ZONE_LABEL_PATTERN
 
 # The number of cells that are converted to Arrow together.
 _BATCH_CELLS = 50_000
-# The start of a time cell, as opposed to a name or a comment. For both `re` and Arrow.
-_TIME_START_PATTERN = re.compile(r"^([A-Za-z]{3,9} )?[0-9]")
+# The start of a time cell, as opposed to a name or a comment such as "3 rows". For `re` and Arrow.
+_TIME_START_PATTERN = re.compile(r"^([A-Za-z]{3,9} )?[0-9]([^ ]*$|.*[^0-9][0-9])")
+# A cell that may be a reading, in any notation.
+_READING_PATTERN = re.compile(r"[^\w\s]*\d[\d\s.,']*(e\W?\d+)?", re.IGNORECASE)
+# The rows below a header that are searched for its units and its first record.
+_MAX_SUBHEADER_ROWS = 20
 # The note for a line that a power failure or an interrupted copy left incomplete.
 _TRUNCATED_ROW_NOTE = "skipped a truncated row"
 
@@ -87,11 +95,19 @@ class _TableBuilder:
             self._flush_batch()
         return None
 
-    def add_rows_without_time(self, rows: list[Row]) -> None:
-        """Skip lines of text. Other rows may have readings, so their time is reported later."""
+    def add_rows_without_time(self, rows: list[Row], next_cell_count: int = 0) -> None:
+        """Skip lines of text. Other rows may have readings, so their time is reported later.
+
+        So is that of text with the cell count of the next record, which it may rename.
+        """
         for row in rows:
-            first, *others = filter(None, row.cells)
-            is_text = not (others or NUMBER_PATTERN.match(first))
+            first = next(filter(None, row.cells))
+            is_text = not (
+                _TIME_START_PATTERN.match(first)
+                or has_timestamp(row)
+                or any(map(_READING_PATTERN.fullmatch, row.cells))
+            )
+            is_text &= len(row.cells) != next_cell_count or sum(map(bool, row.cells)) == 1
             if is_text or first.startswith("#") or ZONE_LABEL_PATTERN.match(first):
                 self.add_note("skipped text", row.line_number)
                 self._comments.append(row)
@@ -143,9 +159,10 @@ class _TextReader:
     def __init__(self, path: Path, options: ImportOptions) -> None:
         self._path, self._options = path, options
         self._delimiter, self._header_index = find_header(path, options)
-        self._rows = self._iterate_stripped_rows()
+        (self._rows,) = tee(self._iterate_stripped_rows(), 1)
         self._builders: dict[Header, _TableBuilder] = {}
         self._header: Header | None = None
+        self._time_name = ""
         self._may_be_regular = options.encoding == DEFAULT_ENCODING
         self._truncated_line_number: int | None = None
 
@@ -154,8 +171,8 @@ class _TextReader:
         while header_rows:
             builder, first_record = self._read_header(header_rows)
             header_rows = self._read_records(builder, first_record) if first_record else []
-            if self._truncated_line_number:
-                builder.add_note(_TRUNCATED_ROW_NOTE, self._truncated_line_number)
+        if self._truncated_line_number:
+            builder.add_note(_TRUNCATED_ROW_NOTE, self._truncated_line_number)
         return [builder.build_table() for builder in self._builders.values()]
 
     def _iterate_stripped_rows(self) -> Iterator[Row]:
@@ -171,10 +188,11 @@ class _TextReader:
         """Continue after `rows`, of which the last has the names. Also return the first record."""
         name_index, first_record = len(rows) - 1, None
         for row in self._rows:
-            if has_data(row):
+            if has_data(row) and not self._precedes_units(row):
                 first_record = row
                 break
-            if is_signature(rows[-1]):  # The preceding table is empty.
+            # The supposed names were those of an empty table, or metadata.
+            if is_signature(rows[-1]) or (self._header and self._is_header(row)):
                 name_index = len(rows)
             rows.append(row)
         header = self._header = parse_header(
@@ -188,10 +206,20 @@ class _TextReader:
             )
         return self._builders[header], first_record
 
+    def _precedes_units(self, row: Row) -> bool:
+        """Return whether a labelled row of units follows `row`, before any time or header."""
+        for each in islice(chain([row], copy(self._rows)), _MAX_SUBHEADER_ROWS):
+            if has_units_label(each):
+                return True
+            if has_timestamp(each) or self._list_time_names(each):
+                break
+        return False
+
     def _read_records(self, builder: _TableBuilder, first_record: Row) -> list[Row]:
         """Read up to the next header. Return its rows as far as the names, or none at the end."""
         names = builder.header.names
         time_index = self._find_time_index(names, first_record)
+        self._time_name = names[time_index]
         if self._may_be_regular:
             self._may_be_regular = False
             line_number = first_record.line_number
@@ -203,10 +231,10 @@ class _TextReader:
         for row in chain([first_record], self._rows):
             cells = row.cells
             if len(cells) > max(1, time_index) and _TIME_START_PATTERN.match(cells[time_index]):
-                builder.add_rows_without_time(rows_without_time)
+                builder.add_rows_without_time(rows_without_time, len(cells))
                 rows_without_time.clear()
                 builder.add_record(row)
-            elif row is not first_record and self._is_header(row, names[time_index]):
+            elif row is not first_record and self._is_header(row):
                 records, preamble = _split_preamble(rows_without_time, len(names))
                 builder.add_rows_without_time(records)
                 return [*preamble, row]
@@ -222,13 +250,23 @@ class _TextReader:
         ]
         return ranks.index(max(ranks))
 
-    def _is_header(self, row: Row, time_name: str) -> bool:
+    def _list_time_names(self, row: Row) -> list[str]:
+        """Return the names of time columns in `row`, if it has the form of a header."""
         names = list(filter(None, row.cells))
+        if len(names) < 2 or is_signature(row) or has_timestamp(row):
+            return []
+        return [
+            name for name in names if name == self._time_name or is_time_name(name, self._options)
+        ]
+
+    def _is_header(self, row: Row) -> bool:
+        """Return whether `row`, the last one read, names the columns of the next record."""
+        if not (time_names := self._list_time_names(row)):
+            return False
+        record = next(filter(has_timestamp, islice(copy(self._rows), _MAX_SUBHEADER_ROWS)), None)
+        # With the known time name, a misfit is an invalid record, which is reported.
         return (
-            len(names) > 1
-            and not is_signature(row)
-            and not any(map(TIMESTAMP_PATTERN.fullmatch, names))
-            and any(name == time_name or is_time_name(name, self._options) for name in names)
+            self._time_name in time_names or record is None or fits_record(row, time_names, record)
         )
 
 
