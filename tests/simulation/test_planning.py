@@ -43,7 +43,9 @@ def draw_noise(sensor_count, row_count):
 def test_the_plan_of_an_overloaded_link_is_on_time(tmp_path):
     # Independent noise of 14.4 bits per reading: the 130 sensors need at least 234 B/s.
     path = write_series(tmp_path / "site", 100 * draw_noise(130, 900), loss=0.02)
-    output = run_command("plan", path, "--output", tmp_path / "plan", "--seconds", 300)
+    output = run_command(
+        "plan", path, "--output", tmp_path / "plan", "--seconds", 300, "--radio-profile=ideal"
+    )
     links = json.loads((tmp_path / "plan/plan.json").read_text())["links"]
     assert "Links needed: 2." in output
     sensors = sorted(load_scenario(tmp_path / "plan").sensors, key=lambda sensor: sensor.position)
@@ -60,6 +62,24 @@ def test_the_plan_of_an_overloaded_link_is_on_time(tmp_path):
         assert link["recovery_hours"] > 0.9 * 24 * load / (1 - load)
 
 
+def test_the_reported_room_holds_that_many_new_sensors(tmp_path):
+    def list_late_links(sensor_count):
+        directory = tmp_path / str(sensor_count)
+        path = write_series(directory, 100 * draw_noise(sensor_count, 900), **plan["radio"])
+        run_command("simulate", path, "--output", directory / "run", "--no-report")
+        return json.loads((directory / "run/summary.json").read_text())["late_links"]
+
+    path = write_series(tmp_path / "site", 100 * draw_noise(40, 900), bytes_per_second=150, loss=0)
+    result = CliRunner().invoke(app, ["plan", str(path), f"--output={tmp_path}/plan"])
+    assert "Dam 'dam': simulating more sensors" in result.stderr
+    plan = json.loads((tmp_path / "plan/plan.json").read_text())
+    assert (plan["radio"]["bytes_per_second"], plan["radio"]["packet_overhead_bytes"]) == (150, 8)
+    (link,) = plan["links"]
+    assert 0 < link["spare_sensor_count"] < 40 * link["headroom"] / (1 - link["headroom"])
+    assert list_late_links(40 + link["spare_sensor_count"]) == []
+    assert list_late_links(50 + link["spare_sensor_count"]) == ["old"]
+
+
 def test_an_import_is_planned_at_its_recorded_interval(tmp_path):
     # At one row per second, these sensors would need several links.
     lines = ["time," + ",".join(f"p{index}" for index in range(200))]
@@ -74,8 +94,6 @@ def test_an_import_is_planned_at_its_recorded_interval(tmp_path):
         tmp_path / "plan",
         "--seconds",
         900,
-        "--radio-profile",
-        "fsk",
     )
     assert "Links needed: 1." in output
     scenario = load_scenario(tmp_path / "plan")

@@ -6,13 +6,14 @@ from functools import partial
 from typing import Annotated
 
 import typer
+from rich.markup import escape
 from typer import Option
 
 from rokstad.cli.progress import create_progress
 from rokstad.cli.runs import MaxAgeOption, OutputOption, ScenarioArgument
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.link import DEFAULT_MAX_AGE
-from rokstad.protocol.radio_profiles import RADIO_PROFILES
+from rokstad.protocol.link import DEFAULT_MAX_AGE, RadioBudget
+from rokstad.protocol.radio_profiles import DEFAULT_RADIO_PROFILE, RADIO_PROFILES
 
 
 def plan_scenario(
@@ -23,7 +24,7 @@ def plan_scenario(
         Option(
             metavar="NAME",
             help=f"One of: {', '.join(RADIO_PROFILES)}.",
-            show_default="the scenario's radio",
+            show_default=f"{DEFAULT_RADIO_PROFILE}, with the scenario's own settings",
         ),
     ] = None,
     loss: Annotated[
@@ -44,12 +45,14 @@ def plan_scenario(
     targets = PlanTargets(max_age, min_headroom, outage_hours, seconds)
     scenario = load_scenario(scenario_path)
     settings = msgspec.structs.asdict(scenario.radio)
-    if radio_profile is not None:
-        if radio_profile not in RADIO_PROFILES:
-            raise InvalidInputError(
-                f"--radio-profile must be one of {', '.join(RADIO_PROFILES)}, got {radio_profile!r}"
-            )
-        settings |= msgspec.structs.asdict(RADIO_PROFILES[radio_profile])
+    profile = RADIO_PROFILES.get(DEFAULT_RADIO_PROFILE if radio_profile is None else radio_profile)
+    if profile is None:
+        raise InvalidInputError(
+            f"--radio-profile must be one of {', '.join(RADIO_PROFILES)}, got {radio_profile!r}"
+        )
+    for name, default in msgspec.structs.asdict(RadioBudget()).items():
+        if radio_profile or settings[name] == default:
+            settings[name] = getattr(profile, name)
     if loss is not None:
         settings["loss"] = loss
     scenario = dataclasses.replace(scenario, radio=parse_radio_options(**settings))
@@ -57,10 +60,14 @@ def plan_scenario(
         task = progress.add_task("Selecting the busiest period", total=None)
 
         def start_progress(description: str, total: int) -> Callable[[int], None]:
-            progress.reset(task, description=description, total=total)
+            if progress.disable:
+                typer.echo(description, err=True)
+            progress.reset(task, description=escape(description), total=total)
             return partial(progress.advance, task)
 
         plan = plan_links(scenario, output_directory, targets, start_progress)
+    budget = msgspec.structs.asdict(plan.radio.budget)
+    typer.echo("Radio: " + ", ".join(f"{name} {value:g}" for name, value in budget.items()))
     for link in plan.links:
         hours = link.recovery_hours
         recovery = (
@@ -70,7 +77,8 @@ def plan_scenario(
         )
         typer.echo(
             f"{link.link} on dam {link.dam!r}: {link.sensor_count:,} sensors, "
-            f"{link.headroom:.0%} headroom, {1 - link.late_fraction:.1%} of readings within "
+            f"room for at least {link.spare_sensor_count:,} more, "
+            f"{1 - link.late_fraction:.1%} of readings within "
             f"{max_age} s; an outage of {outage_hours:g} h {recovery}"
         )
     typer.echo(f"Links needed: {len(plan.links):,}. Wrote {output_directory / 'sensors.csv'}")

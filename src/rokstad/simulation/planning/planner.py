@@ -23,6 +23,7 @@ from rokstad.formats.scenario import (
 )
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.simulation.planning.assignment import LinkAssigner
+from rokstad.simulation.planning.spare_sensors import measure_spare_sensors
 from rokstad.simulation.planning.trials import LinkPlan, ProgressFactory, TrialRunner
 from rokstad.simulation.planning.workload import write_workload
 from rokstad.simulation.report.findings import MAX_LATE_FRACTION
@@ -58,7 +59,7 @@ class Plan(msgspec.Struct, frozen=True):
     links: list[LinkPlan]
     radio: RadioSettings
     targets: PlanTargets
-    version: int = 1
+    version: int = 2
 
 
 @dataclass(frozen=True)
@@ -88,8 +89,16 @@ def plan_links(
         for members in dams.values():
             best = _find_fewest_links(members, len(links), runner, targets)
             hours = runner.measure_recovery(best.sensors, targets.outage_hours)
+            spare_counts = measure_spare_sensors(runner, best.sensors, best.links)
             sensors += best.sensors
-            links += [replace(link, recovery_hours=hours.get(link.link)) for link in best.links]
+            links += [
+                replace(
+                    link,
+                    recovery_hours=hours.get(link.link),
+                    spare_sensor_count=spare_counts[link.link],
+                )
+                for link in best.links
+            ]
         _write_planned_scenario(output_directory, scenario, workload.scenario, sensors)
     plan = Plan(links, scenario.radio, targets)
     (output_directory / PLAN_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
@@ -118,7 +127,8 @@ def _find_fewest_links(
             replace(sensor, link=names[index])
             for sensor, index in zip(sensors, link_indices, strict=True)
         ]
-        links = sorted(runner.measure_links(assigned), key=lambda link: names.index(link.link))
+        links = runner.measure_links(assigned, f"a link count of {link_count}")
+        links.sort(key=lambda link: names.index(link.link))
         assigner.update_loads(link_indices, [1 - link.headroom for link in links])
         failures = [link for link in links if not _meets_targets(link, targets)]
         if not failures:

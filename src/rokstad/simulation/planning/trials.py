@@ -24,6 +24,7 @@ class LinkPlan(msgspec.Struct, frozen=True):
     """One link's figures. `recovery_hours` is None if its backlog would not shrink.
 
     `headroom` is the unused share of the budget, and `peak_headroom` that of the busiest `max_age`.
+    `spare_sensor_count` more sensors were still on time; it is at most `sensor_count`.
     """
 
     link: str
@@ -34,6 +35,7 @@ class LinkPlan(msgspec.Struct, frozen=True):
     p99_age: int
     late_fraction: float
     recovery_hours: float | None = None
+    spare_sensor_count: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -44,9 +46,9 @@ class TrialRunner:
     max_age: int
     start_progress: ProgressFactory
 
-    def measure_links(self, sensors: list[SensorInfo]) -> list[LinkPlan]:
+    def measure_links(self, sensors: list[SensorInfo], description: str) -> list[LinkPlan]:
         """Return the figures of each link, by name, without its recovery time."""
-        summary, timeline = self._simulate(sensors)
+        summary, timeline = self._simulate(sensors, description)
         # The recording has one cold start, and the rest of it is at most as busy as the workload.
         bin_starts = np.arange(timeline.late_counts.shape[1]) * timeline.bin_seconds
         is_warm_up = bin_starts + timeline.bin_seconds <= self.workload.warm_up_seconds
@@ -83,7 +85,7 @@ class TrialRunner:
         duration = (self.workload.scenario.row_count - start) // 2
         links = sorted({sensor.link for sensor in sensors})
         _, timeline = self._simulate(
-            sensors, *(RadioOutage(link, start, duration) for link in links)
+            sensors, "an outage", *(RadioOutage(link, start, duration) for link in links)
         )
         backlog = duration + self.max_age
         return {
@@ -93,14 +95,13 @@ class TrialRunner:
         }
 
     def _simulate(
-        self, sensors: list[SensorInfo], *outages: RadioOutage
+        self, sensors: list[SensorInfo], description: str, *outages: RadioOutage
     ) -> tuple[dict[str, Any], Timeline]:
         scenario = dataclasses.replace(
             self.workload.scenario, sensors=assign_addresses(sensors), events=outages
         )
-        link_count = len({sensor.link for sensor in sensors})
         report_progress = self.start_progress(
-            "Simulating an outage" if outages else f"Simulating a link count of {link_count}",
+            f"Dam {sensors[0].dam!r}: simulating {description}",
             len(sensors) * scenario.row_count,
         )
         with tempfile.TemporaryDirectory(dir=scenario.path.parent) as directory:

@@ -1,8 +1,8 @@
 """The busiest period of a scenario, at the pace at which it was recorded."""
 
+import dataclasses
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -18,7 +18,7 @@ from rokstad.formats.scenario import (
     read_row_interval,
     write_scenario,
 )
-from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, SensorInfo
+from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, MAX_LINK_ADDRESSES, SensorInfo
 
 # The duration of a cold start, as a multiple of `max_age`.
 _WARM_UP_AGES = 10
@@ -30,7 +30,7 @@ _BATCH_VALUES = 16_000_000
 _MAX_READING_BITS = 64
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Workload:
     """`scenario` has the busiest period after `warm_up_seconds`.
 
@@ -76,6 +76,27 @@ def write_workload(source: Scenario, directory: Path, seconds: int, max_age: int
     settings = ScenarioSettings(source.seed, radio=source.radio)
     path = write_scenario(directory, settings, sensors, source.start + start, series)
     return Workload(load_scenario(path), warm_up_seconds, length / duration)
+
+
+def write_doubled_workload(
+    workload: Workload, sensors: list[SensorInfo], directory: Path
+) -> Workload:
+    """Write `sensors`, followed by a copy of each whose readings run backwards in time.
+
+    A copy varies as much as its original, but cannot be predicted from it. Ids are indices.
+    """
+    source = dataclasses.replace(workload.scenario, sensors=sensors)
+    series = allocate_series(directory, 2 * len(sensors), source.row_count)
+    for index, (_, values) in enumerate(_iterate_series(source)):
+        series[index], series[len(sensors) + index] = values, values[::-1]
+    # Only the readings are used, and a doubled link could exceed the limit of an inventory.
+    numbered = [
+        msgspec.structs.replace(sensor, sensor_id=str(index), link=str(index // MAX_LINK_ADDRESSES))
+        for index, sensor in enumerate(2 * sensors)
+    ]
+    settings = ScenarioSettings(source.seed, radio=source.radio)
+    path = write_scenario(directory, settings, numbered, source.start, series)
+    return dataclasses.replace(workload, scenario=load_scenario(path))
 
 
 def _iterate_series(scenario: Scenario) -> Iterator[tuple[SensorInfo, FloatArray]]:

@@ -1,0 +1,65 @@
+"""The number of sensors that each planned link could still take on time."""
+
+import dataclasses
+import math
+import tempfile
+from collections import defaultdict
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.simulation.planning.trials import LinkPlan, TrialRunner
+from rokstad.simulation.planning.workload import write_doubled_workload
+from rokstad.simulation.report.findings import MAX_LATE_FRACTION
+
+# Each simulation halves the uncertainty for all links of a dam.
+_MAX_TRIALS = 4
+
+
+class _Bisection:
+    """`on_time_count` added sensors were on time, and `next_count` are tried next."""
+
+    def __init__(self, link: LinkPlan) -> None:
+        max_count = min(link.sensor_count, MAX_LINK_ADDRESSES - link.sensor_count)
+        load = max(1 - link.headroom, 0.5)
+        # Sensors of the present cost would fill the budget at this count.
+        full_count = math.floor(link.sensor_count * (1 - load) / load)
+        self.on_time_count, self._late_count = 0, min(max_count, full_count) + 1
+        self.next_count = max_count if max_count <= full_count else self._late_count // 2
+
+    def record_trial(self, *, is_on_time: bool) -> None:
+        if is_on_time:
+            self.on_time_count = self.next_count
+        else:
+            self._late_count = self.next_count
+        self.next_count = (self.on_time_count + self._late_count) // 2
+
+
+def measure_spare_sensors(
+    runner: TrialRunner, sensors: list[SensorInfo], links: list[LinkPlan]
+) -> dict[str, int]:
+    """Return the most added sensors with which each of one dam's `links` was on time."""
+    searches = {link.link: _Bisection(link) for link in links}
+    link_indices = defaultdict(list)
+    for index, sensor in enumerate(sensors):
+        link_indices[sensor.link].append(index)
+    with tempfile.TemporaryDirectory(dir=runner.workload.scenario.path.parent) as directory:
+        workload = write_doubled_workload(runner.workload, sensors, Path(directory))
+        runner = dataclasses.replace(runner, workload=workload)
+        for trial_index in range(_MAX_TRIALS):
+            if all(search.next_count == search.on_time_count for search in searches.values()):
+                break
+            indices = list(range(len(sensors)))
+            for name, members in link_indices.items():
+                count = searches[name].next_count
+                indices += [
+                    len(sensors) + members[rank * len(members) // count] for rank in range(count)
+                ]
+            enlarged = [
+                replace(sensors[index % len(sensors)], sensor_id=str(index)) for index in indices
+            ]
+            description = f"more sensors, trial {trial_index + 1} of at most {_MAX_TRIALS}"
+            for link in runner.measure_links(enlarged, description):
+                searches[link.link].record_trial(is_on_time=link.late_fraction <= MAX_LATE_FRACTION)
+    return {name: search.on_time_count for name, search in searches.items()}
