@@ -16,16 +16,18 @@ from pathlib import Path
 import numpy as np
 
 from rokstad.codec.packing import pack_symbols
-from rokstad.collector.link import Step
+from rokstad.collector.link import LinkCollector, Step
 from rokstad.configuration.model import Freshness
 from rokstad.gateway.host import GatewayHost
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.rates import Coding, Mode, Rate, RateVersion
 from rokstad.protocol.records import Block, RateRecord, SeriesStart
+from rokstad.replication.collector_host import CollectorHost
 from rokstad.replication.coverage import count_readings
 from rokstad.replication.data_plane import DataPlane
 from rokstad.replication.runtime import Runtime
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
+from rokstad.replication.worker_messages import ENCODER, FRAME_DECODER, REQUEST_DECODER
 from rokstad.storage.store import Store
 from tests.support.simulated_cluster.cluster import (
     START_SECOND,
@@ -39,10 +41,11 @@ PAYLOAD = pack_symbols(np.random.default_rng(0).integers(-20, 20, BLOCK_SECONDS)
 PACKET = Packet(START_SECOND * 10**6, bytes(20))
 
 
-class BlockGenerator:
-    """Has the interface of `LinkCollector`, and emits each sensor's block on schedule."""
+class BlockGenerator(LinkCollector):
+    """Emits each sensor's block on schedule, without decoding."""
 
-    def __init__(self, _config, *, epoch, summary, **_arguments):
+    def __init__(self, config, *, epoch, summary, **arguments):
+        super().__init__(config, epoch=epoch, summary=summary, **arguments)
         rate = Rate(RateVersion(epoch, 1), Coding(Mode.SYNDROME, 20, 40))
         addresses = [address for address in range(SENSOR_COUNT) if address not in summary.rates]
         self._metadata = [RateRecord(each, (epoch.number, each), rate, None) for each in addresses]
@@ -68,10 +71,11 @@ class Harness:
         self.configuration = configuration = build_configuration(options)
         rng = random.Random(0)
         self.stores = {name: Store(directory / name) for name in configuration.nodes}
-        self.planes = {}
+        self.planes, self.pools, self.hosts = {}, {}, {}
         for name, store in self.stores.items():
             runtime = Runtime(name, store, rng, lambda: True, time.time)
-            self.planes[name] = DataPlane(runtime, configuration, RADIO_KEY, BlockGenerator)
+            self.planes[name] = DataPlane(runtime, configuration, RADIO_KEY)
+            self.pools[name], self.hosts[name] = runtime.workers, CollectorHost(BlockGenerator)
         budgets = dict.fromkeys(configuration.links, RadioBudget())
         self.host = GatewayHost(budgets, list(self.planes), rng)
         self.second = START_SECOND
@@ -104,6 +108,11 @@ class Harness:
         for name, plane in self.planes.items():
             output = plane.drain_output()
             frames += [(name, *each) for each in output.frames]
+            for worker_id, frame in self.pools[name].drain_frames():
+                requests = map(REQUEST_DECODER.decode, FRAME_DECODER.decode(frame))
+                results = [self.hosts[name].execute_request(*each) for each in requests]
+                self.pools[name].receive_frame(worker_id, ENCODER.encode(results))
+                has_operations = True
             for operation in output.disk_operations:
                 self.totals["store_cpu"] -= time.process_time()
                 operation.execute_on(self.stores[name])

@@ -5,7 +5,6 @@ from itertools import product
 import pytest
 
 from rokstad.configuration.local_copy import CopyUpdate
-from rokstad.configuration.sensor_changes import retire_sensors
 from rokstad.protocol.records import Block, SeriesStart
 from rokstad.replication.coverage import count_readings
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND, ClusterOptions
@@ -48,7 +47,10 @@ def test_resumed_owner_with_an_old_rate_table_is_fenced():
         cluster.coordinator.disconnected.add("A")
         reconnect_node = cluster.network.block_routes(product("BCDE", "A"))
         cluster.nodes["A"].pause_process()
-        cluster.run_for(100)
+        cluster.run_for(2)
+        # A later message of the gateway would fence the owner before its worker has answered.
+        reconnect_gateway = cluster.network.block_routes([(GATEWAY_NAME, "A")])
+        cluster.run_for(98)
         successor = cluster.get_owned_link()
         assert successor.summary.rates != cluster.nodes["A"].store.get_summary(LINK).rates
 
@@ -57,6 +59,7 @@ def test_resumed_owner_with_an_old_rate_table_is_fenced():
         cluster.run_for(2)
         assert cluster.site.host.gateways[LINK].refused_reply_count > 0
         reconnect_node()
+        reconnect_gateway()
         cluster.run_for(40)
         assert cluster.nodes["A"].get_owner(LINK) is None
         assert cluster.get_owned_link() is successor
@@ -129,16 +132,6 @@ def test_owner_without_a_quorum_does_not_blame_the_gateway():
         cluster.kill_nodes("CDE")
         cluster.run_for(30)
         assert reasons == {"no_quorum"}
-
-
-def test_inventory_change_rebuilds_every_collector_of_the_neighbourhood():
-    with run_cluster(link_count=2, sample_count=20) as cluster:
-        coordinator, epoch = cluster.coordinator, cluster.get_owned_link().epoch
-        coordinator.submit_edit(
-            "A", lambda base: retire_sensors(base, ["link-1/0"], START_SECOND + 20)
-        )
-        cluster.run_for(3)
-        assert cluster.get_owned_link().epoch > epoch
 
 
 def test_collector_and_its_pending_writes_survive_a_replica_set_change():

@@ -46,7 +46,8 @@ def test_interrupted_demo_leaves_no_process_and_no_file(tmp_path, signal_number)
         try:
             assert any(b"Dashboard: https://" in line for line in demo.stdout)
             assert any(b"readings delivered" in line for line in demo.stdout)
-            assert len(find_processes(str(tmp_path))) == 6
+            # Three nodes, each with etcd and a fork server, and at least one worker.
+            assert len(find_processes(str(tmp_path))) >= 10
             demo.send_signal(signal_number)
             assert demo.wait(60) == 130
         finally:

@@ -70,7 +70,7 @@ async def run_services(directory):
                 configuration_freshness=Freshness.RECOVERED,
             )
             contexts.append(context)
-            services.append(DataPlaneService(context))
+            services.append(DataPlaneService(context, launcher=None))
             await context.transport.listen("127.0.0.1", configuration.nodes[name].transport_port)
             tasks.append(asyncio.create_task(services[-1].run()))
         elect_owner(contexts, contexts[0].name)

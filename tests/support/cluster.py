@@ -198,6 +198,11 @@ def start_cluster(
             cluster.start_nodes(*cluster.list_nodes())
             cluster.wait_until_healthy()
             yield cluster
+            for path in directory.glob("*.log"):
+                failures = [
+                    each for each in path.read_text().splitlines() if "collector_failed" in each
+                ]
+                assert not failures, failures[0]
         finally:
             stop_processes(cluster.commands, timeout_seconds=5)
             cluster.kill_nodes(*cluster.processes)

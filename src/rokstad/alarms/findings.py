@@ -21,6 +21,7 @@ _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
     "backlog_wait": "warning",
     "evaluation_failure": "critical",
     "notification_refused": "critical",
+    "collector_failure": "critical",
 }
 
 

@@ -32,6 +32,7 @@ Condition = Literal[
     "evaluation_failure",
     "late_link",
     "notification_refused",
+    "collector_failure",
 ]
 EventType = Literal[
     "raised",

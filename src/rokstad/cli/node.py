@@ -15,7 +15,6 @@ def start_node(
 
     settings = load_settings(directory)
 
-    from rokstad.processes import run_until_signal
     from rokstad.server.logs import configure_logging
     from rokstad.server.node import run_node
     from rokstad.simulation.live.kernels import call_with_cached_kernels, compile_kernels
@@ -23,4 +22,4 @@ def start_node(
     configure_logging(node=settings.name)
     with contextlib.suppress(KeyboardInterrupt):
         call_with_cached_kernels(compile_kernels)
-        run_until_signal(run_node(settings))
+        run_node(settings)

@@ -16,6 +16,8 @@ Component = Literal[
     "disk_integrity",
     "archive",
     "replicas",
+    "collectors",
+    "load",
     "configuration",
     "etcd_member",
     "etcd_lease",

@@ -140,13 +140,17 @@ def _is_single_reading(start: int, end: int) -> bool:
     return end - start == 1
 
 
+def get_history_seconds(max_age: int) -> int:
+    """Return the length of the stored history on which a new `Neighbourhood` is trained."""
+    return _STORED_FIT_SECONDS + get_recent_seconds(get_block_length(max_age))
+
+
 class Neighbourhood:
     """The models of one neighbourhood in one process. They are recomputed, never replicated."""
 
     def __init__(self, links: Mapping[str, Sequence[SensorInfo]], max_age: int) -> None:
         self._block_length = length = get_block_length(max_age)
         self.open_seconds = get_open_seconds(length)
-        self.history_seconds = _STORED_FIT_SECONDS + get_recent_seconds(length)
         # By link and address: the number of the sensor's group, and its index there.
         self._members: dict[str, dict[int, tuple[int, int]]] = {link: {} for link in links}
         self._unprocessed: list[tuple[str, Block]] = []
@@ -177,6 +181,11 @@ class Neighbourhood:
             if block.address in self._members[link]
             and not _is_single_reading(block.start, block.end)
         ]
+
+    def fit_history(self) -> None:
+        """Process the stored blocks now."""
+        if self._unprocessed:
+            self._process_history()
 
     def observe_blocks(self, link: str, blocks: Sequence[Block]) -> None:
         """Learn from fresh blocks of a link that another node owns."""

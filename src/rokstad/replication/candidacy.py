@@ -6,13 +6,17 @@ nodes consider themselves elected.
 
 import math
 
+from msgspec.structs import replace
+
+from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.replication import messages
-from rokstad.replication.collector_driver import CollectorDriver, CollectorInputs
+from rokstad.replication.collector_driver import CollectorDriver
 from rokstad.replication.epochs import admits_epoch, choose_epoch
 from rokstad.replication.events import ResignationReason, ResignationRequested
 from rokstad.replication.owner import Owner
 from rokstad.replication.runtime import LinkContext
+from rokstad.replication.side_information import SideInformation, remove_editable_fields
 from rokstad.replication.timers import RetryTimer
 
 # A fenced node leaves its successor at least this long to establish itself.
@@ -27,10 +31,13 @@ _STEADY_INTERVAL_SECONDS = 0.45
 class Candidacy:
     """Picks an epoch, runs its `Owner`, and picks another when that one ends."""
 
-    def __init__(self, context: LinkContext, inputs: CollectorInputs) -> None:
+    def __init__(
+        self, context: LinkContext, config: LinkConfig, side_information: SideInformation
+    ) -> None:
         self._context = context
         self._clock = context.runtime.clock
-        self.inputs = inputs
+        self._config, self._side_information = config, side_information
+        self._driver: CollectorDriver | None = None
         self.owner: Owner | None = None
         self._predecessor: Owner | None = None
         self._highest_epoch = NO_EPOCH
@@ -45,14 +52,31 @@ class Candidacy:
         """Return the owner if a quorum has synced its epoch."""
         return self.owner if self.owner and self.owner.publisher.is_started else None
 
+    def apply_config(self, config: LinkConfig) -> None:
+        """Begin a new epoch if `config` differs. An edit of the register keeps the collector."""
+        previous, self._config = self._config, config
+        if config == previous:
+            return
+        self.renew_epoch()
+        if _remove_editable_fields(config) != _remove_editable_fields(previous):
+            self._predecessor = None
+
+    def close(self) -> None:
+        """End the epoch, and delete the collector."""
+        self.end_epoch()
+        if self._driver:
+            self._driver.close()
+
     def end_epoch(self) -> None:
+        if self._driver:
+            self._driver.end_epoch()
         if owner := self.get_started_owner():
             owner.publisher.end_ownership()
         self.owner = None
         self._restart_query()
 
     def renew_epoch(self) -> None:
-        """End the epoch for a change of the replica set, and keep its collector for the next."""
+        """End the epoch for a change of the configuration, and keep its collector for the next."""
         self._predecessor = self.get_started_owner() or self._predecessor
         self.end_epoch()
 
@@ -76,9 +100,9 @@ class Candidacy:
         """Resign if the gateway reaches another replica but makes no progress with this node."""
         session = self.owner.driver.session if self.owner else None
         progress_time = session.progress_time if session else self._claim_time
-        # The gateway is not the cause if the owner lacks a quorum or is still training its model.
-        is_starting = self.owner is not None and self.owner.driver.is_starting
-        is_explained = is_starting or self._find_fault() == "no_quorum"
+        # The gateway is not the cause if the owner lacks a quorum or waits for its collector.
+        is_busy = self.owner is not None and self.owner.driver.is_busy
+        is_explained = is_busy or self._find_fault() == "no_quorum"
         if is_explained or max(progress_time, self._claim_time) > self._stall_time:
             self._stall_time = self._clock.now
         elif self._clock.now - self._stall_time >= _STALL_TIMEOUT_SECONDS:
@@ -126,12 +150,16 @@ class Candidacy:
             # Without the clock's bound the numbers are consecutive, so no owner is between them.
             driver, unix_time = predecessor.driver, 0.0
         else:
-            driver, unix_time = CollectorDriver(self._context, self.inputs), runtime.get_unix_time()
+            if self._driver:
+                self._driver.close()
+            driver = CollectorDriver(self._context, self._config, self._side_information)
+            self._driver, unix_time = driver, runtime.get_unix_time()
         self._highest_epoch = choose_epoch(self._highest_epoch, unix_time, runtime.rng)
         self._claim_time = self._clock.now
         self._query_timer.restart_interval()
         tokens = {node: report.token for node, report in self._reports.items()}
         self.owner = Owner(self._context, driver, self._highest_epoch, tokens)
+        self.owner.publisher.set_sensors(self._config.sensors)
 
     def _find_fault(self) -> ResignationReason | None:
         owner = self.get_started_owner()
@@ -144,3 +172,7 @@ class Candidacy:
     def _request_resignation(self, reason: ResignationReason) -> None:
         self._claim_time = self._healthy_time = self._clock.now
         self._context.runtime.events.append(ResignationRequested(self._context.link, reason))
+
+
+def _remove_editable_fields(config: LinkConfig) -> LinkConfig:
+    return replace(config, sensors=remove_editable_fields(config.sensors))

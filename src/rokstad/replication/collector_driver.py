@@ -1,18 +1,15 @@
-"""The path from a gateway's ticks, through the `LinkCollector`, to quorum writes."""
+"""The path from a gateway's ticks, through the collector in a worker, to quorum writes."""
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
 from msgspec.structs import replace
 
-from rokstad.collector.link import LinkCollector
-from rokstad.configuration.model import Inventory
-from rokstad.protocol.link import LinkConfig, Packet
+from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range
 from rokstad.protocol.records import LostRange, Record, SeriesStart
-from rokstad.replication import messages
+from rokstad.replication import messages, worker_messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
     list_sensor_ranges,
@@ -21,10 +18,11 @@ from rokstad.replication.gateway_session import GatewaySession
 from rokstad.replication.publication import Publisher
 from rokstad.replication.quorum import QuorumWriter
 from rokstad.replication.reconciliation import Reconciler
+from rokstad.replication.remote_collector import RemoteCollector
+from rokstad.replication.remote_predictor import RemotePredictor
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.side_information import SideInformation
 from rokstad.storage.coverage import Coverage, subtract_coverage
-from rokstad.storage.summary import copy_summary
 
 # Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
@@ -34,28 +32,26 @@ _UNKNOWN_RATE_BYTES = 45
 _MAX_UNKNOWN_RATES = 20
 
 
-@dataclass(frozen=True)
-class CollectorInputs:
-    """What a link's collector is built from. The gateway supplies the budget of `config`."""
-
-    config: LinkConfig
-    # A change replaces the shared predictor, so the collector must be rebuilt too.
-    neighbours: Inventory
-    side_information: SideInformation
-    create_collector: Callable[..., LinkCollector]
-
-
 class CollectorDriver:
     """Runs one collector from the gateway's first tick, through consecutive epochs of one node.
 
     The collector's beacons, rate versions and revisions keep the epoch in which it was created.
+    Its worker has one of its ticks at a time, so a backlog delays other links by one tick.
     """
 
-    def __init__(self, context: LinkContext, inputs: CollectorInputs) -> None:
+    def __init__(
+        self, context: LinkContext, config: LinkConfig, side_information: SideInformation
+    ) -> None:
         self._context = context
         self._clock = context.runtime.clock
-        self._inputs = inputs
-        self._collector: LinkCollector | None = None
+        self._config, self._side_information = config, side_information
+        self._fault = side_information.faults.get_fault(context.link)
+        self._predictor: RemotePredictor | None = None
+        self._collector: RemoteCollector | None = None
+        self._has_epoch = False
+        # Whether a tick's result is awaited, and that result until an epoch can write it.
+        self._has_pending_tick = False
+        self._tick_result: worker_messages.TickResult | None = None
         self._is_rate_table_complete = False
         self._pending_writes: deque[tuple[list[Record], Callable[[], None]]] = deque()
         # The ranges that the collector expects from repair, and so does not request by radio.
@@ -64,52 +60,68 @@ class CollectorDriver:
         self._overwritten: Coverage = {}
         self.session: GatewaySession | None = None
         self.has_quorum = True
-        # Set if the collector's premises no longer hold. Its successor needs higher revisions.
-        self.needs_new_epoch = False
+        self._is_outdated = False
 
     @property
-    def is_starting(self) -> bool:
-        """Whether a gateway has sent ticks, but the collector does not exist yet."""
-        return self.session is not None and self._collector is None
+    def needs_new_epoch(self) -> bool:
+        """Whether the collector must be replaced. Its successor needs higher revisions."""
+        parts = self._predictor, self._collector
+        return self._is_outdated or any(part and part.remote.is_closed for part in parts)
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a gateway's ticks wait for the collector's start or for its worker."""
+        return self.session is not None and (self._collector is None or self._has_pending_tick)
 
     def begin_epoch(
         self, writer: QuorumWriter, publisher: Publisher, reconciler: Reconciler
     ) -> None:
         """Write through `writer` from now on, first what the previous epoch did not commit."""
-        self._writer, self._reconciler = writer, reconciler
+        self._writer, self._reconciler, self._has_epoch = writer, reconciler, True
         self._durable, self._publisher = publisher.durable, publisher
-        publisher.set_sensors(self._inputs.config.sensors)
         for records, _ in self._pending_writes:
             writer.submit_write(records, self._confirm_write)
-        if self._collector is None:
-            return
-        publisher.set_collector(self._collector)
-        publisher.set_second(self._collector.second)
+        if self._collector:
+            publisher.set_collector(self._collector)
+            publisher.set_second(self._collector.submitted_second - self._has_pending_tick)
+
+    def end_epoch(self) -> None:
+        """Write nothing until the next `begin_epoch`."""
+        self._has_epoch = False
+
+    def close(self) -> None:
+        """Delete the collector. The predictor remains for the link's next one."""
+        if self._collector:
+            self._collector.remote.close()
 
     def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
         selected = self._context.gateways.select_session(batch, now=self._clock.now)
         if self.session and self.session.session != selected:
             # Another gateway may have another budget, and an earlier link time.
-            self.needs_new_epoch = True
+            self._is_outdated = True
         elif batch.session == selected:
             self.session = self.session or GatewaySession(self._context, peer, batch)
             self.session.receive_batch(peer, batch)
             self.process_ticks()
 
     def process_ticks(self) -> None:
-        """Process the waiting ticks. Without a quorum they stay in the gateway's buffer."""
+        """Submit the next tick. Without a quorum, ticks stay in the gateway's buffer."""
         session = self.session
-        if not (session and session.ticks and self.has_quorum) or self._writer.is_congested:
+        if session is None or not self._has_epoch:
+            return
+        if self._collector and self._tick_result:
+            self._finish_tick(self._collector, session, self._tick_result)
+        if self._has_pending_tick or not (session.ticks and self.has_quorum):
             return
         collector = self._collector or self._start_collector(session)
-        if collector is None:
+        if collector is None or self._writer.is_congested:
             return
-        beacons: list[Packet] = []
-        while session.ticks:
-            beacons = self._process_tick(collector, session, session.ticks.popleft())
-        session.send_reply(beacons)
-        if self._overwritten:
-            self._declare_losses(collector)
+        tick = session.ticks.popleft()
+        if tick.second <= self._fault.second:
+            tick = replace(tick, arrivals=[])
+        can_transmit = tick.second == session.current_second and not session.ticks
+        self._has_pending_tick = True
+        collector.process_tick(worker_messages.ProcessTick(tick, can_transmit), self._store_result)
 
     def confirm_merge(self, metadata: list[Record], covered: Coverage) -> None:
         """Pass on what the replicas' reports have shown to be durable."""
@@ -123,32 +135,53 @@ class CollectorDriver:
         self._repairing = find_missing_coverage(self._durable, self._repairing)
         if self._reconciler.has_complete_metadata and not self._is_rate_table_complete:
             self._is_rate_table_complete = True
-            modes = [status.mode for status in collector.get_sensor_statuses()]
-            self.needs_new_epoch |= modes.count("unknown") > _MAX_UNKNOWN_RATES
+            collector.refresh_status(partial(self._check_rates, collector), includes_sensors=True)
         if self._reconciler.has_merged_reports(self._writer.get_reachable_replicas()):
             available = self._reconciler.get_repairing_coverage()
-            self.needs_new_epoch |= bool(subtract_coverage(self._repairing, available))
+            self._is_outdated |= bool(subtract_coverage(self._repairing, available))
 
-    def _start_collector(self, session: GatewaySession) -> LinkCollector | None:
-        neighbourhood = self._inputs.side_information.prepare_neighbourhood(
-            self._context.link, session.start_second
+    def _check_rates(self, collector: RemoteCollector) -> None:
+        modes = [status.mode for status in collector.get_sensor_statuses()]
+        self._is_outdated |= modes.count("unknown") > _MAX_UNKNOWN_RATES
+
+    def _start_collector(self, session: GatewaySession) -> RemoteCollector | None:
+        link = self._context.link
+        if self._clock.now < self._fault.restart_time:
+            return None
+        predictor = self._predictor = self._predictor or self._side_information.acquire_predictor(
+            link, session.start_second, self.process_ticks
         )
         is_overdue = self._clock.now - session.start_time >= self._get_rate_table_timeout(session)
-        if neighbourhood is None or not (self._reconciler.has_complete_metadata or is_overdue):
+        if not (
+            predictor.is_ready(link) and (self._reconciler.has_complete_metadata or is_overdue)
+        ):
             return None
         self._repairing = self._reconciler.get_repairing_coverage()
         self._is_rate_table_complete = self._reconciler.has_complete_metadata
-        self._collector = self._inputs.create_collector(
-            replace(self._inputs.config, budget=session.budget),
+        request = worker_messages.CreateCollector(
+            replace(self._config, budget=session.budget),
+            predictor.remote.id,
             epoch=self._publisher.owned.epoch,
-            summary=copy_summary(self._durable),
-            repairing=self._reconciler.get_repairing_coverage(),
+            summary=self._durable,
+            repairing=self._repairing,
             is_rate_table_complete=self._is_rate_table_complete,
-            neighbourhood=neighbourhood,
             second=session.start_second,
         )
+        remote = self._context.runtime.workers.create_object(
+            predictor.remote.worker,
+            self._record_failure,
+            sensor_count=0,
+            timeout_seconds=predictor.remote.timeout_seconds,
+        )
+        self._collector = RemoteCollector(remote, request)
         self._publisher.set_collector(self._collector)
         return self._collector
+
+    def _record_failure(self, failure: worker_messages.Failure) -> None:
+        assert self._collector
+        link, side_information = self._context.link, self._side_information
+        side_information.faults.record_failure(link, failure, self._collector.submitted_second)
+        side_information.release_predictor(link)
 
     def _get_rate_table_timeout(self, session: GatewaySession) -> float:
         """Return the seconds to wait for a recovered quorum.
@@ -158,29 +191,37 @@ class CollectorDriver:
         """
         if session.current_second is not None:
             return _RATE_TABLE_TIMEOUT_SECONDS
-        byte_count = _UNKNOWN_RATE_BYTES * len(self._inputs.config.sensors)
+        byte_count = _UNKNOWN_RATE_BYTES * len(self._config.sensors)
         return max(byte_count / session.budget.bytes_per_second, _RATE_TABLE_TIMEOUT_SECONDS)
 
-    def _process_tick(
-        self, collector: LinkCollector, session: GatewaySession, tick: messages.Tick
-    ) -> list[Packet]:
-        link = self._context.link
-        can_transmit = tick.second == session.current_second and not session.ticks
-        step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
-        self._publisher.set_second(tick.second)
+    def _store_result(self, result: worker_messages.TickResult) -> None:
+        self._tick_result = result
+        self.process_ticks()
+
+    def _finish_tick(
+        self,
+        collector: RemoteCollector,
+        session: GatewaySession,
+        result: worker_messages.TickResult,
+    ) -> None:
+        self._has_pending_tick, self._tick_result = False, None
+        second = collector.submitted_second
+        self._publisher.set_second(second)
         records: list[Record] = []
-        for record in step.records:
+        for record in result.records:
             if type(record) is LostRange:
                 add_range(
                     self._overwritten.setdefault(record.address, []), record.start, record.end
                 )
             else:
                 records.append(record)
-        session.mark_processed(tick.second, has_records=bool(records))
+        session.mark_processed(second, has_records=bool(records))
         if records:
             self._submit_write(records, partial(self._confirm_tick, collector, session, records))
-            self._inputs.side_information.publish_blocks(link, records)
-        return step.beacons
+            self._side_information.publish_blocks(self._context.link, records)
+        session.send_reply(result.beacons)
+        if self._overwritten:
+            self._declare_losses(collector)
 
     def _submit_write(self, records: list[Record], on_commit: Callable[[], None]) -> None:
         self._pending_writes.append((records, on_commit))
@@ -191,13 +232,13 @@ class CollectorDriver:
         on_commit()
 
     def _confirm_tick(
-        self, collector: LinkCollector, session: GatewaySession, records: list[Record]
+        self, collector: RemoteCollector, session: GatewaySession, records: list[Record]
     ) -> None:
         self._context.runtime.counters["committed_records"] += len(records)
         collector.confirm_records(records)
         session.mark_committed()
 
-    def _declare_losses(self, collector: LinkCollector) -> None:
+    def _declare_losses(self, collector: RemoteCollector) -> None:
         """Write as lost what sensors have overwritten, once every replica has shown it absent."""
         if not self._reconciler.has_merged_reports(self._context.replica_set.nodes):
             return

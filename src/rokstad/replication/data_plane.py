@@ -1,17 +1,16 @@
 """All replication and collection logic of one node, without I/O.
 
 A driver passes in frames, the time, the configuration and completed disk operations. After any of
-these it calls `drain_output` and performs the result. docs/replication.md explains the protocol.
+these it calls `drain_output` and performs the result. It also drives the runtime's `WorkerPool`.
+docs/replication.md explains the protocol.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 
-from rokstad.collector.link import LinkCollector
 from rokstad.configuration.model import Configuration, Freshness
 from rokstad.protocol.link import RadioBudget
 from rokstad.replication import messages
-from rokstad.replication.collector_driver import CollectorInputs
 from rokstad.replication.disk import DiskOperation
 from rokstad.replication.events import Event, ReplicaStatus
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, NODE_DECODER, decode_frame
@@ -34,16 +33,9 @@ class Output:
 class DataPlane:
     """The shards of a node."""
 
-    def __init__(
-        self,
-        runtime: Runtime,
-        configuration: Configuration,
-        radio_key: bytes,
-        create_collector: Callable[..., LinkCollector] = LinkCollector,
-    ) -> None:
+    def __init__(self, runtime: Runtime, configuration: Configuration, radio_key: bytes) -> None:
         self._runtime = runtime
         self._radio_key = radio_key
-        self._create_collector = create_collector
         self._incarnation = runtime.rng.getrandbits(63)
         self._shards: dict[str, Shard] = {}
         self._transfers = TransferScheduler()
@@ -57,6 +49,10 @@ class DataPlane:
 
     def get_replica_statuses(self) -> dict[str, ReplicaStatus]:
         return {link: shard.get_status() for link, shard in self._shards.items()}
+
+    def prepare_ownership(self, link: str) -> bool:
+        """See `Shard.prepare_ownership`."""
+        return link not in self._shards or self._shards[link].prepare_ownership()
 
     def apply_configuration(
         self, configuration: Configuration, owners: Mapping[str, str], freshness: Freshness
@@ -74,19 +70,17 @@ class DataPlane:
             if link not in self._shards:
                 if runtime.name not in replica_set.nodes and link not in stored_links:
                     continue
-                self._shards[link] = Shard(LinkContext(runtime, link, replica_set), self._transfers)
-            inputs = None
-            if owners.get(link) == runtime.name:
+                context = LinkContext(runtime, link, replica_set)
+                self._shards[link] = Shard(context, self._transfers, self._side_information)
+            config = None
+            if owners.get(link) == runtime.name and runtime.name in replica_set.nodes:
                 config = configuration.build_link_config(link, self._radio_key, RadioBudget())
-                neighbours = self._side_information.get_neighbours(link)
-                inputs = CollectorInputs(
-                    config, neighbours, self._side_information, self._create_collector
-                )
-            self._shards[link].assign_roles(replica_set, inputs)
+            self._shards[link].assign_roles(replica_set, config)
 
     def advance_time(self, now: float) -> None:
         """Run the timers. `now` is the machine's monotonic time in seconds."""
         self._runtime.clock.advance_time(now)
+        self._runtime.workers.advance_time()
         self._side_information.advance_time()
         for link, shard in list(self._shards.items()):
             shard.advance_time()
@@ -138,9 +132,7 @@ class DataPlane:
         if type(message) is messages.SideBlocks:
             self._side_information.receive_side_blocks(link, message.blocks)
         elif type(message) is messages.BlockReply and message.is_history:
-            if self._side_information.receive_history(link, node, message):
-                for owner in filter(None, map(Shard.get_owner, self._shards.values())):
-                    owner.driver.process_ticks()
+            self._side_information.receive_history(link, node, message)
         elif shard := self._shards.get(link):
             shard.receive_node_message(node, fingerprint, message)
 

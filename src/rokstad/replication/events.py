@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.protocol.grants import Limits
@@ -10,9 +10,8 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, Record
 from rokstad.replication.gateway_selection import GatewaySelector
-
-if TYPE_CHECKING:
-    from rokstad.collector.link import LinkCollector
+from rokstad.replication.remote_collector import RemoteCollector
+from rokstad.replication.worker_messages import Failure
 
 ResignationReason = Literal["no_quorum", "local_replica_behind", "gateway_unreachable"]
 
@@ -30,7 +29,7 @@ class OwnedLink:
     has_read_quorum: bool = False
     # Link time and the collector are None until the gateway's first tick.
     second: int | None = None
-    collector: "LinkCollector | None" = None
+    collector: RemoteCollector | None = None
     # The inventory with which the link is collected. A change of it begins a new epoch.
     sensors: Sequence[SensorInfo] = ()
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
@@ -87,5 +86,13 @@ class ResignationRequested:
     reason: ResignationReason
 
 
+@dataclass(frozen=True, slots=True)
+class CollectorFailed:
+    """The collector or predictor of `link` has failed, and will be restarted."""
+
+    link: str
+    failure: Failure
+
+
 LinkEvent = OwnershipStarted | OwnershipEnded | RecordsCommitted
-Event = LinkEvent | ResignationRequested | ChangeReady
+Event = LinkEvent | ResignationRequested | ChangeReady | CollectorFailed

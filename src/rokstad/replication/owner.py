@@ -97,6 +97,8 @@ class Owner:
                 self.writer.send_heartbeat()
         if (
             replica_set.is_settled
+            # A leaving owner collects until its successor is warm, and so must remain a member.
+            and self._context.runtime.name in replica_set.owner_candidates
             and self.publisher.has_read_quorum
             and (replica_set.joining is None or reachable.get(replica_set.joining))
             and self._change_timer.poll_expiry()

@@ -3,11 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from rokstad.collector.link import LinkCollector
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, LogChunk, Record
 from rokstad.replication.events import OwnedLink, OwnershipEnded, OwnershipStarted, RecordsCommitted
+from rokstad.replication.remote_collector import RemoteCollector
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import subtract_coverage
@@ -74,7 +74,7 @@ class Publisher:
         """Publish the inventory with which this epoch collects."""
         self.owned.sensors = sensors
 
-    def set_collector(self, collector: LinkCollector) -> None:
+    def set_collector(self, collector: RemoteCollector) -> None:
         self.owned.collector = collector
         if self.owned.limits is not None:
             collector.set_limits(self.owned.limits)

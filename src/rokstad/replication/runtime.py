@@ -14,6 +14,7 @@ from rokstad.replication.frames import Outbox
 from rokstad.replication.gateway_selection import GatewaySelector
 from rokstad.replication.messages import NodeMessage
 from rokstad.replication.timers import Clock
+from rokstad.replication.workers import WorkerPool
 from rokstad.storage.store import Store
 
 
@@ -35,6 +36,10 @@ class Runtime:
     loopback: deque[tuple[str, int, NodeMessage]] = field(default_factory=deque)
     events: list[Event] = field(default_factory=list)
     counters: Counter[str] = field(default_factory=Counter)
+    max_worker_count: int = 1
+
+    def __post_init__(self) -> None:
+        self.workers = WorkerPool(self.clock, self.max_worker_count)
 
     def send_message(
         self, node: str, link: str, message: NodeMessage, fingerprint: int = 0

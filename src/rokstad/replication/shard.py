@@ -2,25 +2,31 @@
 
 from rokstad.configuration.model import Freshness
 from rokstad.configuration.replica_set import ReplicaSet
+from rokstad.protocol.link import LinkConfig
 from rokstad.replication import messages
 from rokstad.replication.candidacy import Candidacy
-from rokstad.replication.collector_driver import CollectorInputs
 from rokstad.replication.events import ReplicaStatus
 from rokstad.replication.handover import Handover
 from rokstad.replication.owner import Owner
 from rokstad.replication.replica import Replica, answer_block_request, answer_summary_request
 from rokstad.replication.runtime import LinkContext
+from rokstad.replication.side_information import SideInformation
+from rokstad.replication.standby import Standby
 from rokstad.replication.transfers import TransferScheduler
 
 
 class Shard:
     """A member has a replica and, while elected, a candidacy. A former member has a handover."""
 
-    def __init__(self, context: LinkContext, transfers: TransferScheduler) -> None:
+    def __init__(
+        self, context: LinkContext, transfers: TransferScheduler, side_information: SideInformation
+    ) -> None:
         self._context = context
         self._transfers = transfers
+        self._side_information = side_information
         self.replica: Replica | None = None
         self._candidacy: Candidacy | None = None
+        self._standby: Standby | None = None
         self._handover: Handover | None = None
         self._assign_storage_role()
 
@@ -43,11 +49,21 @@ class Shard:
             self.replica.repairer.missing_readings,
         )
 
-    def assign_roles(self, replica_set: ReplicaSet, inputs: CollectorInputs | None) -> None:
-        """Follow the configuration. `inputs` is None unless this node is the elected owner."""
-        if self._candidacy and inputs != self._candidacy.inputs:
-            self._candidacy.end_epoch()
+    def prepare_ownership(self) -> bool:
+        """Train the link's predictor for an election. Return False while that is in progress."""
+        if self.replica is None or self._candidacy:
+            return True
+        self._standby = self._standby or Standby(self._context, self._side_information)
+        return self._standby.poll_completion()
+
+    def assign_roles(self, replica_set: ReplicaSet, config: LinkConfig | None) -> None:
+        """Follow the configuration. `config` is None unless this node is the elected owner."""
+        if self._candidacy and config:
+            self._candidacy.apply_config(config)
+        elif self._candidacy:
+            self._candidacy.close()
             self._candidacy = None
+            self._end_standby()
         previous, self._context.replica_set = self._context.replica_set, replica_set
         if replica_set.fingerprint != previous.fingerprint:
             if self._candidacy:
@@ -56,12 +72,13 @@ class Shard:
                 # It may have recovered from the peers of a set that no longer had the link.
                 self.replica.restart_recovery()
             self._assign_storage_role()
-        if inputs and self.replica and self._candidacy is None:
-            self._candidacy = Candidacy(self._context, inputs)
+        if config and self.replica and self._candidacy is None:
+            self._candidacy = Candidacy(self._context, config, self._side_information)
 
     def release_roles(self) -> None:
         """Stop all work, because the configuration no longer has the link."""
         self.assign_roles(self._context.replica_set, None)
+        self._end_standby()
         if self.replica:
             self.replica.repairer.restart_merges()
 
@@ -77,6 +94,8 @@ class Shard:
             self.replica.repairer.advance_time()
         if self._candidacy:
             self._candidacy.advance_time()
+        if self._standby and self._standby.is_expired:
+            self._end_standby()
         if self._handover:
             self._handover.advance_time()
 
@@ -111,6 +130,11 @@ class Shard:
             self._context.send_message(node, messages.GatewayStalled())
         return False
 
+    def _end_standby(self) -> None:
+        self._standby = None
+        if self._candidacy is None:
+            self._side_information.release_predictor(self._context.link)
+
     def _assign_storage_role(self) -> None:
         if self.replica:
             self.replica.repairer.restart_merges()
@@ -125,6 +149,8 @@ class Shard:
         # Almost all messages are of these two kinds, and a class pattern is slow.
         if isinstance(message, messages.OwnerRequest):
             replica.receive_owner_request(node, message)
+            if self._standby and type(message) is messages.Write and not self.get_owner():
+                self._standby.observe_write(message.records)
             return
         if isinstance(message, messages.Vote):
             owner = self._candidacy.owner if self._candidacy else None

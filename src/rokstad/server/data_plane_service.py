@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing
 from functools import partial
 
@@ -20,16 +20,20 @@ from rokstad.replication.messages import CHANNEL
 from rokstad.replication.owner import REQUEST_TIMEOUT_SECONDS, Owner
 from rokstad.replication.runtime import Runtime
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
+from rokstad.server.collector_failures import CollectorFailures
 from rokstad.server.context import NodeContext
 from rokstad.server.disk_threads import DiskThreads
+from rokstad.server.load_monitor import LoadMonitor
+from rokstad.server.ownership_transfers import PREPARE_OWNERSHIP
 from rokstad.server.replica_changes import ChangeCommitter
+from rokstad.server.worker_processes import WorkerLauncher, WorkerProcesses, count_available_cores
 
-# After this long on each queue, a round sends its output and lets other tasks run.
+# After this long, a round sends its output and lets other tasks run.
 _MAX_ROUND_SECONDS = 0.025
 # A longer queue is processed without reading the sockets, which slows down its senders.
 _MAX_DEFERRED_INPUTS = 256
-
-_Inputs = deque[Callable[[], object]]
+# After this long, a survey uses the previous statuses of a busy worker's collectors.
+_STATUS_TIMEOUT_SECONDS = 0.5
 
 _logger = structlog.get_logger()
 
@@ -41,18 +45,25 @@ class DataPlaneService:
     a round share their frames and their fsync, and an exception stops the node.
     """
 
-    def __init__(self, context: NodeContext) -> None:
-        self._context = context
+    def __init__(self, context: NodeContext, launcher: WorkerLauncher) -> None:
+        self._context, self._launcher = context, launcher
         runtime = Runtime(
-            context.name, context.store, random.Random(), context.has_lease, time.time
+            context.name,
+            context.store,
+            random.Random(),
+            context.has_lease,
+            time.time,
+            max_worker_count=count_available_cores(),
         )
+        self.workers = runtime.workers
+        self.failures = CollectorFailures(context)
+        self.load = LoadMonitor(self.workers.get_delay)
+        context.health_checks["load"] = self.load.check_load
         self._plane = DataPlane(runtime, context.configuration, context.radio_key)
         self.counters: Mapping[str, int] = runtime.counters
         self.owned_links: dict[str, events.OwnedLink] = {}
         self._listeners: list[Callable[[events.LinkEvent], None]] = []
-        # Ticks are expensive, so they have their own queue and delay no vote by more than a round.
-        self._inputs: _Inputs = deque()
-        self._gateway_inputs: _Inputs = deque()
+        self._inputs: deque[Callable[[], object]] = deque()
         self._has_work = asyncio.Event()
         self._requests: dict[str, set[asyncio.Future[bool]]] = {}
         self._change_committer = ChangeCommitter(context)
@@ -62,6 +73,7 @@ class DataPlaneService:
         context.transport.register_message_handler(
             CHANNEL, self._receive_frame, senders=(PeerKind.NODE, PeerKind.GATEWAY)
         )
+        PREPARE_OWNERSHIP.register_handler(context.transport, self._prepare_ownership)
         context.add_listener(partial(self._queue_input, self._apply_configuration))
 
     @property
@@ -95,6 +107,18 @@ class DataPlaneService:
         await self._run_request(link, owner.confirm_ownership)
         return owner.publisher.owned
 
+    async def refresh_statuses(self, links: Iterable[str], *, includes_sensors: bool) -> None:
+        """Update the statuses of the local collectors of `links`, as far as they answer in time."""
+        futures: list[asyncio.Future[bool]] = []
+        for owned in map(self.owned_links.get, links):
+            if owned and owned.collector and not owned.collector.remote.is_closed:
+                futures.append(asyncio.get_running_loop().create_future())
+                on_refresh = partial(_resolve_future, futures[-1], True)
+                owned.collector.refresh_status(on_refresh, includes_sensors=includes_sensors)
+        if futures:
+            self._has_work.set()
+            await asyncio.wait(futures, timeout=_STATUS_TIMEOUT_SECONDS)
+
     async def run(self) -> None:
         """Work until cancelled."""
         loop = asyncio.get_running_loop()
@@ -108,8 +132,10 @@ class DataPlaneService:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._run_timer())
                 tasks.create_task(self._change_committer.run())
+                tasks.create_task(self.load.run())
+                processes = WorkerProcesses(self.workers, self._launcher, tasks, self._queue_input)
                 while await self._has_work.wait():
-                    await self._run_round()
+                    self._run_round(processes)
                     await asyncio.sleep(0)
 
     async def _run_timer(self) -> None:
@@ -126,6 +152,10 @@ class DataPlaneService:
             await has_advanced.wait()
             await asyncio.sleep(TIMER_INTERVAL_SECONDS)
 
+    async def _prepare_ownership(self, link: str) -> bool:
+        self._has_work.set()
+        return self._plane.prepare_ownership(link)
+
     def _queue_input(self, apply_input: Callable[[], object]) -> None:
         self._inputs.append(apply_input)
         self._has_work.set()
@@ -140,25 +170,21 @@ class DataPlaneService:
         if get_peer_kind(peer) is PeerKind.NODE:
             self._queue_input(partial(self._plane.receive_node_frame, peer, frame))
         else:
-            self._gateway_inputs.append(partial(self._plane.receive_gateway_frame, peer, frame))
-            self._has_work.set()
+            self._queue_input(partial(self._plane.receive_gateway_frame, peer, frame))
 
-    def _apply_inputs(self, inputs: _Inputs, deadline: float) -> None:
+    def _run_round(self, processes: WorkerProcesses) -> None:
+        """Consumers must not run between a commit and its event, so this is no coroutine."""
+        inputs, deadline = self._inputs, time.monotonic() + _MAX_ROUND_SECONDS
         while inputs and (time.monotonic() < deadline or len(inputs) > _MAX_DEFERRED_INPUTS):
             inputs.popleft()()
-
-    async def _run_round(self) -> None:
-        deadline = time.monotonic() + _MAX_ROUND_SECONDS
-        while self._gateway_inputs and time.monotonic() < deadline:
-            self._apply_inputs(self._gateway_inputs, deadline)
-            await asyncio.sleep(0)  # The frames that have arrived meanwhile join this round.
-        self._apply_inputs(self._inputs, time.monotonic() + _MAX_ROUND_SECONDS)
-        if not (self._inputs or self._gateway_inputs):
+        if not inputs:
             self._has_work.clear()
-        # Consumers must not run between a commit and its event, so there is no await from here.
+        # The workers need not wait for the disk.
+        processes.flush_output()
         for operation in self._plane.start_disk_operations():
             self._disk.start_operation(operation, may_block=True)
         output = self._plane.drain_output()
+        processes.flush_output()
         for peer, frame in output.frames:
             self._context.transport.send_message(peer, CHANNEL, frame)
         for operation in output.disk_operations:
@@ -169,6 +195,8 @@ class DataPlaneService:
             elif isinstance(event, events.ResignationRequested):
                 _logger.warning("ownership_resigned", link=event.link, reason=event.reason)
                 self._context.resigned_links.add(event.link)
+            elif isinstance(event, events.CollectorFailed):
+                self.failures.record_failure(event.link, event.failure)
             else:
                 self._dispatch_event(event)
 

@@ -3,8 +3,8 @@
 from weakref import WeakKeyDictionary
 
 from rokstad.alarms.findings import Finding
-from rokstad.collector.link import LinkCollector
 from rokstad.replication.events import OwnedLink
+from rokstad.replication.remote_collector import RemoteCollector
 from rokstad.server.context import NodeContext
 
 # A new collector has this many times `max_age` to find a duplicate again before its alarm clears.
@@ -18,7 +18,7 @@ class DuplicateDevices:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._start_seconds: WeakKeyDictionary[LinkCollector, int] = WeakKeyDictionary()
+        self._start_seconds: WeakKeyDictionary[RemoteCollector, int] = WeakKeyDictionary()
 
     def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
         """Return the duplicates, or None while a new collector may not have heard them yet."""

@@ -85,6 +85,7 @@ def create_metrics_router(
         families = [
             *process.collect(),
             *_collect_node(context, collection, report, keys.expiry_time.timestamp()),
+            *collection.load.lag_histogram.collect(),
             *_collect_health(health.create_report()),
             *_collect_links(report.links),
             *_collect_alarms(alarms, context.configuration.links, scope),
@@ -134,6 +135,8 @@ def _collect_node(
         ("node_has_lease", "1 while this node reaches an etcd quorum.", context.has_lease()),
         ("node_served_links", "Owned links with a majority of replicas.", len(report.links)),
         ("node_recovering_links", "Replicas that are recovering.", len(report.recovering_links)),
+        ("node_workers", "Worker processes.", len(collection.workers.workers)),
+        ("node_worker_delay_seconds", "Wait for a worker.", collection.workers.get_delay()),
         ("node_disk_healthy", "1 if writes succeed in time.", collection.is_disk_healthy),
         ("node_disk_free_bytes", "Free space for the data directory.", disk.free),
         ("node_disk_size_bytes", "Size of the data directory's file system.", disk.total),

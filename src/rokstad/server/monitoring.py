@@ -37,6 +37,7 @@ def create_monitoring(
     keys = KeyService(context)
     installations = InstallationService(context, delivery)
     alarms.add_condition_source("backlog_wait", installations.list_overdue_backlogs)
+    alarms.add_condition_source("collector_failure", collection.failures.get_findings)
     health = HealthReporter(context, collection, alarms, mqtt)
     routers = [
         create_alarm_router(context, alarms.settings, delivery),

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import structlog
 
 from rokstad.net.transport import NodeRemovedError
-from rokstad.processes import run_concurrently
+from rokstad.processes import run_concurrently, run_until_signal
 from rokstad.server.api.service import ApiService
 from rokstad.server.backup import STORE_DIRECTORY
 from rokstad.server.context import NodeContext, Service
@@ -22,6 +22,7 @@ from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.maintenance import MaintenanceService
 from rokstad.server.monitoring import create_monitoring
 from rokstad.server.settings import NodeSettings
+from rokstad.server.worker_processes import WorkerLauncher
 from rokstad.storage.store import Store
 
 _THREAD_COUNT = 16
@@ -40,9 +41,9 @@ _GLIBC_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 32 << 20, _M_MMAP_THRESHOLD: 4 << 20
 _logger = structlog.get_logger()
 
 
-def create_services(context: NodeContext) -> list[Service]:
+def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Service]:
     """Return the services that run beside the control plane."""
-    collection = DataPlaneService(context)
+    collection = DataPlaneService(context, launcher)
     delivery = DeliveryService(context, collection)
     monitoring, routers = create_monitoring(context, collection, delivery)
     return [
@@ -62,21 +63,27 @@ def _configure_process() -> None:
     if platform.libc_ver()[0] == "glibc":
         for option, value in _GLIBC_MALLOC_OPTIONS.items():
             ctypes.CDLL(None).mallopt(option, value)
+    # Exempt the imported modules from every later garbage collection, which would also copy the
+    # pages that a worker shares.
+    gc.freeze()
+    gc.set_threshold(*_GC_THRESHOLDS)
 
 
-async def run_node(settings: NodeSettings) -> None:
-    """Run a node until it is cancelled or removed from the cluster."""
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+def run_node(settings: NodeSettings) -> None:
+    """Run a node until a signal or its removal. Load the kernels first: workers inherit them."""
     _configure_process()
+    with contextlib.closing(WorkerLauncher()) as launcher:
+        run_until_signal(_run_services(settings, launcher))
+
+
+async def _run_services(settings: NodeSettings, launcher: WorkerLauncher) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     # Any node can be given an etcd member later, so each must have the program.
     find_etcd()
     with contextlib.closing(Store(settings.data_directory / STORE_DIRECTORY)) as store:
         try:
             control_plane = ControlPlane(settings, store)
-            services = [control_plane, *create_services(control_plane.context)]
-            # Exempt the imported modules from every later garbage collection.
-            gc.freeze()
-            gc.set_threshold(*_GC_THRESHOLDS)
+            services = [control_plane, *create_services(control_plane.context, launcher)]
             node = control_plane.context.configuration.nodes[settings.name]
             _logger.info("node_started", url=node.api_url)
             await run_concurrently(*(service.run() for service in services))

@@ -43,6 +43,8 @@ class Coordinator:
         self.disconnected: set[str] = set()
         # Disconnected nodes that wrongly believe that their lease is valid.
         self.false_leases: set[str] = set()
+        # Links that keep their owner, as while a successor warms up.
+        self.deferred_links: set[str] = set()
         for node in nodes.values():
             node.send_control_event = self._receive_event
         scheduler.call_later(0.0, self._run_round)
@@ -78,7 +80,7 @@ class Coordinator:
         copies = (self.configuration, *(node.configuration for node in self._nodes.values()))
         self.configuration = max(copies, key=lambda each: each.version)
         for link in self.owners:
-            candidates = self._list_candidates(link)
+            candidates = [] if link in self.deferred_links else self._list_candidates(link)
             if candidates and self.owners[link] not in candidates:
                 self.owners[link] = rng.choice(candidates)
         for name, node in self._nodes.items():

@@ -1,25 +1,24 @@
 """A node: the production `DataPlane` on an in-memory `Store` with a simulated disk."""
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from rokstad.collector.link import LinkCollector
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.delivery.source import LinkSource
-from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.records import Block, Record
-from rokstad.replication import events
+from rokstad.replication import events, worker_messages
 from rokstad.replication.coverage import list_sensor_ranges
 from rokstad.replication.data_plane import DataPlane
 from rokstad.replication.disk import DiskOperation, WriteOperation
 from rokstad.replication.owner import Owner
 from rokstad.replication.runtime import Runtime
+from rokstad.replication.timers import Clock
+from rokstad.replication.workers import RemoteObject, WorkerPool
 from rokstad.storage.batches import unpack_records
-from rokstad.storage.coverage import Coverage
 from rokstad.storage.errors import DiskFullError
 from rokstad.storage.store import Store
 from rokstad.storage.summary import list_metadata_records
@@ -27,6 +26,7 @@ from tests.support.simulated_cluster.configuration_driver import ConfigurationDr
 from tests.support.simulated_cluster.history import Acknowledgement, History, Sync
 from tests.support.simulated_cluster.network import Network
 from tests.support.simulated_cluster.scheduler import Process, Scheduler
+from tests.support.simulated_cluster.workers import SimulatedWorkers
 
 RADIO_KEY = bytes(range(32))
 GATEWAY_NAME = "gateway"
@@ -35,28 +35,34 @@ NORMAL_DISK_DELAY_SECONDS = 0.003
 DiskSnapshot = tuple[bytes | None, CopyUpdate]
 
 
-class RecordingCollector(LinkCollector):
+class RecordingPool(WorkerPool):
     """Records what the owner calls durable, which is earlier than any beacon that says so."""
 
-    def __init__(self, history: History, config: LinkConfig, **arguments: Any) -> None:
-        self._history_events, self._history_link = history.events, config.link
-        self._record_coverage(arguments["summary"].covered)
-        self._record_acknowledgement(list(arguments["summary"].rates.values()))
-        super().__init__(config, **arguments)
+    def __init__(self, history: History, clock: Clock) -> None:
+        super().__init__(clock, max_shared_count=1)
+        self._history = history
 
-    def confirm_records(self, records: Sequence[Record]) -> None:
-        self._record_acknowledgement(list(records))
-        super().confirm_records(records)
+    def create_object(self, *arguments: Any, **options: Any) -> RemoteObject:
+        remote = super().create_object(*arguments, **options)
+        submit_request, link = remote.submit_request, None
 
-    def confirm_coverage(self, covered: Coverage) -> None:
-        self._record_coverage(covered)
-        super().confirm_coverage(covered)
+        def record_request(request, on_result=None):
+            nonlocal link
+            covered, records = {}, []
+            match request:
+                case worker_messages.CreateCollector(config=config, summary=summary):
+                    link, covered, records = config.link, summary.covered, summary.rates.values()
+                case worker_messages.ConfirmRecords():
+                    records = request.records
+                case worker_messages.ConfirmCoverage():
+                    covered = request.covered
+            if covered or records:
+                blocks = [Block(*each, b"") for each in list_sensor_ranges(covered)]
+                self._history.events.append(Acknowledgement(link, [*blocks, *records]))
+            submit_request(request, on_result)
 
-    def _record_coverage(self, covered: Coverage) -> None:
-        self._record_acknowledgement([Block(*each, b"") for each in list_sensor_ranges(covered)])
-
-    def _record_acknowledgement(self, records: list[Record]) -> None:
-        self._history_events.append(Acknowledgement(self._history_link, records))
+        remote.submit_request = record_request
+        return remote
 
 
 class SimulatedNode(Process):
@@ -81,6 +87,9 @@ class SimulatedNode(Process):
         self.disk_delay_seconds = NORMAL_DISK_DELAY_SECONDS
         self.read_delay_seconds = 0.0
         self.is_disk_full = False
+        self.workers = SimulatedWorkers(self)
+        # A collector's failure fails the test, unless this is a list.
+        self.expected_failures: list[events.CollectorFailed] | None = None
         self.has_lease = True
         self.send_control_event: Callable[[str, events.Event], None] = lambda *_: None
 
@@ -99,9 +108,10 @@ class SimulatedNode(Process):
             get_unix_time=lambda: self.scheduler.now + self.clock_offset,
             counters=self.counters,
         )
-        create_collector = partial(RecordingCollector, self._history)
+        runtime.workers = RecordingPool(self._history, runtime.clock)
+        self.workers.attach_pool(runtime.workers)
         self.control.load_copy()
-        self.plane = DataPlane(runtime, self.configuration, RADIO_KEY, create_collector)
+        self.plane = DataPlane(runtime, self.configuration, RADIO_KEY)
         self.owners: Mapping[str, str] = {}
         self.is_running = True
 
@@ -164,6 +174,7 @@ class SimulatedNode(Process):
 
     def flush_output(self) -> None:
         output = self.plane.drain_output()
+        self.workers.flush_output()
         for peer, frame in output.frames:
             self._network.send_frame(self.name, peer, frame)
         for operation in output.disk_operations:
@@ -202,5 +213,8 @@ class SimulatedNode(Process):
                 self.sources[event.link].scan_summary()
             case events.RecordsCommitted():
                 self.sources[event.link].note_records(event.records)
+            case events.CollectorFailed():
+                assert self.expected_failures is not None, event.failure.traceback or event
+                self.expected_failures.append(event)
             case ChangeReady() | events.ResignationRequested():
                 self.send_control_event(self.name, event)

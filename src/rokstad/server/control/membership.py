@@ -19,6 +19,7 @@ from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
 from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX, VERSION_KEY
 from rokstad.server.control.failure_detection import LeaseTracker
 from rokstad.server.control.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lease
+from rokstad.server.ownership_transfers import OwnershipTransfers
 
 _REFRESH_CHANNEL = "membership.refresh"
 _PING = Call("membership.ping", type(None), type(None))
@@ -60,6 +61,7 @@ class Membership:
         self._lease_deadline = self._fast_poll_deadline = self._resigned_deadline = 0.0
         self._rebalance_deadline = 0.0
         self._resignation_count = 0
+        self._transfers = OwnershipTransfers(context, self._request_election)
         self._refresh, self._slow_read = asyncio.Event(), asyncio.Event()
         _PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
         context.transport.register_message_handler(_REFRESH_CHANNEL, lambda *_: self._refresh.set())
@@ -111,6 +113,10 @@ class Membership:
                 self._fast_poll_deadline = time.monotonic() + _FAST_POLL_DURATION_SECONDS
             is_fast = time.monotonic() < self._fast_poll_deadline or not self.has_lease()
             await wait_for_event(self._refresh, _FAST_POLL_SECONDS if is_fast else _POLL_SECONDS)
+
+    def _request_election(self) -> None:
+        self._election_inputs = None
+        self._refresh.set()
 
     def _handle_disconnect(self, peer: str) -> None:
         if peer in self._nodes:
@@ -200,6 +206,8 @@ class Membership:
         }
         context.resigned_links.intersection_update(resigned)
         owners = self._elect_owners() if self.is_coordinator() else None
+        if owners is not None:
+            owners = self._transfers.defer_transfers(owners)
         if resigned:
             owners = self._pass_links(owners or context.owners, resigned)
         if owners is not None and (owners != context.owners or not self._owners_entry.value):
@@ -228,7 +236,8 @@ class Membership:
         if inputs == self._election_inputs and now < self._rebalance_deadline:
             return None
         self._election_inputs = inputs
-        owners = elect_owners(configuration, self.get_groups(), context.owners, context.live_nodes)
+        planned = self._transfers.get_planned_owners()
+        owners = elect_owners(configuration, self.get_groups(), planned, context.live_nodes)
         if now < self._rebalance_deadline:
             return owners
         self._rebalance_deadline = now + _REBALANCE_SECONDS

@@ -96,12 +96,14 @@ class SurveyHandlers:
         }
 
     async def _answer_sensors(self, request: SurveyRequest) -> dict[str, dict[int, SensorReport]]:
+        await self._collection.refresh_statuses(request.addresses, includes_sensors=True)
         return {
             link: _report_sensors(served, request.addresses[link])
             async for link, served in self._iterate_answerable(request)
         }
 
     async def _answer_node(self, dams: tuple[str, ...]) -> NodeReport:
+        await self._collection.refresh_statuses(self._served.links, includes_sensors=False)
         self._served.sample_links()
         links = [served for served in self._served.links.values() if served.has_quorum]
         reports = {

@@ -1,0 +1,72 @@
+"""Worker processes as `CollectorHost` objects that answer after a delay in virtual time."""
+
+from functools import partial
+
+from rokstad.replication import worker_messages as messages
+from rokstad.replication.collector_host import CollectorHost
+from rokstad.replication.workers import WorkerPool
+from tests.support.simulated_cluster.scheduler import Process
+
+
+class WorkerCrash(BaseException):
+    """A collector raises this to end its worker, as a segmentation fault would."""
+
+
+class WorkerHang(BaseException):
+    """A collector raises this to block its worker, as an endless loop would."""
+
+
+class SimulatedWorkers:
+    """The workers of `node`. Their requests take no time, except that a fit takes `fit_seconds`."""
+
+    def __init__(self, node: Process) -> None:
+        self._node = node
+        self.fit_seconds = 0.0
+
+    def attach_pool(self, pool: WorkerPool) -> None:
+        """Serve the pool of a new node process."""
+        self.pool = pool
+        self.hosts: dict[int, CollectorHost] = {}
+        self._blocked_object_ids: dict[int, int] = {}
+        self._idle_times: dict[int, float] = {}
+
+    def flush_output(self) -> None:
+        for worker_id, frame in self.pool.drain_frames():
+            if worker_id not in self._blocked_object_ids:
+                self._answer_frame(worker_id, frame)
+        for worker_id in self.pool.drain_stopped_ids():
+            self._end_worker(worker_id)
+
+    def _answer_frame(self, worker_id: int, frame: bytes) -> None:
+        if worker_id not in self.hosts:
+            self.hosts[worker_id] = CollectorHost()
+        results, seconds = [], 0.0
+        try:
+            for encoded in messages.FRAME_DECODER.decode(frame):
+                object_id, request = messages.REQUEST_DECODER.decode(encoded)
+                seconds += self.fit_seconds * isinstance(request, messages.FitHistory)
+                results.append(self.hosts[worker_id].execute_request(object_id, request))
+        except (WorkerCrash, WorkerHang) as fault:
+            self._blocked_object_ids[worker_id] = object_id
+            if isinstance(fault, WorkerCrash):
+                self._end_worker(worker_id)
+            return
+        receive_frame = partial(
+            self.pool.receive_frame, worker_id, messages.ENCODER.encode(results)
+        )
+        self._queue_output(worker_id, seconds, receive_frame)
+
+    def _end_worker(self, worker_id: int) -> None:
+        self.hosts.pop(worker_id, None)
+        object_id = self._blocked_object_ids.get(worker_id, 0)
+        self._queue_output(worker_id, 0.0, partial(self.pool.handle_exit, worker_id, object_id))
+
+    def _queue_output(self, worker_id: int, seconds: float, action) -> None:
+        scheduler = self._node.scheduler
+        time = max(scheduler.now, self._idle_times.get(worker_id, 0.0)) + seconds + 0.0001
+        self._idle_times[worker_id] = time
+        scheduler.call_later(time - scheduler.now, partial(self._apply_output, self.pool, action))
+
+    def _apply_output(self, pool: WorkerPool, action) -> None:
+        if pool is self.pool:
+            self._node.apply_input(action)
