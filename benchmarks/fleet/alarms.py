@@ -1,5 +1,6 @@
 """A limit rule for every sensor of the fleet, and the check of its alarms against the samples."""
 
+import json
 from collections import Counter
 from collections.abc import Sequence
 
@@ -7,6 +8,8 @@ import numpy as np
 
 from benchmarks.fleet.checker import ERROR_BOUND
 from benchmarks.fleet.deployment import Deployment
+from benchmarks.fleet.workload import Workload
+from tests.support.receivers import WebhookServer
 
 _ALARMED_SHARE = 0.02
 _MAX_LISTED_ALARMS = 20_000
@@ -18,8 +21,10 @@ def set_limit_rules(deployment: Deployment) -> np.ndarray:
     peaks, kinds = workload.map_samples().max(axis=1), np.array(workload.kinds)
     limits = np.empty(len(peaks))
     for kind in sorted(set(workload.kinds)):
-        limits[kinds == kind] = limit = np.quantile(peaks[kinds == kind], 1 - _ALARMED_SHARE)
+        is_natural = (kinds == kind) & (peaks < workload.critical_limits.get(kind, np.inf))
+        limits[kinds == kind] = limit = np.quantile(peaks[is_natural], 1 - _ALARMED_SHARE)
         rule = {"type": "limit", "name": kind, "kind": kind, "high": float(limit)}
+        rule["high_high"] = workload.critical_limits.get(kind)
         deployment.client.send_request("POST", "/api/v1/alarms/rules", json=rule)
     return limits
 
@@ -37,14 +42,32 @@ def list_open_alarms(deployment: Deployment) -> list[dict]:
 def check_alarms(
     deployment: Deployment, start_second: int, limits: np.ndarray, alarms: Sequence[dict]
 ) -> Counter[str]:
-    """Count the alarms by condition, and the sensors whose limit alarm is wrong or missing."""
+    """Count the alarms by condition, and the sensors whose limit alarm is wrong or missing.
+
+    A sample up to two error bounds inside a limit may raise it. `marginal` counts the second bound.
+    """
     workload = deployment.workload
     is_sampled = workload.build_sample_mask(start_second)
     excess = workload.map_samples().max(axis=1, where=is_sampled, initial=-np.inf) - limits
-    alarmed_ids = {alarm["sensor_id"] for alarm in alarms if alarm["condition"] == "high"}
+    alarmed_ids = {alarm["sensor_id"] for alarm in alarms if alarm["condition"].startswith("high")}
     is_alarmed = np.array([sensor_id in alarmed_ids for sensor_id in workload.sensor_ids])
+    is_wrong = is_alarmed & (excess < -2 * ERROR_BOUND)
     return Counter(
         {alarm["id"]: alarm["condition"] for alarm in alarms}.values(),
-        wrong=int((is_alarmed & (excess < -ERROR_BOUND)).sum()),
+        marginal=int((is_alarmed & ~is_wrong & (excess < -ERROR_BOUND)).sum()),
+        wrong=int(is_wrong.sum()),
         missing=int((~is_alarmed & (excess >= ERROR_BOUND)).sum()),
     )
+
+
+def measure_crossing_delays(
+    workload: Workload, start_second: int, webhook: WebhookServer
+) -> dict[str, float]:
+    """Return the seconds from each sensor's crossing to its HH alarm at the webhook."""
+    delays = dict.fromkeys(workload.crossings, np.inf)
+    for arrival_time, (_, body) in zip(webhook.arrival_times, webhook.requests, strict=False):
+        for alarm in (event["alarm"] for event in json.loads(body)["events"]):
+            if alarm["condition"] == "high_high":
+                delay = arrival_time - start_second - workload.crossings[alarm["sensor_id"]]
+                delays[alarm["sensor_id"]] = min(delays[alarm["sensor_id"]], delay)
+    return delays

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import subprocess
 import sys
 import tempfile
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.fleet.workload import Workload, generate_workload
+from benchmarks.fleet.workload import Workload, add_workload_options, generate_workload
 from rokstad.client import Client
 from rokstad.processes import interrupt_on_signals, start_process
 from rokstad.server.admin.local_cluster import find_base_port
@@ -78,16 +79,25 @@ def create_parser(description: str, **defaults: int) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("--sensors", type=int, help="number of sensors, 5,000 per dam")
+    add_workload_options(parser)
     parser.add_argument("--nodes", type=int, help="number of node processes")
-    parser.add_argument("--seconds", type=int, help="scenario duration, with the warm-up")
+    parser.add_argument(
+        "--cores-per-node", type=int, help="pin each node to its own CPUs, and all else to the rest"
+    )
     parser.add_argument("--warm-up", type=int, default=420, help="seconds reported separately")
-    parser.add_argument("--seed", type=int, default=101, help="seed of the scenario")
-    parser.add_argument("--no-storm", action="store_true", help="omit the storm and the drift")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps all files")
     parser.add_argument("--base-port", type=int, help="first port of the nodes, or else a free one")
     parser.set_defaults(**defaults)
     return parser
+
+
+def _start_nodes(cluster: ProcessCluster, cores_per_node: int | None) -> None:
+    """A child process inherits the CPUs of this one."""
+    for name in cluster.list_nodes():
+        cpus = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cpus[:cores_per_node])
+        cluster.start_nodes(name)
+        os.sched_setaffinity(0, cpus[cores_per_node:])
 
 
 @contextlib.contextmanager
@@ -101,14 +111,7 @@ def start_deployment(
     interrupt_on_signals()
     with contextlib.ExitStack() as stack:
         directory = options.directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        workload = generate_workload(
-            directory / "scenario",
-            options.sensors,
-            options.seconds,
-            options.seed,
-            has_storm=not options.no_storm,
-            change_second=change_second,
-        )
+        workload = generate_workload(directory / "scenario", options, change_second)
         cluster = stack.enter_context(ProcessCluster(external_cluster or directory / "cluster"))
         if external_cluster is None:
             run_command(
@@ -116,7 +119,7 @@ def start_deployment(
                 f"--sensors={workload.directory / 'initial.csv'}",
                 f"--base-port={options.base_port or find_base_port(2 * options.nodes + 1)}",
             )
-            cluster.start_nodes(*cluster.list_nodes())
+            _start_nodes(cluster, options.cores_per_node)
         client = stack.enter_context(Client.from_directory(cluster.directory))
         deployment = Deployment(directory, workload, cluster, client)
         deployment.wait_until_recovered()

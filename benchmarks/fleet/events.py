@@ -2,6 +2,7 @@
 
 import json
 import signal
+import statistics
 import subprocess
 import time
 from collections.abc import Callable
@@ -39,6 +40,16 @@ def inject_combined_faults(deployment: Deployment) -> set[str]:
     cluster.kill_nodes(*stopped)
     cluster.start_nodes(*stopped)
     return stopped | {stale_owner}
+
+
+def crash_owner(deployment: Deployment) -> set[str]:
+    """Silence the node that owns the most links, as a power failure would, and restart it."""
+    name = statistics.mode(link.owner for link in deployment.client.get_links())
+    deployment.cluster.signal_nodes(signal.SIGSTOP, name)
+    time.sleep(_OUTAGE_SECONDS)
+    deployment.cluster.kill_nodes(name)
+    deployment.cluster.start_nodes(name)
+    return {name}
 
 
 def pause_owner(deployment: Deployment) -> set[str]:
@@ -165,6 +176,7 @@ def restart_nodes_in_turn(deployment: Deployment) -> set[str]:
 
 EVENTS: dict[str, Callable[[Deployment], set[str]]] = {
     "combined-faults": inject_combined_faults,
+    "crash-owner": crash_owner,
     "pause-owner": pause_owner,
     "external-fault": observe_external_fault,
     "external-crash": observe_external_fault,

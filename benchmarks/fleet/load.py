@@ -27,23 +27,26 @@ from benchmarks.fleet.deployment import (
 )
 from benchmarks.fleet.durability import Audit, audit_cluster, check_acknowledgements
 from benchmarks.fleet.events import EVENTS, FIELD_PAUSING_EVENTS
-from benchmarks.fleet.monitor import LinkMonitor, ProcessMonitor, run_periodically
+from benchmarks.fleet.monitor import LinkMonitor, MetricsMonitor, ProcessMonitor, run_periodically
 from benchmarks.fleet.report import MAX_AGE, Measurements, print_figures
 from benchmarks.fleet.workload import Workload
 from tests.support.receivers import WebhookServer, start_webhook_server
 
 _FLEET_STREAM_COUNT, _LINK_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 3, 73, 24
 _LINK_CONSUMER_PROCESS_COUNT = 4
+# The seconds, from an event's start, in which a crossing counts as affected by its owner's loss.
+_FAILOVER_PERIOD = range(-5, 30)
 
 
 @dataclass(frozen=True)
 class EventRecord:
-    """`affected_links` had a replica on a node that the event disturbed."""
+    """`affected_links` had a replica on a disturbed node, and `orphaned_links` their owner."""
 
     name: str
     start: int
     end: int
     affected_links: set[str]
+    orphaned_links: set[str]
     audit: Audit
 
 
@@ -100,7 +103,8 @@ def run_event(
         audit = replace(audit, second=pause_second - 1)
     print(time.strftime("%X"), f"{name}: all replicas have recovered at {end} s", flush=True)
     affected_links = {link.link for link in links if nodes.intersection(link.replicas)}
-    return EventRecord(name, start, end, affected_links, audit)
+    orphaned_links = {link.link for link in links if link.owner in nodes}
+    return EventRecord(name, start, end, affected_links, orphaned_links, audit)
 
 
 def print_periods(measurements: Measurements, warm_up: int, events: list[EventRecord]) -> None:
@@ -108,11 +112,21 @@ def print_periods(measurements: Measurements, warm_up: int, events: list[EventRe
     print_figures("warm-up", measurements.summarize_period(slice(0, warm_up)))
     period = slice(warm_up, workload.duration)
     print_figures("after warm-up", measurements.summarize_period(period))
+    if shaken_links := workload.shaken_links:
+        for title, links in (
+            ("shaken", shaken_links),
+            ("unshaken", workload.links.keys() - shaken_links),
+        ):
+            print_figures(f"after warm-up, {title}", measurements.summarize_links(links, period))
     for event in events:
         # An event also delays the readings that were sampled, but not yet sent, before it.
         period = slice(max(0, min(event.start, workload.duration) - MAX_AGE), event.end)
         unaffected_links = workload.links.keys() - event.affected_links
-        for title, links in ("affected", event.affected_links), ("unaffected", unaffected_links):
+        for title, links in (
+            ("orphaned", event.orphaned_links),
+            ("affected", event.affected_links),
+            ("unaffected", unaffected_links),
+        ):
             print_figures(f"{event.name}, {title}", measurements.summarize_links(links, period))
         for minute in range(-1, 3):
             start = event.start + 60 * minute
@@ -161,6 +175,27 @@ def report_alarms(
     return total_counts
 
 
+def report_crossings(
+    workload: Workload, start_second: int, events: list[EventRecord], webhook: WebhookServer
+) -> Counter[str]:
+    """Print the delays from sample to webhook, and return the count of the missing alarms."""
+    delays = alarms.measure_crossing_delays(workload, start_second, webhook)
+    orphaned_ids = {
+        sensor_id
+        for event in events
+        for link in event.orphaned_links
+        for sensor_id in map(workload.sensor_ids.__getitem__, workload.links[link])
+        if sensor_id in delays and workload.crossings[sensor_id] - event.start in _FAILOVER_PERIOD
+    }
+    for title, sensor_ids in ("owner lost", orphaned_ids), ("other", delays.keys() - orphaned_ids):
+        if sensor_ids:
+            values = np.array([delays[sensor_id] for sensor_id in sensor_ids])
+            quantiles = np.quantile(values, [0.5, 0.99, 1], method="higher")
+            figures = dict(zip(("median", "p99", "max"), quantiles, strict=True))
+            print_figures(f"crossing delay, {title}", {"count": len(values), **figures})
+    return Counter(missing=sum(map(np.isinf, delays.values())))
+
+
 def measure_load(
     deployment: Deployment, options: argparse.Namespace, webhook: WebhookServer | None
 ) -> int:
@@ -171,9 +206,11 @@ def measure_load(
     with consumers.start_consumers(deployment, plan_consumers(workload, options.seed)) as pending:
         field = deployment.start_real_time_field()
         processes, links = ProcessMonitor(deployment, field.pid), LinkMonitor(deployment.client)
+        metrics = MetricsMonitor(deployment.cluster)
         with (
             run_periodically(processes.sample_processes, 1),
             run_periodically(links.sample_links, 10),
+            run_periodically(metrics.sample_metrics, 30),
         ):
             start_second = consumers.wait_for_start_second(workload, deployment.client)
             events = [
@@ -192,7 +229,7 @@ def measure_load(
     packets_path = deployment.directory / "field" / "packets.parquet"
     traffic = report.read_traffic(packets_path, workload, start_second)
     ages = report.merge_ages(workload, results, start_second)
-    measurements = Measurements(workload, start_second, ages, traffic, processes, links)
+    measurements = Measurements(workload, start_second, ages, traffic, processes, links, metrics)
     print_periods(measurements, options.warm_up, events)
     write_tables(deployment, measurements, options.warm_up)
     stored_counts = consumers.check_stored_readings(deployment, start_second)
@@ -201,6 +238,8 @@ def measure_load(
     acknowledged = check_acknowledgements(packets_path.with_name("acks.parquet"), workload, audits)
     print_figures("acknowledgements", acknowledged)
     alarm_counts = report_alarms(deployment, start_second, limits, webhook)
+    if webhook:
+        alarm_counts += report_crossings(workload, start_second, events, webhook)
     deployment.cluster.check_processes()
     all_counts = stream_counts + query_counts + stored_counts + alarm_counts + Counter(acknowledged)
     return count_violations(all_counts) + (not is_acknowledged)

@@ -1,4 +1,4 @@
-"""Measure the nodes' RSS over simulated hours, with large queries and stalled consumers.
+"""Measure the nodes' memory over simulated hours, with large queries and stalled consumers.
 
 The field runs as fast as the nodes allow, and one stream checks every reading. The first node also
 serves a query of all readings in a loop, and has its other query and stream slots stalled.

@@ -5,13 +5,21 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
+import httpx
 import numpy as np
 import psutil
+from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.fleet.deployment import Deployment
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
+from tests.support.cluster import ProcessCluster
+from tests.support.preloaded import create_http_client
+
+# The interval between samples of the memory, each of which walks the processes' page tables.
+_MEMORY_INTERVAL_SECONDS = 3.0
 
 
 @contextlib.contextmanager
@@ -54,30 +62,49 @@ class TimeSeries:
         return max((value for at, value in samples if start <= at <= end), default=0)
 
 
+def _measure_memory(process: psutil.Process, *, is_forked: bool) -> int:
+    """Return its share of anonymous pages, plus its mapped files unless its parent has them."""
+    text = Path(f"/proc/{process.pid}/smaps_rollup").read_text()
+    anonymous_bytes = 1024 * int(text.partition("Pss_Anon:")[2].partition("kB")[0] or 0)
+    return anonymous_bytes + (0 if is_forked else process.memory_info().shared)
+
+
 class ProcessMonitor:
-    """CPU seconds by node name, "etcd" and "field"; resident bytes by node, with its etcd."""
+    """CPU seconds by node name, "etcd" and "field"; resident bytes by node, with its etcd.
+
+    A node's figures include its workers. "workers" has the CPU seconds of all those again.
+    """
 
     def __init__(self, deployment: Deployment, field_process_id: int) -> None:
         self.cpu_seconds, self.resident_bytes = TimeSeries(), TimeSeries()
         self._cluster, self._field_process_id = deployment.cluster, field_process_id
         # Includes the processes that have exited.
         self._seconds_by_process: dict[str, dict[int, float]] = defaultdict(dict)
+        self._memory_deadline = 0.0
 
     def sample_processes(self) -> None:
         roots = {name: process.pid for name, process in list(self._cluster.processes.items())}
         names = {pid: name for name, pid in (roots | {"field": self._field_process_id}).items()}
-        resident_bytes = Counter()
-        for process in psutil.process_iter(["ppid"]):
-            name = names.get(process.pid) or names.get(process.info["ppid"])
-            if name is None:
-                continue
-            with contextlib.suppress(psutil.NoSuchProcess):
-                if name != "field":
-                    resident_bytes[name] += process.memory_info().rss
-                    name = name if process.pid in names else "etcd"
-                self._seconds_by_process[name][process.pid] = sum(process.cpu_times()[:2])
+        processes = list(psutil.process_iter(["ppid", "name"]))
+        parents = {process.pid: process.info["ppid"] for process in processes}
+        resident_bytes, is_memory_due = Counter(), time.monotonic() >= self._memory_deadline
+        members = []
+        for process in processes:
+            ancestors = process.pid, parents[process.pid], parents.get(parents[process.pid])
+            if name := next(filter(None, map(names.get, ancestors)), None):
+                is_etcd = process.info["name"] == "etcd"
+                is_worker = not (is_etcd or name == "field" or process.pid in names)
+                members.append((process, name, is_worker))
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    for key in ["etcd" if is_etcd else name] + ["workers"] * is_worker:
+                        self._seconds_by_process[key][process.pid] = sum(process.cpu_times()[:2])
         totals = {name: sum(times.values()) for name, times in self._seconds_by_process.items()}
         self.cpu_seconds.append_values(Counter(totals))
+        for process, name, is_worker in members if is_memory_due else ():
+            self._memory_deadline = time.monotonic() + _MEMORY_INTERVAL_SECONDS
+            with contextlib.suppress(psutil.NoSuchProcess, OSError):
+                if name != "field":
+                    resident_bytes[name] += _measure_memory(process, is_forked=is_worker)
         self.resident_bytes.append_values(resident_bytes)
 
     def summarize_usage(self, start: float, end: float) -> dict[str, float]:
@@ -89,14 +116,52 @@ class ProcessMonitor:
         if "etcd" not in cores:  # The nodes run on other hosts.
             return {}
         field_cores, etcd_cores = cores.pop("field"), cores.pop("etcd")
+        worker_cores = cores.pop("workers", 0.0)
         return {
             "collector_cores": sum(cores.values()) + etcd_cores,
+            "worker_cores": worker_cores,
             "etcd_cores": etcd_cores,
             "min_node_cores": min(cores.values()),
             "max_node_cores": max(cores.values()),
             "field_cores": field_cores,
             "max_node_mib": self.resident_bytes.get_maximum(start, end) / 2**20,
         }
+
+
+class MetricsMonitor:
+    """The stalls of the event loops and the failures of collectors, summed over the nodes."""
+
+    def __init__(self, cluster: ProcessCluster) -> None:
+        self._cluster = cluster
+        self._counters, self._totals = TimeSeries(), Counter()
+        self._previous_counts: dict[str, Counter[str]] = defaultdict(Counter)
+
+    def sample_metrics(self) -> None:
+        for name in self._cluster.list_nodes():
+            with contextlib.suppress(httpx.HTTPError, IndexError):
+                counts, previous = self._read_counts(name), self._previous_counts[name]
+                self._totals.update(counts - previous if previous <= counts else counts)
+                self._previous_counts[name] = counts
+        self._counters.append_values(self._totals)
+
+    def summarize_period(self, start: float, end: float) -> dict[str, int]:
+        names = sorted(self._totals)
+        return {name: round(self._counters.get_increase(name, start, end)) for name in names}
+
+    def _read_counts(self, name: str) -> Counter[str]:
+        with create_http_client(self._cluster, name) as http:
+            text = http.get("/metrics", timeout=1).raise_for_status().text
+        counts, buckets = Counter(), {}
+        for family in text_string_to_metric_families(text):
+            for sample in family.samples:
+                if sample.name == "rokstad_node_event_loop_lag_seconds_bucket":
+                    buckets[float(sample.labels["le"])] = sample.value
+                elif sample.labels.get("event") == "collector_failures":
+                    counts["collector_failures"] = sample.value
+        for limit_ms in (50, 100, 250) if buckets else ():
+            counts["lag_probes"] = buckets[np.inf]
+            counts[f"lags_over_{limit_ms}_ms"] = buckets[np.inf] - buckets[limit_ms / 1000]
+        return counts
 
 
 class LinkMonitor:

@@ -6,6 +6,8 @@ import signal
 from collections import Counter
 from pathlib import Path
 
+import psutil
+
 from tests.support.cluster import ProcessCluster, wait_until
 
 # Time in any other package, such as `protocol`, belongs to its caller.
@@ -14,7 +16,8 @@ _PACKAGES = (
     "prediction",
     "collector",
     "storage",
-    "cluster",
+    "replication",
+    "drift",
     "delivery",
     "alarms",
     "server",
@@ -29,15 +32,23 @@ def enable_sampler(directory: Path) -> None:
     directory.mkdir(parents=True, exist_ok=True)
 
 
+def _list_processes(cluster: ProcessCluster) -> list[psutil.Process]:
+    """Return the nodes and their workers, which are the children of their fork servers."""
+    nodes = [psutil.Process(process.pid) for process in cluster.processes.values()]
+    return nodes + [
+        each for node in nodes for child in node.children() for each in child.children()
+    ]
+
+
 def start_profile(cluster: ProcessCluster) -> None:
-    for process in cluster.processes.values():
+    for process in _list_processes(cluster):
         process.send_signal(signal.SIGUSR1)
 
 
 def finish_profile(cluster: ProcessCluster, directory: Path) -> Counter[str]:
-    """Return the CPU seconds since `start_profile`, by package of the event loop and by thread."""
+    """Return the CPU seconds since `start_profile`, by package of a main thread and by thread."""
     totals: Counter[str] = Counter()
-    for process in cluster.processes.values():
+    for process in _list_processes(cluster):
         process.send_signal(signal.SIGUSR2)
         path = directory / f"{process.pid}.profile"
         wait_until(path.exists)

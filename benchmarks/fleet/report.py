@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 
 from benchmarks.fleet.checker import convert_to_seconds
 from benchmarks.fleet.consumers import ConsumerResult
-from benchmarks.fleet.monitor import LinkMonitor, ProcessMonitor
+from benchmarks.fleet.monitor import LinkMonitor, MetricsMonitor, ProcessMonitor
 from benchmarks.fleet.workload import Workload
 
 MAX_AGE = 60
@@ -63,6 +63,7 @@ class Measurements:
     traffic: dict[str, np.ndarray]
     processes: ProcessMonitor
     links: LinkMonitor
+    metrics: MetricsMonitor
 
     def summarize_link(self, link: str, period: slice) -> dict[str, float]:
         ages, traffic = self.ages[self.workload.links[link], period], self.traffic[link][:, period]
@@ -103,6 +104,7 @@ class Measurements:
             **self.summarize_links(self.workload.links, period),
             "drifting_p99_age": float(compute_p99(drifting_ages)),
             **self.processes.summarize_usage(start, end),
+            **self.metrics.summarize_period(start, end),
             **{name: self.links.counters.get_increase(name, start, end) for name in _COUNTERS},
         }
 

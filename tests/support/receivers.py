@@ -11,6 +11,7 @@ import shutil
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -48,12 +49,15 @@ def write_server_identity(directory: Path) -> tuple[Path, str]:
 class WebhookServer(ThreadingHTTPServer):
     """Answers with `get_status(body)`, and records the requests that it answered with 200."""
 
+    # The default backlog of 5 would delay concurrent connections by a retransmission.
+    request_queue_size = 256
+
     def __init__(self, port: int = 0) -> None:
         super().__init__((HOST, port), _WebhookHandler)
         self.url = f"http://{HOST}:{self.server_port}/secret-path"
         self.status = 200
         self.refused_count = 0
-        self.requests = []
+        self.requests, self.arrival_times = [], []
 
     def get_status(self, _body: bytes) -> int:
         return self.status
@@ -69,6 +73,7 @@ class _WebhookHandler(BaseHTTPRequestHandler):
         if len(body) < byte_count:
             return  # The sender was killed or cancelled during the request.
         if (status := self.server.get_status(body)) == 200:
+            self.server.arrival_times.append(time.time())
             self.server.requests.append((self.headers, body))
         else:
             self.server.refused_count += 1

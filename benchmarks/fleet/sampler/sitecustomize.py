@@ -18,6 +18,7 @@ _INTERVAL_NANOSECONDS = 4_000_000
 
 _samples: Counter[tuple] = Counter()
 _start_seconds: Counter[str] = Counter()
+_sample_time = 0.0
 
 
 def _read_thread_seconds() -> Counter[str]:
@@ -29,11 +30,13 @@ def _read_thread_seconds() -> Counter[str]:
 
 
 def _record_sample(_signal_number, frame) -> None:
-    stack = []
+    """Signals during one kernel coalesce, so a sample weighs the time since the last."""
+    global _sample_time
+    stack, previous_time, _sample_time = [], _sample_time, time.thread_time()
     while frame:
         stack.append((frame.f_code.co_filename, frame.f_code.co_qualname))
         frame = frame.f_back
-    _samples[tuple(stack)] += 1
+    _samples[tuple(stack)] += _sample_time - (previous_time or _sample_time)
 
 
 def _start_sampling(*_arguments) -> None:
