@@ -18,10 +18,10 @@ from rokstad.configuration.sensor_commands import AddSensors, RotateLinkKey
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.session import ClusterSession
 from rokstad.server.control.configuration_writer import EXECUTE_COMMAND, MAX_CONFIGURATION_BYTES
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration, build_nodes, converge_placement

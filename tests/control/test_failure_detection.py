@@ -7,9 +7,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from rokstad.configuration.encoding import encode_compressed
 from rokstad.server.context import NodeContext
 from rokstad.server.control import membership
-from rokstad.server.control.configuration_encoding import encode_compressed
 from rokstad.server.control.etcd_client import EtcdEntry
 from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY
 from rokstad.server.control.failure_detection import LeaseTracker, StallDetector

@@ -51,7 +51,7 @@ def list_requests(configuration):
         ("delivery/2/read", messages.ReadRequest("link", [(0, 1, 2)], CalendarGrid("day", "UTC"))),
         ("delivery/2/gaps", messages.SurveyRequest({"link": [0]})),
         *((directory.CHANNEL, directory.Request(["link"], each)) for each in operations),
-        ("alarms.email", {"channel": channel, "digest": digest, "version": 2}),
+        ("alarms.email", {"channel": channel, "digest": digest, "version": 3}),
         *((EXECUTE_COMMAND.channel, CommandRequest(b"id", 1, each)) for each in commands),
     ]
 

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.connection import Connection, Frame, FrameKind
 from rokstad.net.credentials import Credentials
+from rokstad.net.session import read_addresses
 from rokstad.net.transport import PeerKind, Transport
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.directory import ClusterDirectory, RotationStep
 from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.settings import read_addresses
 
 
 def create_directory(path: Path) -> Path:

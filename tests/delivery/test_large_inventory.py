@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from rokstad.configuration import encoding
+from rokstad.configuration.encoding import decode_inventory, encode_compressed
 from rokstad.delivery import selection
 from rokstad.delivery.selection import Catalog, Selection, group_addresses
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 from rokstad.protocol.sensor_columns import SensorColumns
-from rokstad.server.control import configuration_encoding
-from rokstad.server.control.configuration_encoding import decode_inventory, encode_compressed
 
 # In result order.
 SENSORS = [
@@ -24,7 +24,7 @@ LINKS = group_by_link(SENSORS)
 
 @pytest.fixture
 def inventory(monkeypatch):
-    monkeypatch.setattr(configuration_encoding, "_MAX_EXPANDED_INVENTORY_BYTES", 0)
+    monkeypatch.setattr(encoding, "_MAX_EXPANDED_INVENTORY_BYTES", 0)
     monkeypatch.setattr(selection, "_MAX_LISTED_INSTALLATIONS", 0)
     return decode_inventory(encode_compressed(LINKS), {})
 

@@ -22,6 +22,7 @@ from rokstad.alarms.views import create_alarm_view, create_event_view
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, reconstruct_values
 from rokstad.collector import risk
+from rokstad.configuration.encoding import decode_compressed
 from rokstad.configuration.local_copy import AcceptorState
 from rokstad.configuration.model import hash_token
 from rokstad.delivery.cursor import decode_cursor
@@ -33,7 +34,6 @@ from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.log_reader import LogReader
 from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.control.configuration_encoding import decode_compressed
 from rokstad.server.control.configuration_store import load_node_configuration
 from rokstad.server.delivery.service import AnnotationLog
 from rokstad.server.link_evaluation import Checkpoint

@@ -22,6 +22,7 @@ import httpx
 
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
+from rokstad.configuration.encoding import decode_compressed
 from rokstad.configuration.model import Configuration, format_url
 from rokstad.errors import UnavailableError
 from rokstad.net.credentials import Credentials
@@ -30,7 +31,6 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.directory import ClusterDirectory
 from rokstad.server.admin.local_cluster import LocalCluster, find_base_port
-from rokstad.server.control.configuration_encoding import decode_compressed
 from rokstad.server.control.configuration_store import load_node_configuration
 from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
 from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX

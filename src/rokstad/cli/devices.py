@@ -49,9 +49,9 @@ def provision_link(
     """Write the settings and keys of a link's gateway and of each of its sensors."""
     from rokstad.configuration.model import Configuration
     from rokstad.devices.device_files import GATEWAY_FILE, write_device_files
+    from rokstad.net.session import ClusterSession
     from rokstad.net.transport import PeerKind
     from rokstad.processes import run_until_signal
-    from rokstad.server.admin.session import ClusterSession
     from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
 
     async def fetch_configuration() -> Configuration:

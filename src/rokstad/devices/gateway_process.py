@@ -12,12 +12,11 @@ from rokstad.devices.udp_radio import SocketAddress, UdpRadio
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.gateway.link_time import MAX_ROUND_TRIP_US, ClockSample, LinkTime, select_voters
 from rokstad.machine_clocks import read_monotonic_us, read_system_us
+from rokstad.net.gateway_driver import READ_CLOCKS, GatewayDriver
+from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.processes import run_concurrently
 from rokstad.protocol.link import MICROSECONDS, Packet
-from rokstad.server.admin.session import ClusterSession
-from rokstad.server.clocks import READ_CLOCKS
-from rokstad.server.gateway_driver import GatewayDriver
 
 # A packet that ends late in a second has this long to cross the local network.
 _TICK_DELAY_US = 50_000

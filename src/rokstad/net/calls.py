@@ -87,3 +87,20 @@ class Call(Generic[_Request, _Reply]):
             is_sufficient=lambda responses: is_sufficient(decode_replies(responses)),
         )
         return decode_replies(responses)
+
+
+class OneWayCall(Generic[_Request]):
+    """A channel between nodes whose messages have no reply, and may be lost."""
+
+    def __init__(self, channel: str, message_type: type[_Request]) -> None:
+        self._channel = channel
+        self._message_type = message_type
+
+    def register_handler(self, transport: Transport, handler: Callable[[_Request], None]) -> None:
+        def handle_payload(_peer: str, payload: bytes) -> None:
+            handler(msgspec.msgpack.decode(payload, type=self._message_type))
+
+        transport.register_message_handler(self._channel, handle_payload)
+
+    def send_message(self, transport: Transport, node: str, message: _Request) -> None:
+        transport.send_message(node, self._channel, msgspec.msgpack.encode(message))

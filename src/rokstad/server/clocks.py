@@ -6,14 +6,10 @@ from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.gateway.link_time import ClockQuery, ClockReport
 from rokstad.machine_clocks import read_monotonic_us, read_system_us
-from rokstad.net.calls import Call
-from rokstad.net.transport import PeerKind
+from rokstad.net.gateway_driver import READ_CLOCKS
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
-
-# A gateway's request for a node's clocks.
-READ_CLOCKS = Call("clocks/1/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY,))
 
 # The outcome of a gateway's last vote counts as unknown after this long.
 _OUTCOME_TIMEOUT_US = 30 * MICROSECONDS

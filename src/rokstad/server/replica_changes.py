@@ -4,16 +4,16 @@ import asyncio
 import time
 from functools import partial
 
-import msgspec
 import structlog
 
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.replica_moves import advance_placements, complete_changes
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.errors import UnavailableError
+from rokstad.net.calls import OneWayCall
 from rokstad.server.context import NodeContext
 
-_CHANNEL = "replica_change.ready"
+_REPORT_CHANGE = OneWayCall("replica_change.ready", ChangeReady)
 _BATCH_SECONDS = 0.5
 # The committing node rotates, so that a node that some owner cannot reach only delays a change.
 _ROTATION_SECONDS = 10
@@ -31,13 +31,13 @@ class ChangeCommitter:
         self._context = context
         self._changes: set[ChangeReady] = set()
         self._has_changes = asyncio.Event()
-        context.transport.register_message_handler(_CHANNEL, self._receive_change)
+        _REPORT_CHANGE.register_handler(context.transport, self._receive_change)
 
     def report_change(self, change: ChangeReady) -> None:
         """Request the commit of `change`. The report may be lost, so the owner repeats it."""
         nodes = sorted(self._context.live_nodes | {self._context.name})
         node = nodes[int(time.time() / _ROTATION_SECONDS) % len(nodes)]
-        self._context.transport.send_message(node, _CHANNEL, msgspec.msgpack.encode(change))
+        _REPORT_CHANGE.send_message(self._context.transport, node, change)
 
     async def run(self) -> None:
         """Commit the reported changes until cancelled."""
@@ -57,6 +57,6 @@ class ChangeCommitter:
             return completed
         return advance_placements(completed, context.live_nodes, context.owners)
 
-    def _receive_change(self, _peer: str, payload: bytes) -> None:
-        self._changes.add(msgspec.msgpack.decode(payload, type=ChangeReady))
+    def _receive_change(self, change: ChangeReady) -> None:
+        self._changes.add(change)
         self._has_changes.set()

@@ -6,13 +6,11 @@ from typing import Literal
 
 import msgspec
 
-from rokstad.configuration.model import NodeInfo
 from rokstad.errors import InvalidInputError
 from rokstad.net.credentials import Credentials
 
 SETTINGS_FILE = "node.toml"
 RADIO_KEY_FILE = "radio.key"
-ADDRESS_FILE = "nodes.json"
 SENSOR_DIRECTORY = "sensors"
 CONFIGURATION_DIRECTORY = "configuration"
 
@@ -23,13 +21,6 @@ class SettingsFile(msgspec.Struct, forbid_unknown_fields=True):
     format_version: Literal[1]
     name: str
     listen_host: str
-
-
-class AddressFile(msgspec.Struct):
-    """The content of nodes.json: the nodes that a gateway or an administrator contacts first."""
-
-    format_version: Literal[1]
-    nodes: dict[str, NodeInfo]
 
 
 @dataclass(frozen=True)
@@ -66,13 +57,3 @@ def read_radio_key(directory: Path) -> bytes:
         return bytes.fromhex(path.read_text())
     except (OSError, ValueError) as error:
         raise InvalidInputError(f"{path}: cannot read the radio key: {error}") from error
-
-
-def read_addresses(directory: Path) -> dict[str, NodeInfo]:
-    path = directory / ADDRESS_FILE
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=AddressFile).nodes
-    except (OSError, ValueError, msgspec.DecodeError) as error:
-        raise InvalidInputError(
-            f"--cluster must be a directory written by `rokstad cluster init`; {path}: {error}"
-        ) from error

@@ -16,12 +16,12 @@ from rokstad.configuration.requests import AnyCommand
 from rokstad.configuration.sensor_commands import RotateLinkKey
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.credentials import Credentials
+from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server.admin.calls import RESOLVE_END, EndRequest
 from rokstad.server.admin.creation import list_hosts
 from rokstad.server.admin.directory import ClusterDirectory, plan_nodes
-from rokstad.server.admin.session import ClusterSession
 from rokstad.server.key_service import KEY_STATUS, KeyStatus
 from rokstad.server.retention import PREVIEW_RETENTION, RetentionPreview
 from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from rokstad.configuration.encoding import encode_compressed
 from rokstad.configuration.model import (
     PORTS_PER_NODE,
     Configuration,
@@ -25,6 +26,7 @@ from rokstad.configuration.model import (
 )
 from rokstad.errors import InvalidInputError
 from rokstad.net.credentials import AUTHORITY_FILE, CLIENT_AUTHORITY_FILE, IDENTITY_FILE
+from rokstad.net.session import ADDRESS_FILE, AddressFile, read_addresses
 from rokstad.net.transport import NODE_DOMAIN, PeerKind, format_node_host
 from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server import settings
@@ -35,7 +37,6 @@ from rokstad.server.admin.certificates import (
     issue_identity,
 )
 from rokstad.server.admin.issued_certificates import IssuedCertificates
-from rokstad.server.control.configuration_encoding import encode_compressed
 from rokstad.server.control.configuration_store import ConfigurationStore
 from rokstad.storage.private_files import write_private_file
 
@@ -137,8 +138,8 @@ class ClusterDirectory:
     def write_addresses(self, configuration: Configuration, token: str | None = None) -> None:
         """Write the nodes' addresses for clients, gateways and the administrator."""
         for kind in _CLIENT_KINDS:
-            content = msgspec.json.encode(settings.AddressFile(1, configuration.nodes))
-            write_private_file(self.path / kind / settings.ADDRESS_FILE, content)
+            content = msgspec.json.encode(AddressFile(1, configuration.nodes))
+            write_private_file(self.path / kind / ADDRESS_FILE, content)
         path = self.path / "client.toml"
         client: dict[str, object] = {"urls": []}
         if token is not None:
@@ -150,7 +151,7 @@ class ClusterDirectory:
         self._write_consumer_trust()
 
     def read_nodes(self) -> list[NodeInfo]:
-        return list(settings.read_addresses(self.path / PeerKind.ADMIN).values())
+        return list(read_addresses(self.path / PeerKind.ADMIN).values())
 
     def list_serial_numbers(self, name: str) -> tuple[str, ...]:
         """Return those of all known certificates of a node."""

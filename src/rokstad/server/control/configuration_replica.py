@@ -8,25 +8,20 @@ from typing import TypeVar, cast
 import structlog
 from msgspec.structs import replace
 
+from rokstad.configuration.encoding import (
+    decode_inventory,
+    remove_inventories,
+)
 from rokstad.configuration.local_copy import ConfigurationCopy, CopyReport, CopyUpdate
 from rokstad.configuration.model import Configuration, Freshness
 from rokstad.configuration.paxos import Operation, Reports, Round, synchronize_copy
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.calls import Call
+from rokstad.net.configuration_calls import GET_CONFIGURATION, GET_INVENTORY, CompressedCall
 from rokstad.net.transport import PeerKind, Transport, get_peer_kind
-from rokstad.server.control.configuration_encoding import (
-    CompressedCall,
-    decode_inventory,
-    remove_inventories,
-)
 from rokstad.server.control.configuration_store import NodeConfigurationStore
 from rokstad.server.control.read_barrier import ReadBarrier
 
-GET_CONFIGURATION = CompressedCall(
-    "configuration.get", type(None), Configuration, senders=(PeerKind.GATEWAY, PeerKind.ADMIN)
-)
-# From the digest of an inventory to its encoding.
-GET_INVENTORY = Call("inventory.get", str, bytes, senders=tuple(PeerKind))
 PUT_INVENTORY = Call("inventory.put", bytes, type(None))
 _FORCE_RECOVERY = Call("configuration.force", type(None), type(None))
 _UPDATE_COPY = CompressedCall("configuration.update", CopyUpdate, CopyReport)

@@ -7,17 +7,17 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy
-from rokstad.configuration.model import Configuration
-from rokstad.configuration.placement import place_new_links
-from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.server.control.configuration_encoding import (
+from rokstad.configuration.encoding import (
     compute_digest,
     decode_compressed,
     decode_inventory,
     encode_compressed,
     encode_configuration,
 )
+from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.placement import place_new_links
+from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.server.settings import CONFIGURATION_DIRECTORY, NodeSettings
 from rokstad.storage.private_files import write_private_file
 

@@ -9,6 +9,11 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
+from rokstad.configuration.encoding import (
+    compute_digest,
+    encode_compressed,
+    encode_configuration,
+)
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.paxos import (
@@ -19,14 +24,9 @@ from rokstad.configuration.paxos import (
 from rokstad.configuration.requests import CommandRequest
 from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
-from rokstad.net.transport import PeerKind, Transport
+from rokstad.net.configuration_calls import EXECUTE_COMMAND
+from rokstad.net.transport import Transport
 from rokstad.server.context import ConfigurationEdit
-from rokstad.server.control.configuration_encoding import (
-    CompressedCall,
-    compute_digest,
-    encode_compressed,
-    encode_configuration,
-)
 from rokstad.server.control.configuration_replica import (
     PUT_INVENTORY,
     ConfigurationReplica,
@@ -35,9 +35,6 @@ from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_keys import LOCK_KEY, VERSION_KEY
 from rokstad.server.control.etcd_lock import hold_lock
 
-EXECUTE_COMMAND = CompressedCall(
-    "configuration.execute", CommandRequest, Configuration, senders=(PeerKind.ADMIN,)
-)
 # Every change sends the whole configuration to every node.
 MAX_CONFIGURATION_BYTES = 4 << 20
 

@@ -8,20 +8,20 @@ from collections.abc import Mapping
 import structlog
 
 from rokstad.configuration.election import elect_owners, rebalance_owners
+from rokstad.configuration.encoding import decode_compressed, encode_compressed
 from rokstad.configuration.model import Inventory
 from rokstad.configuration.placement import LinkGroup, group_links
 from rokstad.errors import InvalidInputError, UnavailableError
-from rokstad.net.calls import Call
+from rokstad.net.calls import Call, OneWayCall
 from rokstad.processes import run_concurrently, wait_for_event
 from rokstad.server.context import NodeContext
-from rokstad.server.control.configuration_encoding import decode_compressed, encode_compressed
 from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
 from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX, VERSION_KEY
 from rokstad.server.control.failure_detection import LeaseTracker
 from rokstad.server.control.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lease
 from rokstad.server.ownership_transfers import OwnershipTransfers
 
-_REFRESH_CHANNEL = "membership.refresh"
+_REFRESH = OneWayCall("membership.refresh", type(None))
 _PING = Call("membership.ping", type(None), type(None))
 # The usual interval between reads of the state in etcd.
 _POLL_SECONDS = 1.0
@@ -64,7 +64,7 @@ class Membership:
         self._transfers = OwnershipTransfers(context, self._request_election)
         self._refresh, self._slow_read = asyncio.Event(), asyncio.Event()
         _PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
-        context.transport.register_message_handler(_REFRESH_CHANNEL, lambda *_: self._refresh.set())
+        _REFRESH.register_handler(context.transport, lambda _: self._refresh.set())
         context.transport.add_disconnect_listener(self._handle_disconnect)
 
     def has_lease(self) -> bool:
@@ -125,10 +125,10 @@ class Membership:
             # Reconnecting reveals whether the process is gone.
             asyncio.get_running_loop().call_later(
                 _FAST_POLL_SECONDS,
-                self._context.transport.send_message,
+                _REFRESH.send_message,
+                self._context.transport,
                 peer,
-                _REFRESH_CHANNEL,
-                b"",
+                None,
             )
 
     async def _detect_silent_nodes(self) -> None:
@@ -275,4 +275,4 @@ class Membership:
 
     def _broadcast_refresh(self) -> None:
         for name in {self._context.name, *self._nodes}:
-            self._context.transport.send_message(name, _REFRESH_CHANNEL, b"")
+            _REFRESH.send_message(self._context.transport, name, None)

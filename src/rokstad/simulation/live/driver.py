@@ -11,11 +11,11 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from rokstad.formats.scenario import Scenario
+from rokstad.net.gateway_driver import GatewayDriver
+from rokstad.net.session import ClusterSession
 from rokstad.prediction.neighbourhood import plan_neighbourhoods
 from rokstad.processes import run_until_first_result, wait_for_event
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
-from rokstad.server.admin.session import ClusterSession
-from rokstad.server.gateway_driver import GatewayDriver
 from rokstad.simulation.field import FieldLog, LinkField, create_field
 
 _MAX_ANSWER_SECONDS = 1.0

@@ -16,6 +16,7 @@ import pyarrow as pa
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
 from rokstad.formats.scenario import Scenario
+from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.processes import (
     interrupt_on_signals,
@@ -27,7 +28,6 @@ from rokstad.processes import (
 from rokstad.protocol.link import LinkConfig
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import LocalCluster, find_base_port
-from rokstad.server.admin.session import ClusterSession
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.driver import FieldDriver
 from rokstad.simulation.live.kernels import compile_kernels

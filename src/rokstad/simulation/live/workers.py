@@ -19,10 +19,10 @@ from rokstad.configuration.model import Configuration
 from rokstad.configuration.placement import group_links
 from rokstad.errors import RokstadError
 from rokstad.formats.scenario import Scenario, load_scenario
+from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.processes import request_parent_death_signal, run_until_signal
 from rokstad.protocol.link import LinkConfig
-from rokstad.server.admin.session import ClusterSession
 from rokstad.server.logs import configure_logging
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.conflicts import validate_stored_readings

@@ -6,31 +6,45 @@ import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Literal, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
-from rokstad.configuration.model import Configuration, Inventory
+from rokstad.configuration.encoding import decode_inventory
+from rokstad.configuration.model import Configuration, Inventory, NodeInfo
 from rokstad.configuration.paxos import TRANSFER_TIMEOUT_SECONDS
 from rokstad.configuration.requests import AnyCommand, CommandRequest
-from rokstad.errors import UnavailableError
+from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.calls import Call
+from rokstad.net.configuration_calls import EXECUTE_COMMAND, GET_CONFIGURATION, GET_INVENTORY
 from rokstad.net.credentials import Credentials
 from rokstad.net.transport import PeerKind, Transport
-from rokstad.server.control.configuration_encoding import (
-    decode_inventory,
-)
-from rokstad.server.control.configuration_replica import (
-    GET_CONFIGURATION,
-    GET_INVENTORY,
-)
-from rokstad.server.control.configuration_writer import EXECUTE_COMMAND
-from rokstad.server.settings import read_addresses
 
+# The name of an `AddressFile`.
+ADDRESS_FILE = "nodes.json"
+# The pause after a failed request.
 _RETRY_SECONDS = 0.25
 
 _Request = TypeVar("_Request")
 _Reply = TypeVar("_Reply")
+
+
+class AddressFile(msgspec.Struct):
+    """The content of nodes.json: the nodes that a gateway or an administrator contacts first."""
+
+    format_version: Literal[1]
+    nodes: dict[str, NodeInfo]
+
+
+def read_addresses(directory: Path) -> dict[str, NodeInfo]:
+    path = directory / ADDRESS_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=AddressFile).nodes
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise InvalidInputError(
+            f"--cluster must be a directory written by `rokstad cluster init`; {path}: {error}"
+        ) from error
 
 
 class ClusterSession:

@@ -14,12 +14,9 @@ from msgspec.structs import replace
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
-from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.sensor_columns import SensorColumns
 
-_Request = TypeVar("_Request")
-_Reply = TypeVar("_Reply")
 _Value = TypeVar("_Value")
 
 _FORMAT_VERSION = b"\x03"
@@ -52,16 +49,6 @@ def decode_compressed(data: bytes, value_type: type[_Value]) -> _Value:
         return msgspec.msgpack.decode(content, type=value_type)
     except (zlib.error, *DECODE_ERRORS) as error:
         raise InvalidInputError(f"damaged configuration data: {error}") from error
-
-
-class CompressedCall(Call[_Request, _Reply]):
-    """A call whose messages have the encoding of the configuration."""
-
-    def encode_message(self, value: object) -> bytes:
-        return encode_compressed(value)
-
-    def decode_message(self, data: bytes, value_type: type[_Value]) -> _Value:
-        return decode_compressed(data, value_type)
 
 
 def encode_configuration(configuration: Configuration) -> bytes:

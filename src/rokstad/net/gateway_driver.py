@@ -10,11 +10,17 @@ from collections.abc import Callable, Mapping
 
 from rokstad.errors import UnavailableError
 from rokstad.gateway.host import GatewayHost
+from rokstad.gateway.link_time import ClockQuery, ClockReport
+from rokstad.net.calls import Call
+from rokstad.net.session import ClusterSession
+from rokstad.net.transport import PeerKind
 from rokstad.processes import run_concurrently, wait_for_event
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.replication.messages import CHANNEL
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
-from rokstad.server.admin.session import ClusterSession
+
+# A gateway's request for a node's clocks.
+READ_CLOCKS = Call("clocks/1/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY,))
 
 _ADDRESS_REFRESH_SECONDS = 60.0
 

@@ -1,0 +1,35 @@
+"""The requests with which gateways and administrators read and change the configuration."""
+
+from typing import TypeVar
+
+from rokstad.configuration.encoding import decode_compressed, encode_compressed
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.requests import CommandRequest
+from rokstad.net.calls import Call
+from rokstad.net.transport import PeerKind
+
+_Request = TypeVar("_Request")
+_Reply = TypeVar("_Reply")
+_Value = TypeVar("_Value")
+
+
+class CompressedCall(Call[_Request, _Reply]):
+    """A call whose messages have the encoding of the configuration."""
+
+    def encode_message(self, value: object) -> bytes:
+        return encode_compressed(value)
+
+    def decode_message(self, data: bytes, value_type: type[_Value]) -> _Value:
+        return decode_compressed(data, value_type)
+
+
+# The reply has no inventory.
+GET_CONFIGURATION = CompressedCall(
+    "configuration.get", type(None), Configuration, senders=(PeerKind.GATEWAY, PeerKind.ADMIN)
+)
+# From the digest of an inventory to its encoding.
+GET_INVENTORY = Call("inventory.get", str, bytes, senders=tuple(PeerKind))
+# The reply includes the command, and has no inventory.
+EXECUTE_COMMAND = CompressedCall(
+    "configuration.execute", CommandRequest, Configuration, senders=(PeerKind.ADMIN,)
+)
