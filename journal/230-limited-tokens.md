@@ -17,4 +17,4 @@ Every route restricted its *selection*, and a test searched all responses for th
 - Redacting in the owner's log scan by the selection: an administrator who filters by dam would get an altered record.
 
 ## What stays visible
-The radio is shared, so its budget, loss, backlog and counters are. The number of addresses on a shared link can be estimated from them, and read from a stream's cursor. Rule names are one namespace, so a refused edit shows that a name is taken.
+The radio is shared, so its budget, loss, backlog and counters are. The number of addresses on a shared link can be estimated from them, and read from a stream's cursor, which also names the first link of a reused sensor id. Rule names are one namespace, so a refused edit shows that a name is taken.

@@ -296,6 +296,25 @@ def test_back_closes_a_dialog_and_keeps_its_entries_for_its_own_sensor(page, clu
     expect(page.locator("#draft")).to_be_hidden()
 
 
+def test_weak_sensor_is_named_in_the_fleet_and_sorted_first_on_its_link(page, cluster):
+    # The page is given the responses of a link on which weir-2 has a weak path.
+    overview = send_request(cluster, "GET", "cluster")
+    overview["links"][0]["paths"] |= {
+        "weak_count": 1,
+        "weak_sensors": [{"sensor_id": "weir-2", "loss": 0.6}],
+    }
+    listing = send_request(cluster, "GET", "sensors")
+    listing["sensors"][2] |= {"loss": 0.6, "retries_per_block": 1.5, "is_weak": True}
+    page.route("**/api/v1/cluster", lambda route: route.fulfill(json=overview))
+    page.route(re.compile(r"/sensors\?"), lambda route: route.fulfill(json=listing))
+    sign_in(page, cluster, "technician")
+    row = page.get_by_role("row", name="Weak weir-2 loses 60.0 %")
+    row.get_by_role("link", name="radio/1").click()
+    sensors = page.get_by_role("region", name="Sensors")
+    sensors.get_by_role("button", name="Loss").click()
+    expect(sensors.locator("tbody tr").first).to_contain_text(re.compile("weir-2.*Weak 60.0 %1.50"))
+
+
 def test_refresh_keeps_keyboard_focus(page, cluster):
     sign_in(page, cluster, "keyboard", "operator")
     for control in (

@@ -38,7 +38,9 @@ function createTiles(sensor) {
     createTile(
       "Loss",
       renderLoss(sensor),
-      `${formatRetries(sensor)} retries per block, ${formatAirtime(sensor)} of the airtime`,
+      sensor.loss === null
+        ? "not measured yet"
+        : `${formatRetries(sensor)} retries per block, ${formatAirtime(sensor)} of the airtime`,
     ),
   ];
 }
