@@ -30,7 +30,7 @@ lint: .venv/installed-test
 	$(DENO) check src/rokstad/server/dashboard/static/main.js
 
 kernels: .venv/installed
-	$(BIN)/python -c 'from rokstad.simulation.live.kernels import compile_kernels; compile_kernels()'
+	$(BIN)/python -c 'from rokstad.kernel_loading import compile_kernels; compile_kernels()'
 
 test: .venv/installed-test
 	$(MAKE) --no-print-directory --jobs 2 lint kernels

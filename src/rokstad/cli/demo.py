@@ -41,9 +41,9 @@ def run_demo(
 
     import pyarrow.parquet as pq
 
+    from rokstad.kernel_loading import compile_kernels
     from rokstad.processes import interrupt_on_signals
     from rokstad.server.control.etcd_binary import find_etcd
-    from rokstad.simulation.live.kernels import compile_kernels
     from rokstad.simulation.live.verification import verify_readings
     from rokstad.simulation.simulate import simulate_scenario
 

@@ -5,7 +5,7 @@ import random
 import sys
 from contextlib import aclosing, suppress
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from msgspec.structs import replace
@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from rokstad.cli.options import ClusterOption
 from rokstad.cli.output import format_cell
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.link import RadioBudget
-from rokstad.protocol.radio_limits import validate_budget
-from rokstad.protocol.radio_profiles import DEFAULT_RADIO_PROFILE, RADIO_PROFILES
+
+if TYPE_CHECKING:
+    from rokstad.protocol.link import RadioBudget
 
 # The UDP address of a gateway unless another is given.
 DEFAULT_GATEWAY_ADDRESS = "127.0.0.1:8399"
@@ -26,8 +26,11 @@ def provision_link(
     link: Annotated[str, typer.Option(metavar="ID", help="A link of the running cluster.")],
     output: Annotated[Path, typer.Option(metavar="DIR", file_okay=False)],
     radio_profile: Annotated[
-        str, typer.Option(metavar="NAME", help="fsk or ideal. The options below override it.")
-    ] = DEFAULT_RADIO_PROFILE,
+        str | None,
+        typer.Option(
+            metavar="NAME", help="fsk or ideal. The options below override it.", show_default="fsk"
+        ),
+    ] = None,
     bytes_per_second: Annotated[int | None, typer.Option(help="The radio's budget.")] = None,
     packet_overhead_bytes: Annotated[int | None, typer.Option(help="Its own framing.")] = None,
     guard_ms: Annotated[float | None, typer.Option(help="The gap between two packets.")] = None,
@@ -148,7 +151,11 @@ def start_sensor(
         drive_sensor(settings.provisioning, opened_flash, read_sample, address, start_us=start_us)
 
 
-def _build_budget(profile: str, **options: float | None) -> RadioBudget:
+def _build_budget(profile: str | None, **options: float | None) -> "RadioBudget":
+    from rokstad.protocol.radio_limits import validate_budget
+    from rokstad.protocol.radio_profiles import DEFAULT_RADIO_PROFILE, RADIO_PROFILES
+
+    profile = DEFAULT_RADIO_PROFILE if profile is None else profile
     if profile not in RADIO_PROFILES:
         names = " or ".join(RADIO_PROFILES)
         raise InvalidInputError(f"--radio-profile must be {names}, got {profile!r}")

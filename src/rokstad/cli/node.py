@@ -15,9 +15,9 @@ def start_node(
 
     settings = load_settings(directory)
 
+    from rokstad.kernel_loading import call_with_cached_kernels, compile_kernels
     from rokstad.server.logs import configure_logging
     from rokstad.server.node import run_node
-    from rokstad.simulation.live.kernels import call_with_cached_kernels, compile_kernels
 
     configure_logging(node=settings.name)
     with contextlib.suppress(KeyboardInterrupt):

@@ -16,6 +16,7 @@ import pyarrow as pa
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
 from rokstad.formats.scenario import Scenario
+from rokstad.kernel_loading import compile_kernels
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.processes import (
@@ -30,7 +31,6 @@ from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import LocalCluster, find_base_port
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.driver import FieldDriver
-from rokstad.simulation.live.kernels import compile_kernels
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.outputs import RunWriter
 from rokstad.simulation.summary import RunSummary

@@ -19,6 +19,7 @@ from rokstad.configuration.model import Configuration
 from rokstad.configuration.placement import group_links
 from rokstad.errors import RokstadError
 from rokstad.formats.scenario import Scenario, load_scenario
+from rokstad.kernel_loading import compile_kernels
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.processes import request_parent_death_signal, run_until_signal
@@ -27,7 +28,6 @@ from rokstad.server.logs import configure_logging
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.conflicts import validate_stored_readings
 from rokstad.simulation.live.driver import FieldDriver
-from rokstad.simulation.live.kernels import compile_kernels
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.outputs import SCHEMAS, RunWriter, TableName
 

@@ -1,0 +1,115 @@
+"""Compiles or loads the Numba kernels of a link before a process has deadlines to meet.
+
+Numba needs a kernel's argument types. `simulation.kernel_recording` writes them to a file.
+"""
+
+import fcntl
+import functools
+import json
+import os
+import pkgutil
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import structlog
+from numba import typeof
+from numba.core import errors, event, types
+
+from rokstad.processes import start_process
+
+# Each line is a JSON array of a kernel's name and its argument types.
+SIGNATURE_PATH = Path(__file__).with_name("kernel_signatures.jsonl")
+# The command that writes that file.
+RECORDING_COMMAND = "python -m rokstad.simulation.kernel_recording"
+
+
+class _CompilerLock(event.Listener):  # type: ignore[misc]
+    """Locks `file` at the first cache miss, until it is closed."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+
+    def on_start(self, _event: object) -> None:
+        fcntl.flock(self._file, fcntl.LOCK_EX)
+
+    def on_end(self, _event: object) -> None:
+        """Keep the lock for the remaining kernels."""
+
+
+class _CacheMissError(Exception):
+    pass
+
+
+class _CompilerGuard(event.Listener):  # type: ignore[misc]
+    """Raises `_CacheMissError` instead of compiling."""
+
+    def on_start(self, _event: object) -> None:
+        raise _CacheMissError
+
+    def on_end(self, _event: object) -> None:
+        """Do nothing, since no compilation has started."""
+
+
+def call_with_cached_kernels(function: Callable[[], None]) -> None:
+    """Call a module-level `function`. After a cache miss, a child process calls it first.
+
+    A process that compiles the kernels keeps about 85 MiB more than one that loads them. If the
+    child fails, this process compiles them, and reports any error.
+    """
+    try:
+        with event.install_listener("numba:compile", _CompilerGuard()):
+            return function()
+    except _CacheMissError:
+        program = f"from {function.__module__} import {function.__name__}; {function.__name__}()"
+    with Path(os.devnull).open("wb") as output:
+        start_process([sys.executable, "-P", "-c", program], output=output).wait()
+    return function()
+
+
+@functools.cache
+def compile_kernels() -> None:
+    """Compile or load each recorded signature.
+
+    On a cold cache, processes take turns: one compiles, and the others load its machine code.
+    """
+    with (
+        SIGNATURE_PATH.open("rb") as file,
+        event.install_listener("numba:compile", _CompilerLock(file)),
+    ):
+        for name, *arguments in map(json.loads, file):
+            try:
+                pkgutil.resolve_name(name).compile(tuple(map(decode_type, arguments)))
+            except (AttributeError, ImportError, TypeError, errors.NumbaError):
+                # The kernel was edited since the recording. Its first call compiles it.
+                structlog.get_logger().warning("outdated_kernel", name=name, run=RECORDING_COMMAND)
+
+
+def encode_type(argument_type: types.Type) -> object:
+    """Return a kernel's `argument_type` as a JSON value."""
+    if isinstance(argument_type, types.Array):
+        shape = argument_type.ndim, argument_type.layout
+        return ["array", encode_type(argument_type.dtype), *shape, not argument_type.mutable]
+    if isinstance(argument_type, types.BaseTuple):
+        tuple_class = getattr(argument_type, "instance_class", tuple)
+        return [
+            f"{tuple_class.__module__}:{tuple_class.__name__}",
+            *map(encode_type, argument_type),
+        ]
+    if isinstance(argument_type, types.Bytes):
+        return "bytes"
+    name = "boolean" if argument_type == types.boolean else str(argument_type)
+    if getattr(types, name, None) != argument_type:
+        raise TypeError(f"expected an array, a tuple, bytes or a scalar, got {argument_type}")
+    return name
+
+
+def decode_type(value: Any) -> types.Type:
+    """Invert `encode_type`."""
+    if isinstance(value, str):
+        return typeof(b"") if value == "bytes" else getattr(types, value)
+    name, *fields = value
+    if name == "array":
+        return types.Array(decode_type(fields[0]), *fields[1:])
+    return types.BaseTuple.from_types(list(map(decode_type, fields)), pkgutil.resolve_name(name))
