@@ -2,6 +2,7 @@
 
 import csv
 import shutil
+import time
 from collections import Counter
 from contextlib import closing
 from types import SimpleNamespace
@@ -127,6 +128,29 @@ def test_shelf_expires(run):
     assert "active, shelved until" in invoke_command(run.cluster, "alarm list --sensor s3")
     run.call_api("POST", "/shelves", {"ids": [alarm_id], "duration_seconds": 1}).raise_for_status()
     run.cluster.wait_until(lambda: "shelved" not in run.call_api("GET", "").json()["counts"])
+
+
+def test_event_that_a_webhook_refuses_is_set_aside_with_an_alarm(run):
+    alarm_id = find_alarm(run, "s4")["id"]
+    with start_webhook_server() as webhook:
+        webhook.get_status = lambda body: 422 if alarm_id.encode() + b'"' in body else 200
+        invoke_command(
+            run.cluster, f"alarm channel webhook strict {webhook.url} --reminder-seconds 0"
+        )
+        # The owner may not follow the new channel yet, so the comment is repeated.
+        body = {"ids": [alarm_id]}
+        run.cluster.wait_until(
+            lambda: (
+                run.call_api("POST", "/acknowledgements", body | {"comment": str(time.time())})
+                and webhook.refused_count
+            )
+        )
+        run.cluster.wait_until(lambda: len(webhook.get_events()) >= 2)
+        invoke_command(run.cluster, "alarm channel delete strict")
+    raised, cleared, *_ = webhook.get_events()
+    assert (raised["type"], cleared["type"]) == ("raised", "cleared")
+    assert raised["alarm"]["condition"] == "notification_refused"
+    assert f"of alarm {alarm_id}: the webhook returned status 422" in raised["alarm"]["message"]
 
 
 def test_last_node_reports_the_link_and_the_whole_log_survives(run, tmp_path):

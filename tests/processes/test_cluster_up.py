@@ -10,7 +10,7 @@ import pytest
 
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.processes import start_process, stop_processes
 from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.simulation.live.conflicts import validate_stored_readings
@@ -18,7 +18,9 @@ from rokstad.simulation.live.verification import verify_readings
 from tests.support.cluster import ROKSTAD, find_processes, run_command
 
 
-def test_readings_shifted_to_the_present_survive_replacement_of_the_only_node(scenario, tmp_path):
+def test_readings_shifted_to_the_present_survive_replacement_of_the_only_node(
+    scenario, tmp_path, monkeypatch
+):
     directory, inventory_path = tmp_path / "cluster", scenario.path.with_name("sensors.csv")
     options = (f"--sensors={inventory_path}", "--nodes=1", f"--base-port={find_base_port(2)}")
     run_command("cluster", "init", directory, *options)
@@ -49,5 +51,8 @@ def test_readings_shifted_to_the_present_survive_replacement_of_the_only_node(sc
         supervisor.terminate()
         assert supervisor.wait(60) == 0
         assert not find_processes(str(directory))
+        monkeypatch.setattr("rokstad.simulation.live.conflicts._TIMEOUT_SECONDS", 0)
+        with pytest.raises(UnavailableError, match="cannot be compared"):
+            validate_stored_readings(scenario, configs, directory, start)
     finally:
         stop_processes([supervisor], timeout_seconds=20)

@@ -128,9 +128,13 @@ class _ChannelFollower:
             "notification_refused", channel=name, events=[each.id for each in events], error=reason
         )
         # The alarm would otherwise raise itself again without end.
-        ids = [each.id for each in events if each.alarm.trigger.condition != "notification_refused"]
-        if ids:
-            self._refusal = f"channel {name} has refused the event {ids[-1]}: {reason}"
+        others = [each for each in events if each.alarm.trigger.condition != "notification_refused"]
+        if others:
+            event = max(others, key=lambda each: SEVERITY_RANKS[get_urgency(each)])
+            self._refusal = (
+                f"channel {name} has refused the event {event.type!r} of alarm {event.alarm.id}: "
+                f"{reason}"
+            )
             self._is_refusal_new = True
 
     async def _repeat_step(self, step: Callable[[], Coroutine[Any, Any, None]]) -> None:
