@@ -12,6 +12,8 @@ Every route restricted its *selection*, and a test searched all responses for th
 | A node | Names of channels, links and revoked tokens in `problems` | A list of the components that may be shown, so a new one is hidden |
 | The inventory | 200 for another dam's `kind`, 400 for an unknown one | 403 for both |
 
+The first version rewrote only the message of `link_change`. The new `notification_refused` alarm then named another dam's channel, so messages now pass only for a list of conditions.
+
 ## Options that were not built
 - Hiding shared links, or their link-wide alarms: a dead link would then look healthy to the dam that depends on it.
 - Redacting in the owner's log scan by the selection: an administrator who filters by dam would get an altered record.

@@ -58,12 +58,26 @@ def cluster(tmp_path_factory):
 def admin(cluster):
     """A client without limits, which has given each sensor a rule, an alarm and a note.
 
-    Each dam has a failing channel, and a rule of the other dam has raised a link-wide alarm.
+    Each dam has a failing channel, and the other dam's rule and channel raise link-wide alarms.
     """
-    with create_http_client(cluster) as http, start_webhook_server() as receiver:
-        receiver.status = 503
-        for dam in "own", "hidden":
-            channel = {"type": "webhook", "name": f"{dam}-hook", "dams": [dam], "url": receiver.url}
+    with (
+        create_http_client(cluster) as http,
+        start_webhook_server() as receiver,
+        start_webhook_server() as refuser,
+    ):
+        receiver.status, refuser.status = 503, 413
+        invoke_command(cluster, "alarm rule delete default-dead-link")
+        for name, server in (
+            ("own-hook", receiver),
+            ("hidden-hook", receiver),
+            ("hidden-app", refuser),
+        ):
+            channel = {
+                "type": "webhook",
+                "name": name,
+                "dams": name.split("-")[:1],
+                "url": server.url,
+            }
             http.post("/api/v1/alarms/channels", json=channel).raise_for_status()
         for name in (sensor.sensor_id for sensor in SENSORS):
             label = name.replace("reused", "hidden-former")
@@ -81,6 +95,7 @@ def admin(cluster):
             ("alarms/events", "rule_changed"),
             ("alarms?link=shared", '"hidden-hook","own-hook"'),
             ("alarms?link=shared", "hidden-radio"),
+            ("alarms?link=shared", "hidden-app has refused"),
         ]:
             cluster.wait_until(
                 lambda path=path, text=text: text in http.get(f"/api/v1/{path}").text

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable
 from typing import Any
 
 from rokstad.alarms.log_query import LogQuery
-from rokstad.alarms.model import BUILT_IN_RULE
+from rokstad.alarms.model import BUILT_IN_RULE, Condition
 from rokstad.alarms.rule_edits import describe_difference
 from rokstad.alarms.rule_effects import SELECTOR_NAMES
 from rokstad.alarms.rules import Scope
@@ -21,8 +21,14 @@ from rokstad.server.context import NodeContext
 
 # The `rule` of a shared link's alarm, if the token cannot list that rule.
 _WITHHELD_RULE = "(withheld)"
-# The full message counts the sensors of all dams.
-_LINK_CHANGE_MESSAGE = "Link-wide change: sensors depart from their expected values"
+# Their messages describe only the shared link. Others can name a channel or count sensors.
+_SHARED_CONDITIONS: set[Condition] = {
+    "dead_link",
+    "late_link",
+    "link_unavailable",
+    "clock_disagreement",
+    "duplicate_gateway",
+}
 
 
 class ScopedAlarms(AlarmDirectory):
@@ -70,8 +76,9 @@ class ScopedAlarms(AlarmDirectory):
             alarm.dams = list(filter(scope.includes_dam, alarm.dams))
             if alarm.rule not in rule_names:
                 alarm.rule = _WITHHELD_RULE
-            if alarm.condition == "link_change":
-                alarm.message = _LINK_CHANGE_MESSAGE
+            if alarm.condition not in _SHARED_CONDITIONS:
+                label = alarm.condition.replace("_", " ").capitalize()
+                alarm.message = f"{label}; the details need a token for all dams of the link"
 
 
 def _redact_actions(scope: DamScope, actions: list[ActionView]) -> list[ActionView]:
