@@ -16,7 +16,8 @@ from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.validity import find_invalid_values
 
-MAX_GAPS = 200_000
+# More than the gaps that `a51c5a4` left in the longest backlog of a link.
+MAX_GAPS = 1_000_000
 _GATEWAY_TIMEOUT_SECONDS = 15
 
 

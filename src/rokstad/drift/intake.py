@@ -1,7 +1,9 @@
 """Conversion of verified blocks to the means of their groups. Each second counts once."""
 
+from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
+from operator import itemgetter
 
 import numpy as np
 
@@ -10,10 +12,10 @@ from rokstad.codec.quantizer import reconstruct_values
 from rokstad.drift.group import SHORT_ROW_SECONDS, SensorGroup
 from rokstad.drift.means import MeanTable
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import add_range, find_gaps
+from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Record
 from rokstad.protocol.validity import Validity, get_validity
-from rokstad.storage.coverage import Coverage, SensorRange, subtract_coverage
+from rokstad.storage.coverage import Coverage, SensorRange, clip_ranges, subtract_coverage
 from rokstad.storage.store import Store
 
 # Backfill does not advance the link's newest second, so the queue is also flushed at this size.
@@ -47,8 +49,7 @@ class BlockIntake:
             for address in group.columns:
                 if ranges := covered.get(address):
                     self._covered[address] = list(ranges)
-                    ends = (end for start, end in ranges if end - start > 1)
-                    self._ends[address] = max(ends, default=0)
+                    self._ends[address] = _find_progress(ranges)
                     senders.append(address)
             for table in group.tables if senders else ():
                 _load_table(table, group.sensors, store, covered, max(map(self.get_end, senders)))
@@ -62,22 +63,23 @@ class BlockIntake:
             missing += [
                 (address, *gap)
                 for address in group.columns
-                for start, end in covered.get(address, ())
-                if end - start > 1
-                for gap in find_gaps(self._covered[address], max(start, horizon), end)
+                for gap in subtract_ranges(
+                    clip_ranges(covered.get(address, ()), horizon, newest_end),
+                    self._covered[address],
+                )
             ]
         return missing
 
     def queue_blocks(self, records: Iterable[Record]) -> bool:
         """Queue the blocks among `records`, and return whether a flush is due."""
-        previous = newest = self._newest_end
+        previous, newest = self._newest_end, None
         for record in records:
             if type(record) is Block and record.address in self._queue_of:
                 self._queue_of[record.address].append(record)
                 self._queued_count += 1
-                if record.end - record.start > 1 and (newest is None or record.end > newest):
+                if newest is None or record.end > newest:
                     newest = record.end
-        self._newest_end = newest
+        self._newest_end = newest = newest or previous
         has_new_row = (newest or 0) // SHORT_ROW_SECONDS != (previous or 0) // SHORT_ROW_SECONDS
         return has_new_row or self._queued_count >= _MAX_QUEUED_BLOCKS
 
@@ -92,7 +94,7 @@ class BlockIntake:
         return list(dict.fromkeys(groups))
 
     def get_end(self, address: int) -> int:
-        """Return the end of a sensor's newest block, apart from isolated seconds, or else 0."""
+        """Return the end of a sensor's newest range that spans a short row, or else 0."""
         return self._ends[address]
 
     def find_newest_row(self, group: SensorGroup) -> int | None:
@@ -118,8 +120,10 @@ class BlockIntake:
                 for gap_start, gap_end in find_gaps(covered, start, end):
                     fields += column, gap_start, gap_end, offset + gap_start - start
                 add_range(covered, start, end)
-                if end - start > 1:
-                    self._ends[address] = max(self._ends[address], end)
+                index = bisect_right(covered, start, key=itemgetter(0))
+                self._ends[address] = max(
+                    self._ends[address], _find_progress(covered[index - 1 : index])
+                )
             senders.append(address)
             offset += end - start
         if offset != len(values):
@@ -127,6 +131,11 @@ class BlockIntake:
         runs = np.array(fields, np.int64).reshape(-1, 4)
         for table in group.tables:
             table.add_runs(runs, values)
+
+
+def _find_progress(ranges: Sequence[Range]) -> int:
+    """A range that is shorter than a row, such as a critical sample, completes none."""
+    return max((end for start, end in ranges if end - start >= SHORT_ROW_SECONDS), default=0)
 
 
 def _load_table(

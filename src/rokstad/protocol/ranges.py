@@ -1,7 +1,8 @@
 """Sets of seconds, as sorted lists of disjoint, non-adjacent `(start, end)` ranges."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from itertools import filterfalse
 from operator import itemgetter
 
 Range = tuple[int, int]
@@ -24,6 +25,15 @@ def add_range(ranges: list[Range], start: int, end: int) -> None:
     ranges[first:last] = [(start, end)]
 
 
+def add_ranges(ranges: list[Range], added: Sequence[Range]) -> None:
+    """Add the set `added` to `ranges` in place."""
+    if added and (not ranges or ranges[-1][1] < added[0][0]):
+        ranges += added
+    else:
+        for start, end in subtract_ranges(added, ranges):
+            add_range(ranges, start, end)
+
+
 def find_gaps(ranges: Sequence[Range], start: int, end: int) -> list[Range]:
     """Return the parts of `[start, end)` that `ranges` does not cover."""
     if not ranges or ranges[-1][1] <= start:
@@ -41,6 +51,11 @@ def find_gaps(ranges: Sequence[Range], start: int, end: int) -> list[Range]:
     return gaps
 
 
-def subtract_ranges(ranges: Iterable[Range], removed: Sequence[Range]) -> list[Range]:
+def subtract_ranges(ranges: Sequence[Range], removed: Sequence[Range]) -> list[Range]:
     """Return the parts of `ranges` that `removed` does not cover."""
+    if not removed:
+        return [each for each in ranges if each[0] < each[1]]
+    if len(ranges) > 1 and len(removed) < 4 * len(ranges):
+        # Copies of a fragmented series share most ranges, and hashing one is cheaper than a search.
+        ranges = () if ranges == removed else list(filterfalse(set(removed).__contains__, ranges))
     return [gap for start, end in ranges for gap in find_gaps(removed, start, end)]

@@ -1,8 +1,11 @@
 """Set operations on the seconds that replicas hold. Results share no list with the arguments."""
 
 from collections.abc import Callable, Collection, Mapping
+from itertools import filterfalse
 
-from rokstad.protocol.ranges import Range, add_range
+from msgspec.structs import replace
+
+from rokstad.protocol.ranges import Range, add_ranges, subtract_ranges
 from rokstad.protocol.records import ChunkHeader, LinkSummary, Record
 from rokstad.storage.coverage import (
     MAX_SECOND,
@@ -13,10 +16,10 @@ from rokstad.storage.coverage import (
     subtract_coverage,
 )
 from rokstad.storage.summary import (
-    copy_summary,
     get_horizon,
     list_metadata_records,
     merge_records,
+    merge_summary,
 )
 
 
@@ -46,14 +49,14 @@ def find_missing_coverage(summary: LinkSummary, coverage: Coverage) -> Coverage:
     return missing if horizon == MIN_SECOND else clip_coverage(missing, horizon)
 
 
-def find_missing_metadata(summary: LinkSummary, records: list[Record]) -> list[Record]:
-    """Return the records that merging the metadata `records` would add to `summary`."""
-    present = set(list_metadata_records(summary))
-    if present.issuperset(records):
-        return []
-    merged = copy_summary(summary)
-    merge_records(merged, records)
-    return [record for record in list_metadata_records(merged) if record not in present]
+def find_missing_metadata(summary: LinkSummary, other: LinkSummary) -> list[Record]:
+    """Return the records, except blocks and chunks, that merging `other` would add to `summary`."""
+    present = list_metadata_records(replace(summary, lost={}))
+    merged = LinkSummary()
+    merge_records(merged, present)
+    lost = subtract_coverage(other.lost, summary.lost)
+    merge_summary(merged, replace(other, covered={}, lost=lost, chunks={}))
+    return list(filterfalse(set(present).__contains__, list_metadata_records(merged)))
 
 
 def find_quorum_coverage(
@@ -85,17 +88,16 @@ def find_quorum_chunks(
 def _find_quorum_ranges(
     ranges: Mapping[str, list[Range]], is_quorum: Callable[[Collection[str]], bool]
 ) -> list[Range]:
-    boundaries: dict[int, set[str]] = {}
-    for node, node_ranges in ranges.items():
-        for start, end in node_ranges:
-            boundaries.setdefault(start, set()).add(node)
-            boundaries.setdefault(end, set()).add(node)
+    # The seconds that each set of nodes holds. Replicas mostly agree, so there are few such sets.
+    parts: dict[tuple[str, ...], list[Range]] = {}
+    for node, added in ranges.items():
+        for holders, held in list(parts.items()):
+            parts[holders] = subtract_ranges(held, added)
+            if shared := subtract_ranges(held, parts[holders]):
+                parts[*holders, node] = shared
+                added = subtract_ranges(added, shared)
+        parts[node,] = added
     result: list[Range] = []
-    holders: set[str] = set()
-    previous = 0
-    for second in sorted(boundaries):
-        if holders and is_quorum(holders):
-            add_range(result, previous, second)
-        holders ^= boundaries[second]
-        previous = second
+    for holders in filter(is_quorum, parts):
+        add_ranges(result, parts[holders])
     return result

@@ -4,7 +4,7 @@ from rokstad.replication import messages
 from rokstad.replication.coverage import find_missing_coverage, find_missing_metadata
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
-from rokstad.storage.summary import find_missing_chunks, list_metadata_records
+from rokstad.storage.summary import find_missing_chunks
 
 
 class Handover:
@@ -35,7 +35,7 @@ class Handover:
         if (
             find_missing_coverage(reply.summary, local.covered)
             or find_missing_chunks(reply.summary, local.chunks.values())
-            or find_missing_metadata(reply.summary, list_metadata_records(local))
+            or find_missing_metadata(reply.summary, local)
         ):
             context.send_message(member, messages.RepairHint([context.runtime.name]))
         elif reply.is_recovered:

@@ -24,7 +24,6 @@ from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import Coverage, subtract_coverage
 from rokstad.storage.summary import (
     find_missing_chunks,
-    list_metadata_records,
     merge_chunks,
     merge_coverage,
     merge_records,
@@ -108,14 +107,17 @@ class Reconciler:
         union = LinkSummary()
         for report in reports.values():
             merge_summary(union, report.summary)
-        metadata = find_missing_metadata(self._durable, list_metadata_records(union))
-        unanimous = set(metadata)
-        for report in reports.values():
-            if unanimous:
-                unanimous.intersection_update(list_metadata_records(report.summary))
+        metadata = find_missing_metadata(self._durable, union)
+        added = LinkSummary()
+        merge_records(added, metadata)
+        lacking = dict.fromkeys(
+            record
+            for report in (reports.values() if metadata else ())
+            for record in find_missing_metadata(report.summary, added)
+        )
         self._send_repair_hints(reports, union)
         self._writer.submit_write(
-            [record for record in metadata if record not in unanimous],
+            list(lacking),
             partial(self._finish_merge, reports, metadata, union),
         )
 

@@ -25,7 +25,7 @@ from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
 from rokstad.replication.transfers import TransferScheduler, plan_batch
 from rokstad.storage.coverage import Coverage
-from rokstad.storage.summary import find_missing_chunks, list_metadata_records
+from rokstad.storage.summary import find_missing_chunks
 
 # The interval of the periodic merges after a start or a missed write.
 _MIN_ANTI_ENTROPY_SECONDS = 8.0
@@ -112,9 +112,7 @@ class Repairer:
         if reply.incarnation != self._incarnation:
             return
         self._promise.merge_epoch(reply.promised)
-        records = find_missing_metadata(
-            self._context.get_local_summary(), list_metadata_records(reply.summary)
-        )
+        records = find_missing_metadata(self._context.get_local_summary(), reply.summary)
 
         def copy_blocks(is_written: bool) -> None:
             if is_written and reply.incarnation == self._incarnation:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
 from typing import Generic, TypeVar
 
 import structlog
@@ -32,6 +33,8 @@ DEFAULT_WAKEUP_COUNT = 300
 _MAX_QUEUED_RECORDS = 20_000
 # The stored readings that one step reads.
 _MAX_CATCH_UP_READINGS = 200_000
+# The ranges of those readings. Evaluating one takes about 10 µs of the event loop.
+_MAX_CATCH_UP_RANGES = 4096
 
 _logger = structlog.get_logger()
 
@@ -67,9 +70,10 @@ class ReadingFeed:
         if not self.is_behind:
             return [], False
         self.is_behind = False
-        ranges = list(find_missing(self._owned.summary.covered))
+        ranges = list(islice(find_missing(self._owned.summary.covered), _MAX_CATCH_UP_RANGES))
         blocks = await self.read_blocks(ranges, _MAX_CATCH_UP_READINGS)
         is_partial = sum(block.end - block.start for block in blocks) < _count_readings(ranges)
+        is_partial |= len(ranges) == _MAX_CATCH_UP_RANGES
         self.is_behind |= is_partial
         if has_more := is_partial and bool(blocks):
             self.wakeup.set()

@@ -1,7 +1,10 @@
 """The destination of a read, which the log and the archive both fill."""
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import accumulate
+from operator import itemgetter
 
 import numpy as np
 
@@ -33,6 +36,13 @@ class ReadBuffer:
                 addresses = self.targets[part_start - part_start % HOUR_SECONDS]
                 addresses.setdefault(address, []).append((part_start, part_end, offset - start))
             offset += max(end - start, 0)
+        # The running maximum of the ends of each sorted list of several targets, which may overlap.
+        self._max_ends: dict[tuple[int, int], list[int]] = {}
+        for hour, addresses in self.targets.items():
+            for address, parts in addresses.items():
+                if len(parts) > 1:
+                    parts.sort()
+                    self._max_ends[hour, address] = list(accumulate(map(itemgetter(1), parts), max))
 
     def fill_runs(self, hour: int, runs: Sequence[SensorRange], symbols: IntArray) -> None:
         """Copy the requested seconds of `hour` from the concatenated `symbols` of `runs`."""
@@ -41,7 +51,11 @@ class ReadBuffer:
         source, destination = symbols.data, self.symbols.data
         offset = 0
         for address, run_start, run_end in runs:
-            for target_start, target_end, shift in targets.get(address, ()):
+            parts = targets.get(address, [])
+            if len(parts) > 1:
+                first = bisect_right(self._max_ends[hour, address], run_start)
+                parts = parts[first : bisect_left(parts, (run_end,))]
+            for target_start, target_end, shift in parts:
                 start, end = max(run_start, target_start), min(run_end, target_end)
                 if start < end:
                     first = offset + start - run_start

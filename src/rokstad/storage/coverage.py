@@ -1,13 +1,15 @@
 """Sets of (address, second) pairs, and their division into aligned periods."""
 
 import heapq
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from operator import itemgetter
 
 import numpy as np
 
 from rokstad.arrays import IntArray
-from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
+from rokstad.protocol.ranges import Range, add_range, add_ranges, subtract_ranges
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 24 * HOUR_SECONDS
@@ -28,7 +30,13 @@ def clip_ranges(ranges: Sequence[Range], start: int, end: int) -> list[Range]:
     """Return the parts of `ranges` within `[start, end)`."""
     if ranges and ranges[-1][0] <= start < end <= ranges[-1][1]:
         return [(start, end)]
-    return find_gaps(find_gaps(ranges, start, end), start, end)
+    first = bisect_right(ranges, start, key=itemgetter(1))
+    clipped = list(ranges[first : bisect_left(ranges, end, key=itemgetter(0))])
+    if start >= end or not clipped:
+        return []
+    clipped[0] = max(clipped[0][0], start), clipped[0][1]
+    clipped[-1] = clipped[-1][0], min(clipped[-1][1], end)
+    return clipped
 
 
 def list_periods(start: int, end: int, period: int = HOUR_SECONDS) -> range:
@@ -107,14 +115,10 @@ def unpack_coverage(*parts: PackedCoverage) -> Coverage:
     for part in parts:
         for address_ranges, ranges in part:
             for address_range in address_ranges:
-                for start, end in ranges:
-                    add_range(groups[address_range], start, end)
+                add_ranges(groups[address_range], ranges)
     coverage: Coverage = {}
     for address_range, merged_ranges in groups.items():
         for address in range(*address_range):
-            if address in coverage:
-                for start, end in merged_ranges:
-                    add_range(coverage[address], start, end)
-            elif merged_ranges:
-                coverage[address] = merged_ranges.copy()
+            if merged_ranges:
+                add_ranges(coverage.setdefault(address, []), merged_ranges)
     return coverage

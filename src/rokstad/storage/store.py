@@ -226,9 +226,9 @@ class Store:
         """
         period = int(edges[0]), int(edges[-1])
         requested = subtract_coverage({each.address: [period] for each in sensors}, excluded or {})
-        covered = self._clip_to_coverage(
-            link, [(address, *part) for address, parts in requested.items() for part in parts]
-        )
+        missing = subtract_coverage(requested, self.get_summary(link).covered)
+        stored = subtract_coverage(requested, missing)
+        covered = [(address, *part) for address, parts in stored.items() for part in parts]
         query = RollupQuery(sensors, edges, covered)
         with self.handle_damage(link):
             self.archive.fill_rollups(link, query)

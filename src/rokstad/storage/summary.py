@@ -6,7 +6,9 @@ horizon, so merging the summary of a stale replica cannot bring expired readings
 
 from collections.abc import Iterable
 
-from rokstad.protocol.ranges import add_range
+from msgspec.structs import replace
+
+from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
     Block,
     ChunkHeader,
@@ -88,10 +90,7 @@ def merge_hour(summary: LinkSummary, hour: int, runs: Iterable[SensorRange]) -> 
 
 def merge_coverage(summary: LinkSummary, covered: Coverage) -> None:
     """Add the unexpired part of `covered` to `summary` in place."""
-    horizon = get_horizon(summary)
-    for address, ranges in covered.items():
-        for start, end in ranges:
-            _merge_range(summary.covered, address, max(start, horizon), end)
+    _merge_ranges(summary.covered, covered, get_horizon(summary))
 
 
 def find_missing_chunks(summary: LinkSummary, headers: Iterable[ChunkHeader]) -> list[ChunkHeader]:
@@ -112,7 +111,8 @@ def merge_chunks(summary: LinkSummary, headers: Iterable[ChunkHeader]) -> None:
 
 def merge_summary(summary: LinkSummary, other: LinkSummary) -> None:
     """Merge `other` into `summary` in place."""
-    merge_records(summary, list_metadata_records(other))
+    merge_records(summary, list_metadata_records(replace(other, lost={})))
+    _merge_ranges(summary.lost, other.lost, get_horizon(summary))
     merge_coverage(summary, other.covered)
     merge_chunks(summary, other.chunks.values())
 
@@ -148,6 +148,12 @@ def _decode_horizon(record: StateRecord) -> int:
 def _merge_range(coverage: Coverage, address: int, start: int, end: int) -> None:
     if start < end:
         add_range(coverage.setdefault(address, []), start, end)
+
+
+def _merge_ranges(coverage: Coverage, added: Coverage, horizon: int) -> None:
+    for address, ranges in added.items():
+        if unexpired := clip_ranges(ranges, horizon, MAX_SECOND):
+            add_ranges(coverage.setdefault(address, []), unexpired)
 
 
 def _merge_state(summary: LinkSummary, record: StateRecord) -> None:
