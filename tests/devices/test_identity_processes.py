@@ -15,7 +15,7 @@ SENSORS = assign_addresses([SensorInfo("first", "dam", "link", "seepage")])
 
 def run_two_devices_with_one_file(cluster, directory):
     link = DeviceLink(cluster, "link", directory / "devices")
-    link.start_gateway()
+    gateway = link.start_gateway()
     devices = {
         value: link.start_sensor(0, f"--flash={directory}/{value}", values=[value] * 60)
         for value in (10, 20)
@@ -25,6 +25,9 @@ def run_two_devices_with_one_file(cluster, directory):
     assert link.read_values("first")[1].round().tolist() == [value] * 60
     displaced = devices[30 - value]
     assert displaced.poll() is None and "another device" in displaced.log_path.read_text()
+    spare = DeviceLink(cluster, "link", directory / "spare").start_gateway()
+    message = cluster.wait_until(lambda: link.get_alarm_messages("duplicate_gateway"))
+    assert f"(process {gateway.pid})" in message and f"(process {spare.pid})" in message
 
 
 def add_sensors_in_the_other_order_after_a_restore(cluster, directory):

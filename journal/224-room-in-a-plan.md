@@ -1,0 +1,9 @@
+# The room on a planned link
+
+`plan` reported the unused budget, but a link is late long before its budget is full. It now adds sensors until a trial is late.
+
+Added sensors need readings. Exact copies would be predicted from their originals almost for free, and a cyclic shift adds a jump. Readings played backwards have neither fault. They gain nothing from the existing neighbours, so the result is a lower bound.
+
+On 40 sensors of independent noise, with the FSK radio at 150 B/s, 41% of the budget is unused, which suggests 27 more sensors. The trials find 15. With new readings, 55 sensors are on time and 65 are late.
+
+The search costs up to four more simulations per dam, and stops at twice a link's size.
