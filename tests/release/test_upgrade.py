@@ -64,7 +64,7 @@ def collect_backlogs(harness, config, flashes, is_rate_table_complete):
     start = max(flash.bounds.next_second for flash in flashes) + 3600
     start_us, rng = start * MICROSECONDS, random.Random(1)
     hosts = [
-        SensorHost(provisioning, flash, lambda _: None, rng=rng, clock_id=1, now_us=start_us)
+        SensorHost(provisioning, flash, lambda *_: None, rng=rng, clock_id=1, now_us=start_us)
         for provisioning, flash in zip(provision_sensors(config), flashes, strict=True)
     ]
     radio = UdpRadio(

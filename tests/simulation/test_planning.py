@@ -41,10 +41,12 @@ def draw_noise(sensor_count, row_count):
 
 
 def test_the_plan_of_an_overloaded_link_is_on_time(tmp_path):
-    # Independent noise of 14.4 bits per reading: the 130 sensors need at least 234 B/s.
-    path = write_series(tmp_path / "site", 100 * draw_noise(130, 900), loss=0.02)
+    # Independent noise of 14.4 bits per reading: the 65 sensors need at least 117 B/s.
+    path = write_series(
+        tmp_path / "site", 100 * draw_noise(65, 900), loss=0.02, bytes_per_second=125
+    )
     output = run_command(
-        "plan", path, "--output", tmp_path / "plan", "--seconds", 300, "--radio-profile=ideal"
+        "plan", path, "--output", tmp_path / "plan", "--seconds", 300, "--radio-profile=scenario"
     )
     links = json.loads((tmp_path / "plan/plan.json").read_text())["links"]
     assert "Links needed: 2." in output
@@ -54,9 +56,9 @@ def test_the_plan_of_an_overloaded_link_is_on_time(tmp_path):
 
     run_command("simulate", tmp_path / "plan", "--output", tmp_path / "run", "--no-report")
     summary = json.loads((tmp_path / "run/summary.json").read_text())
-    assert (summary["late_links"], summary["readings"]) == ([], 130 * 900)
+    assert (summary["late_links"], summary["readings"]) == ([], 65 * 900)
     for link in links:
-        load = summary["links"][link["link"]]["bits_per_reading"] * link["sensor_count"] / 2000
+        load = summary["links"][link["link"]]["bits_per_reading"] * link["sensor_count"] / 1000
         assert link["headroom"] == pytest.approx(1 - load, abs=0.05)
         # No link recovers sooner than one that uses its whole budget.
         assert link["recovery_hours"] > 0.9 * 24 * load / (1 - load)
@@ -82,8 +84,8 @@ def test_the_reported_room_holds_that_many_new_sensors(tmp_path):
 
 def test_an_import_is_planned_at_its_recorded_interval(tmp_path):
     # At one row per second, these sensors would need several links.
-    lines = ["time," + ",".join(f"p{index}" for index in range(200))]
-    for row, values in enumerate(1e4 * draw_noise(200, 200)):
+    lines = ["time," + ",".join(f"p{index}" for index in range(100))]
+    for row, values in enumerate(1e4 * draw_noise(200, 100)):
         lines.append(",".join(map(str, [START + 900 * row, *values.round(2)])))
     (tmp_path / "site.csv").write_text("\n".join(lines) + "\n")
     run_command("import", tmp_path / "site.csv", "--output", tmp_path / "site")

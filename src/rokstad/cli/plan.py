@@ -23,7 +23,7 @@ def plan_scenario(
         str | None,
         Option(
             metavar="NAME",
-            help=f"One of: {', '.join(RADIO_PROFILES)}.",
+            help=f"One of: {', '.join(RADIO_PROFILES)}, scenario.",
             show_default=f"{DEFAULT_RADIO_PROFILE}, with the scenario's own settings",
         ),
     ] = None,
@@ -45,10 +45,11 @@ def plan_scenario(
     targets = PlanTargets(max_age, min_headroom, outage_hours, seconds)
     scenario = load_scenario(scenario_path)
     settings = msgspec.structs.asdict(scenario.radio)
-    profile = RADIO_PROFILES.get(DEFAULT_RADIO_PROFILE if radio_profile is None else radio_profile)
+    profiles = RADIO_PROFILES | {"scenario": scenario.radio.budget}
+    profile = profiles.get(DEFAULT_RADIO_PROFILE if radio_profile is None else radio_profile)
     if profile is None:
         raise InvalidInputError(
-            f"--radio-profile must be one of {', '.join(RADIO_PROFILES)}, got {radio_profile!r}"
+            f"--radio-profile must be one of {', '.join(profiles)}, got {radio_profile!r}"
         )
     for name, default in msgspec.structs.asdict(RadioBudget()).items():
         if radio_profile or settings[name] == default:
