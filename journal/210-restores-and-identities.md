@@ -40,3 +40,8 @@ would avoid the conflict, but the restored cluster does not know that it was rep
 generated id would reach every consumer of the link. Instead the cut moved from the stored series to the
 concatenation of installations, and a query with `address` skips it. The fault checker again requires every
 acknowledged sample, and accepts it from that query only where the series has a successor's sample.
+
+In a run of seed 1, the old device had not yet been acknowledged the 51 readings that only this query returned, so
+the checker passed without it. It now also requires every sample that a query or stream has returned. That showed a
+remaining difference: 14 seconds between the original command and the new device's first sample were `no_reading`
+before the restore, and the old device's readings after it. The original time is in no backup, so this stays.

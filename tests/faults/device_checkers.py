@@ -30,7 +30,7 @@ def check_timestamps(history: History) -> Iterator[str]:
 
 
 def check_device_samples(history: History) -> Iterator[str]:
-    """The last audit has each acknowledged or collectable sample, and no result has denied one.
+    """The last audit has each acknowledged, delivered or collectable sample, and none was denied.
 
     A series has one row per second. If that has a successor's sample, the query of the old device's
     address must have the old one.
@@ -46,15 +46,24 @@ def check_device_samples(history: History) -> Iterator[str]:
         if second >= device.end and devices_by_row.get((device.sensor, second), -1) > device.index:
             stored_seconds[sample] = second
             occupied.add((device.index, second))
-    is_denial = np.isin(readings["state"], [State.NO_READING, State.LOST])
-    denials = {(sensor, second): State(state) for sensor, second, _, state in readings[is_denial]}
+    results = [
+        *(each.readings for each in history.queries),
+        *(each.get_readings() for each in history.streams),
+    ]
+    delivered = _locate_samples(history, _remove_duplicates(results))
+    denials = _find_denials(readings)
     for device in history.devices:
+        # Until a restore undid its end, the seconds after that end were rightly `no_reading`.
+        later_denials = denials
+        if device.end_undone_at is not None:
+            later_denials = _find_denials(_collect_readings(history, device.end_undone_at))
         for sample_time in device.sample_times:
             second = stored_seconds.get((device.index, sample_time), round(sample_time))
-            if not _is_required(device, second):
+            if not (_is_required(device, second) or (device.index, sample_time) in delivered):
                 continue
             description = f"the sample of {device.name} at {sample_time:.2f}"
-            if state := denials.get((device.sensor, second)):
+            applicable_denials = denials if second < device.end else later_denials
+            if state := applicable_denials.get((device.sensor, second)):
                 yield f"{description} was delivered as {state.name}"
             # If two samples of a device fall into one second, that keeps the first.
             elif (device.index, second) not in occupied:
@@ -69,6 +78,11 @@ def check_device_samples(history: History) -> Iterator[str]:
 def _is_required(device: Device, second: int) -> bool:
     is_collectable = second < device.end and not device.is_abandoned
     return is_collectable or any(ack.start <= second < ack.end for ack in device.acknowledgements)
+
+
+def _find_denials(readings: np.ndarray) -> dict[tuple[int, int], State]:
+    is_denial = np.isin(readings["state"], [State.NO_READING, State.LOST])
+    return {(sensor, second): State(state) for sensor, second, _, state in readings[is_denial]}
 
 
 def _locate_samples(history: History, readings: np.ndarray) -> dict[tuple[int, float], int]:
@@ -90,8 +104,15 @@ def _find_sample(history: History, sensor: int, value: float) -> tuple[int, floa
     return None
 
 
-def _collect_readings(history: History) -> np.ndarray:
-    """Return the distinct rows of all results."""
-    results = [*history.list_deliveries(), *history.audits]
-    readings = np.concatenate([np.empty(0, READING_DTYPE), *(each.readings for each in results)])
+def _collect_readings(history: History, received_after: float = -np.inf) -> np.ndarray:
+    """Return the distinct rows of the results."""
+    results = [
+        *(each for each in history.list_deliveries() if each.received_at > received_after),
+        *(each for each in history.audits if each.completed_at > received_after),
+    ]
+    return _remove_duplicates([each.readings for each in results])
+
+
+def _remove_duplicates(results: list[np.ndarray]) -> np.ndarray:
+    readings = np.concatenate([np.empty(0, READING_DTYPE), *results])
     return np.unique(readings.view(f"V{READING_DTYPE.itemsize}")).view(READING_DTYPE)

@@ -104,7 +104,7 @@ def restore_older_inventory(cluster: Cluster, rng: random.Random) -> None:
     devices.install_device(replaced_id, "west")
     devices.install_device(added_id, ADDED_LINKS[added_id])
     devices.wait_for_streams()
-    started_at = time.monotonic()
+    started_at = old_device.end_undone_at = time.monotonic()
     restore_cluster(cluster, rng, backups)
     cluster.network.heal_routes()
     cluster.wait_for_recovery()

@@ -179,6 +179,8 @@ class Device:
     acknowledgements: list[Acknowledgement] = field(default_factory=list)
     end: float = math.inf
     is_abandoned: bool = False
+    # The start of a restore of backups that precede `end`.
+    end_undone_at: float | None = None
 
     @property
     def name(self) -> str:

@@ -1,23 +1,26 @@
 """Checks that each kind of query reflects all readings that were confirmed before it began.
 
-A reading is confirmed once a consumer has received it, or its sensor has had it acknowledged.
+A reading is confirmed once a stream or a query has returned it, or its sensor has had it
+acknowledged. One that only `latest` has returned can be overwritten before its block is stored.
 """
 
 from collections.abc import Iterator
 
 import numpy as np
 
-from tests.faults.history import ERROR_BOUND, ERROR_CODE, History, State
+from tests.faults.history import ERROR_BOUND, ERROR_CODE, History, LatestResult, State
 
 
 def check_query_completeness(history: History) -> Iterator[str]:
-    """A successful query has every reading that was confirmed before it began."""
+    """A query has every confirmed reading, and a row for every second that `latest` had shown."""
     yield from _find_incomplete_queries(history, _compute_confirmation_times(history), "confirmed")
+    times = _compute_confirmation_times(history, includes_latest=True)
+    yield from _find_incomplete_queries(history, times, "shown", accepts_pending=True)
 
 
 def check_latest(history: History) -> Iterator[str]:
-    """`latest` is not older than any reading that had been confirmed."""
-    confirmation_times = _compute_confirmation_times(history)
+    """`latest` is not older than any reading that had been confirmed, or that it had shown."""
+    confirmation_times = _compute_confirmation_times(history, includes_latest=True)
     for started_at, received_at, sensors, readings in history.latest_results:
         if history.overlaps_restore(started_at, received_at):
             continue
@@ -81,7 +84,7 @@ def check_aggregates(history: History) -> Iterator[str]:
                     )
 
 
-def _compute_confirmation_times(history: History) -> np.ndarray:
+def _compute_confirmation_times(history: History, *, includes_latest: bool = False) -> np.ndarray:
     """Return when each reading was first confirmed, up to the newest one."""
     times, end = np.full(history.workload.samples.shape, np.inf), 0
     for ack in history.acknowledgements:
@@ -89,6 +92,8 @@ def _compute_confirmation_times(history: History) -> np.ndarray:
         times[indices] = np.minimum(times[indices], history.get_receipt_time(ack))
         end = max(end, ack.end)
     for result in history.list_deliveries():
+        if isinstance(result, LatestResult) and not includes_latest:
+            continue
         indices = history.get_verified_indices(result.readings)
         times[indices] = np.minimum(times[indices], result.received_at)
         end = max(end, indices[1].max(initial=0) + 1)
@@ -96,12 +101,17 @@ def _compute_confirmation_times(history: History) -> np.ndarray:
 
 
 def _find_incomplete_queries(
-    history: History, required_times: np.ndarray, description: str
+    history: History, required_times: np.ndarray, description: str, *, accepts_pending: bool = False
 ) -> Iterator[str]:
     for index, query in enumerate(history.queries):
         if history.overlaps_restore(query.started_at, query.received_at):
             continue
-        is_verified = history.mark_verified(query.readings)[:, : required_times.shape[1]]
+        readings = query.readings
+        if accepts_pending:
+            # `check_error_bound` and `check_device_samples` decide whether a state is true.
+            readings = readings.copy()
+            readings["state"] = State.OK
+        is_verified = history.mark_verified(readings)[:, : required_times.shape[1]]
         indices = query.sensors, slice(query.start, query.end)
         missing = np.argwhere((required_times[indices] < query.started_at) & ~is_verified[indices])
         for row, offset in missing[:1]:

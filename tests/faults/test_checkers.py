@@ -126,6 +126,13 @@ def test_incorrect_latest_value_violates_error_bound(history):
     assert list(find_violations(history)) == ["error_bound"]
 
 
+@pytest.mark.parametrize(("has_row", "expected"), [(True, []), (False, ["query_completeness"])])
+def test_query_needs_a_row_for_a_second_that_only_latest_has_shown(history, has_row, expected):
+    readings = np.array([(0, 2, np.nan, State.UNDECODED)] * has_row, READING_DTYPE)
+    history.streams, history.queries = [], [Query(5.0, 6.0, [0], 2, 3, readings)]
+    assert list(find_violations(history)) == expected
+
+
 @pytest.mark.parametrize(("seconds", "expected"), [([3], []), ([2], ["latest"]), ([], ["latest"])])
 def test_latest_needs_the_newest_delivered_reading(history, seconds, expected):
     history.latest_results.append(LatestResult(2.0, 3.0, [0], create_readings(seconds)))
@@ -145,6 +152,7 @@ def test_gaps_are_exactly_the_unverified_seconds(history, gaps, expected):
     undecoded = np.array([(0, 1, np.nan, State.UNDECODED)], READING_DTYPE)
     history.streams, history.queries = [], [Query(7.0, 8.0, [0], 1, 2, undecoded)]
     history.gap_results.append(GapResult(5.0, 6.0, [0], gaps))
+    history.queries.append(Query(0.5, 4.0, [0], 2, 3, create_readings([2])))
     assert list(find_violations(history)) == expected
 
 

@@ -99,6 +99,18 @@ def test_acknowledged_sample_that_a_successor_replaced_needs_its_address_query(
     assert list_failed_checkers(history) == expected
 
 
+@pytest.mark.parametrize(
+    ("end_undone_at", "expected"),
+    [(3.0, []), (1.5, ["device_samples"]), (None, ["device_samples"])],
+)
+def test_delivered_sample_may_be_denied_only_before_a_restore(history, end_undone_at, expected):
+    history.devices[0].end_undone_at = end_undone_at
+    history.audits[0].readings[2] = row = (0, 7, 7.0, State.OK)
+    add_query(history, ROWS[2])
+    add_query(history, row, started_at=5.0)
+    assert list_failed_checkers(history) == expected
+
+
 @pytest.mark.parametrize(("second", "expected"), [(6, []), (5, ["device_samples"])])
 def test_abandoned_device_loses_only_unacknowledged_samples(history, second, expected):
     history.devices[0].is_abandoned = True
