@@ -1,7 +1,6 @@
 """Runs three nodes on stores in which single readings split a backlog into 265,000 gaps.
 
-`a51c5a4` stored newest readings like that. The sensors no longer hold the backlog, so collection
-turns every gap into a lost range. Run `python -m benchmarks.fragmented_backlog`.
+`a51c5a4` stored newest readings like that. Run `python -m benchmarks.fragmented_backlog`.
 """
 
 import os
@@ -59,7 +58,7 @@ def measure_step(cluster: ProcessCluster, name: str) -> Iterator[None]:
     start_time, start_cpu, outcome = time.monotonic(), get_cpu_seconds(), ""
     try:
         yield
-    except (RokstadError, TimeoutError) as error:
+    except (RokstadError, AssertionError) as error:
         outcome = f", FAILED: {str(error)[:100]}"
     seconds, cpu_seconds = time.monotonic() - start_time, get_cpu_seconds() - start_cpu
     print(f"{name}: {seconds:.1f} s, {cpu_seconds:.1f} s of node CPU{outcome}", flush=True)
@@ -77,16 +76,16 @@ def measure_queries(cluster: ProcessCluster) -> None:
 
 
 def main(directory: Path) -> None:
-    values = np.zeros((len(SENSORS), 20))
-    scenario = write_scenario(directory / "scenario", ScenarioSettings(), SENSORS, END, values)
+    values = np.zeros((len(SENSORS), END - START))
+    scenario = write_scenario(directory / "scenario", ScenarioSettings(), SENSORS, START, values)
     with start_cluster(directory / "cluster", SENSORS, node_count=3, max_age=6) as cluster:
         cluster.kill_nodes(*cluster.list_nodes())
         for name in cluster.list_nodes():
             write_fragments(cluster.get_data_directory(name) / "store")
         measure_queries(cluster)
-        with measure_step(cluster, "collection"):
-            field = cluster.start_field(scenario, directory / "output", "--speed=4")
-            cluster.wait_until(lambda: field.poll() == 0, 180)
+        with measure_step(cluster, "collection of 30 s"), cluster.create_client() as client:
+            cluster.start_field(scenario, directory / "output", "--speed=4")
+            cluster.wait_until(lambda: not client.get_gaps(end=format_time(START + 30)), 180)
         cluster.kill_nodes(*cluster.list_nodes())
         measure_queries(cluster)
 

@@ -8,21 +8,25 @@ Stored rollups include invalid values, because a sensor's valid range can be edi
 the symbols of a rollup whose extremes show that it may mix valid and invalid values.
 """
 
-from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from operator import itemgetter
+from itertools import chain, starmap
+from operator import itemgetter, sub
 
 import numpy as np
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, reconstruct_runs
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import subtract_ranges
+from rokstad.protocol.ranges import Range, subtract_ranges
 from rokstad.protocol.validity import find_invalid_values, get_validity
+from rokstad.storage.buffer import require_complete
 from rokstad.storage.coverage import (
+    HOUR_SECONDS,
     Coverage,
     SensorRange,
+    clip_ranges,
     expand_runs,
     iterate_hourly_runs,
     split_symbols,
@@ -31,7 +35,10 @@ from rokstad.storage.coverage import (
 ROLLUP_SECONDS = 300
 MAX_ROLLUP_CELLS = 1 << 22
 
+# The symbols that one read accumulates.
 _READ_SYMBOLS = 100_000
+# The seconds that one read spans, with the gaps between those symbols.
+_READ_SECONDS = 1_000_000
 # Sums are scaled by a power of two, which is exact, so that the largest floats do not overflow.
 _SUM_SCALE = 2.0**-42
 
@@ -86,9 +93,7 @@ def compute_rollups(
 class RollupQuery:
     """Accumulates each of the `covered` seconds exactly once, from a rollup or from its symbol."""
 
-    def __init__(
-        self, sensors: Sequence[SensorInfo], edges: IntArray, covered: Iterable[SensorRange]
-    ) -> None:
+    def __init__(self, sensors: Sequence[SensorInfo], edges: IntArray, covered: Coverage) -> None:
         """`edges` has the first second of each interval, and the end of the last, in order."""
         shape = (len(sensors), edges.size - 1)
         if shape[0] * shape[1] > MAX_ROLLUP_CELLS:
@@ -96,9 +101,7 @@ class RollupQuery:
         self._sensors, self._edges = sensors, edges
         self.start, self.end = int(edges[0]), int(edges[-1])
         self.can_use_rollups = bool((np.diff(edges) >= ROLLUP_SECONDS).any())
-        self.remaining: Coverage = {}
-        for address, range_start, range_end in covered:
-            self.remaining.setdefault(address, []).append((range_start, range_end))
+        self.remaining = covered
         self._rows = {sensor.address: row for row, sensor in enumerate(sensors)}
         self._result_rows = np.array([self._rows[sensor.address] for sensor in sensors], np.int64)
         self._count = np.zeros(shape, np.int64)
@@ -139,32 +142,42 @@ class RollupQuery:
             used = list(zip(starts[is_edge[:-1]].tolist(), ends.tolist(), strict=True))
             remaining[nearby] = subtract_ranges(remaining[nearby], used)
 
-    def iterate_remaining_runs(self) -> Iterator[list[SensorRange]]:
-        """Yield the runs that no rollup has provided, oldest hour first, in bounded lists."""
-        runs = iterate_hourly_runs(
-            (address, *part) for address, ranges in self.remaining.items() for part in ranges
-        )
-        pending: list[SensorRange] = []
-        symbol_count = 0
-        for run in runs:
-            pending.append(run)
-            symbol_count += run[2] - run[1]
-            if symbol_count >= _READ_SYMBOLS:
-                yield pending
-                pending, symbol_count = [], 0
-        if pending:
-            yield pending
+    def iterate_remaining_spans(self) -> Iterator[dict[SensorRange, list[Range]]]:
+        """Yield what no rollup has provided, oldest hour first, in bounded batches.
 
-    def add_symbols(self, runs: Sequence[SensorRange], symbols: IntArray) -> None:
-        """Accumulate the concatenated `symbols` of remaining `runs`."""
-        rows, starts, ends = np.array([(self._rows[run[0]], *run[1:]) for run in runs]).T.copy()
-        sensors, lengths = [self._sensors[row] for row in rows.tolist()], ends - starts
+        A key is one read that encloses a sensor's ranges in an hour, and its value is those ranges.
+        """
+        batch: dict[SensorRange, list[Range]] = {}
+        symbol_count = span_count = 0
+        for span in iterate_hourly_runs(_enclose_ranges(self.remaining)):
+            batch[span] = ranges = clip_ranges(self.remaining[span[0]], *span[1:])
+            symbol_count -= sum(starmap(sub, ranges))
+            span_count += span[2] - span[1]
+            if symbol_count >= _READ_SYMBOLS or span_count >= _READ_SECONDS:
+                yield batch
+                batch, symbol_count, span_count = {}, 0, 0
+        if batch:
+            yield batch
+
+    def add_symbols(self, batch: Mapping[SensorRange, list[Range]], symbols: IntArray) -> None:
+        """Accumulate the ranges of `batch`, given the concatenated `symbols` of its keys."""
+        addresses, span_starts, span_ends = np.array(list(batch)).T
+        range_counts = np.array(list(map(len, batch.values())))
+        starts, ends = np.array(list(chain.from_iterable(batch.values()))).T
+        shifts = (np.cumsum(span_ends - span_starts) - span_ends).repeat(range_counts)
+        seconds = expand_runs(starts, ends - starts, 1)
+        rows = np.array([self._rows[address] for address in addresses.tolist()])
+        sensors = [self._sensors[row] for row in rows.tolist()]
+        if seconds.size < symbols.size:
+            symbols = symbols[seconds + shifts.repeat(ends - starts)]
+        require_complete(symbols, sensors[0].link)
+        lengths = np.add.reduceat(ends - starts, np.cumsum(range_counts) - range_counts)
         values = reconstruct_runs(symbols, [sensor.error_bound for sensor in sensors], lengths)
         counts = (~np.isnan(values)).astype(np.int64)
         parts = Rollups(counts, values, values, values, np.zeros(counts.size, np.int64))
         if (is_invalid := find_invalid_values(values, sensors, lengths.tolist())).any():
             parts = _mark_invalid(parts, is_invalid)
-        columns = self._find_columns(expand_runs(starts, lengths, 1))
+        columns = self._find_columns(seconds)
         self._accumulate(rows.repeat(lengths), columns, parts)
 
     def compute_result(self) -> Rollups:
@@ -189,6 +202,16 @@ class RollupQuery:
                 (np.add, self._scaled_sum, sums),
             ):
                 function.at(totals.ravel(), cells, function.reduceat(values, offsets))
+
+
+def _enclose_ranges(coverage: Coverage) -> Iterator[SensorRange]:
+    """Join each range with the later ones that start in the hour in which it ends."""
+    for address, ranges in coverage.items():
+        index = 0
+        while index < len(ranges):
+            start, end = ranges[index]
+            index = bisect_left(ranges, (end + -end % HOUR_SECONDS,), index + 1)
+            yield address, start, ranges[index - 1][1]
 
 
 def _mark_invalid(rollups: Rollups, is_invalid: BoolArray) -> Rollups:

@@ -227,13 +227,11 @@ class Store:
         period = int(edges[0]), int(edges[-1])
         requested = subtract_coverage({each.address: [period] for each in sensors}, excluded or {})
         missing = subtract_coverage(requested, self.get_summary(link).covered)
-        stored = subtract_coverage(requested, missing)
-        covered = [(address, *part) for address, parts in stored.items() for part in parts]
-        query = RollupQuery(sensors, edges, covered)
+        query = RollupQuery(sensors, edges, subtract_coverage(requested, missing))
         with self.handle_damage(link):
             self.archive.fill_rollups(link, query)
-        for runs in query.iterate_remaining_runs():
-            query.add_symbols(runs, require_complete(self.read_ranges(link, runs), link))
+        for batch in query.iterate_remaining_spans():
+            query.add_symbols(batch, self.read_ranges(link, list(batch)))
         return query.compute_result()
 
     def merge_summaries(self) -> None:
