@@ -298,7 +298,7 @@ def test_back_closes_a_dialog_and_keeps_its_entries_for_its_own_sensor(page, clu
 
 def test_weak_sensor_is_named_in_the_fleet_and_sorted_first_on_its_link(page, cluster):
     # The page is given the responses of a link on which weir-2 has a weak path.
-    overview = send_request(cluster, "GET", "cluster")
+    overview = send_request(cluster, "GET", "cluster") | {"answered_by": "node-00"}
     overview["links"][0]["paths"] |= {
         "weak_count": 1,
         "weak_sensors": [{"sensor_id": "weir-2", "loss": 0.6}],
