@@ -26,7 +26,7 @@ def test_failover_adds_at_most_a_tenth_of_the_budget():
             for each in (undisturbed, run)
         ]
         assert byte_counts[1] - byte_counts[0] < 0.1 * 60 * 250
-    assert np.percentile(run.ages[400:570], 99) <= 62
+    assert run.ages[:570].min() >= 0 and np.percentile(run.ages[400:570], 99) <= 62
     acknowledgements = run.run_until(760).acknowledgements
     assert len({each[0] for each in acknowledgements if each[2] > START + 420}) == 300
 

@@ -5,6 +5,7 @@ between them, and turns what is verified into records.
 """
 
 import itertools
+from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
@@ -93,6 +94,10 @@ class LinkCollector:
         self._sequence = itertools.count()
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
+        self._installation_starts = sorted(
+            min(each.valid_from, each.valid_until) for each in self._series
+        )
+        self._installation_ends = sorted(each.valid_until for each in self._series)
         self._statistics = LinkStatistics(config)
         self._matcher = SlotMatcher(self._airtime)
         saved_risk, saved_memory = map(summary.states.get, (risk.STATE_KEY, MEMORY_KEY))
@@ -140,7 +145,7 @@ class LinkCollector:
             self._receive_second(self.second - 1, is_last=self.second == second)
         beacons: list[Packet] = []
         if can_transmit:
-            self._risk.accrue_allowance(1)
+            self._risk.accrue_allowance(self._count_installed())
             beacons = self._plan_beacons()
         self._save_state()
         records, self._records = self._records, []
@@ -196,7 +201,7 @@ class LinkCollector:
 
     def list_duplicate_addresses(self) -> list[int]:
         """Return the addresses whose status has `has_duplicate_device`."""
-        return list(filter(self._unbound.has_duplicate, range(len(self._series))))
+        return self._unbound.list_duplicates()
 
     def _get_sensor_status(self, address: int) -> SensorStatus:
         entry, end = self.rate_controller.table.entries[address], self._series[address].known_end
@@ -214,6 +219,10 @@ class LinkCollector:
             newest_second=end - 1 if end > -UNBOUNDED else None,
             has_duplicate_device=self._unbound.has_duplicate(address),
         )
+
+    def _count_installed(self) -> int:
+        started_count = bisect_right(self._installation_starts, self.second)
+        return started_count - bisect_right(self._installation_ends, self.second)
 
     def _get_revision(self) -> Revision:
         """Return a revision above that of every earlier record of this link."""
