@@ -49,11 +49,10 @@ class RiskBudget:
         self._saved_balance = self.balance
         self._required_bits: dict[Mode, float] = {}
 
-    def accrue_allowance(self, seconds: int) -> None:
-        """Add the link's share for `seconds` of link time."""
-        self.balance = min(
-            self.balance + seconds * self._allowance, _MAX_BALANCE_SECONDS * self._allowance
-        )
+    def accrue_allowance(self, sensor_seconds: int) -> None:
+        """Add the share of the sensors that are installed, summed over `sensor_seconds`."""
+        earned = _ALLOWANCE_SHARE * RISK_PER_READING * sensor_seconds
+        self.balance = min(self.balance + earned, _MAX_BALANCE_SECONDS * self._allowance)
         self._required_bits.clear()
 
     def can_test(self, tag_bits: int) -> bool:
