@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import random
 import subprocess
+import zlib
 from ctypes import c_double, c_int32, c_int64, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
@@ -20,6 +21,7 @@ ROOT = Path(__file__).parents[2]
 FIRMWARE = ROOT / "examples" / "firmware"
 CORE_SOURCES = sorted(FIRMWARE.glob("core/*.c"))
 SERIES_ID = create_memory_flash(random.Random(1)).series_id
+BOOT_ID = 0xB016
 _WARNINGS = "-Wall", "-Wextra", "-Wconversion", "-pedantic", "-Werror"
 
 
@@ -109,7 +111,7 @@ class PythonSensor:
 
     def reboot_sensor(self):
         self._flash = Flash(self._flash.device)
-        self._sensor = Sensor(self._own, self._flash)
+        self._sensor = Sensor(self._own, self._flash, BOOT_ID)
 
     def record_sample(self, second, value):
         self._sensor.record_samples(second, np.array([value], float))
@@ -127,8 +129,9 @@ class PythonSensor:
 
 
 def compute_token(own, session):
-    message = SERIES_ID.to_bytes(4) + pack_context(0, session)
-    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/2")
+    admission_id = zlib.crc32(pack_context(0, session._replace(sensor_count=0))) | 1
+    message = SERIES_ID.to_bytes(4) + admission_id.to_bytes(4)
+    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/3")
     return int.from_bytes(mac.digest()[:4])
 
 
