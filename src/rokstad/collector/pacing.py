@@ -33,6 +33,7 @@ class Pacer:
     """Trades beacon bytes for age: retries wait for a shared beacon only while few are late.
 
     `lag_seconds` is for how long the oldest block that the last frame left out had been due.
+    The link produces as many blocks as it left out in `queue_seconds`.
     """
 
     def __init__(self, airtime: Airtime, max_age: int, sensor_count: int) -> None:
@@ -44,6 +45,7 @@ class Pacer:
         frame_seconds = tuning.BACKLOG_FRAME_BYTES / airtime.budget.bytes_per_second
         self.max_frame_seconds = min(_round_to_period(frame_seconds), MAX_FRAME_SECONDS)
         self._earlier_lag = 0, 0
+        self.queue_seconds, self._block_rate = 0.0, sensor_count / length
         self._late_share = tuning.LATE_SHARE / 2
         self._lasting_late_share = 0.0
         self._late_gain = 1 / max(_LATENESS_BLOCKS * sensor_count, 100)
@@ -65,14 +67,11 @@ class Pacer:
 
     def choose_frame_seconds(self, *, is_leased: bool) -> int:
         """Return a frame's length. A longer one saves beacons, but delays its retries."""
-        has_overflowed = self.lag_seconds > BEACON_PERIOD_SECONDS
         if self.lag_seconds > self._block_length:
             return self.max_frame_seconds
-        is_long = has_overflowed or (not is_leased and self.wait_seconds > BEACON_PERIOD_SECONDS)
-        return max(
-            BEACON_PERIOD_SECONDS * (1 + is_long),
-            has_overflowed * _round_to_period(self.max_frame_seconds / 2 - 0.1),
-        )
+        if self.lag_seconds > BEACON_PERIOD_SECONDS or (self.queue_seconds and not is_leased):
+            return max(2 * BEACON_PERIOD_SECONDS, _round_to_period(self.max_frame_seconds // 2))
+        return BEACON_PERIOD_SECONDS * (1 + (self.wait_seconds > 2 * BEACON_PERIOD_SECONDS))
 
     def choose_shape(
         self, limits_us: list[int], request_count: int, header_size: int, loss: float
@@ -104,9 +103,11 @@ class Pacer:
         self._late_share += self._late_gain * (late_share - self._late_share)
         self._late_share = min(self._late_share, 2 * tuning.LATE_SHARE)
 
-    def record_lag(self, lag_seconds: int) -> None:
-        """Note for how long the oldest block that got no airtime has been due."""
-        has_overflowed, self.lag_seconds = lag_seconds > BEACON_PERIOD_SECONDS, lag_seconds
+    def record_lags(self, lags: list[int]) -> None:
+        """Note for how long each block that got no airtime has been due."""
+        self.lag_seconds = max([0, *lags])
+        self.queue_seconds = min(len(lags) / self._block_rate, self.lag_seconds + RETRY_SECONDS)
+        has_overflowed = self.lag_seconds > BEACON_PERIOD_SECONDS
         price = 1.0 if has_overflowed else _MIN_AIRTIME_PRICE
         self.airtime_price += (price - self.airtime_price) * (0.5 if has_overflowed else 0.03)
 
@@ -117,7 +118,7 @@ class Pacer:
             return False
         self._earlier_lag, lag = (second, self.lag_seconds), self.lag_seconds
         is_steady = 3 * earlier_lag / 4 < lag <= earlier_lag + BEACON_PERIOD_SECONDS
-        return is_steady and tuning.MAX_LEASED_LAG_SECONDS < lag < self._block_length
+        return is_steady and tuning.MAX_QUEUE_SECONDS < lag < self._block_length
 
     def record_frame(self, frame: PlannedFrame) -> None:
         """Learn the sizes of grants from a beacon that has nothing else."""

@@ -240,7 +240,7 @@ class Scheduler:
             or second >= self._beacon_second + keepalive_seconds
             or any(request.deadline <= second for request in requests)
         ):
-            pacer.record_lag(0)
+            pacer.record_lags([])
             return None
         builder = self._start_frame(range(second, second + second_count), requests)
         self._acknowledger.add_announcements(builder)
@@ -252,7 +252,7 @@ class Scheduler:
         )
         self._accrue_credits(requests, second_count)
         service = FrameService(builder, finder, self._sizer, context, self._credits_us)
-        pacer.record_lag(service.serve_requests(requests))
+        pacer.record_lags(service.serve_requests(requests))
         # Blocks that are on time but out of phase with the standing grants skip one boundary.
         if pacer.has_steady_lag(second) and self.estimate_load() <= tuning.MAX_LEASED_LOAD:
             self._skipped_boundaries = range(second - 1 - pacer.lag_seconds, second + second_count)
@@ -313,11 +313,16 @@ class Scheduler:
             or (load := self.estimate_load()) > tuning.MAX_LEASED_LOAD
         ):
             return False
+        if self._skipped_boundaries and self._second < self._skipped_boundaries.stop + length:
+            return False
         # A long backlog needs the live readings beside it, unless that would make it older.
         if lag_seconds > tuning.LONG_BACKLOG_BLOCKS * length:
             return load <= tuning.MAX_BACKLOG_LOAD
         if self._is_leased(self._second + 1):
-            return lag_seconds <= tuning.MAX_LEASED_LAG_SECONDS
+            return (
+                lag_seconds <= max(length // 2, tuning.MAX_QUEUE_SECONDS)
+                and self._pacer.queue_seconds <= tuning.MAX_QUEUE_SECONDS
+            )
         rows = self.table.rows
         return lag_seconds <= BEACON_PERIOD_SECONDS and any(
             self._is_standing(row) and row.series.known_end >= self._second - length for row in rows
@@ -414,7 +419,7 @@ class Scheduler:
         # Until the frontier overflows its frames, it leaves more than that.
         needs = (
             (Need.BACKLOG, Need.EXCESS)
-            if self._pacer.lag_seconds > tuning.MAX_LEASED_LAG_SECONDS
+            if self._pacer.lag_seconds > tuning.MAX_QUEUE_SECONDS
             else ()
         )
         for need in (Need.CALL, *needs):

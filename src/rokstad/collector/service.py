@@ -61,9 +61,9 @@ class FrameService:
         self._granted_us: Counter[int] = Counter()
         self._blocks: dict[int, list[BlockId]] = {}
 
-    def serve_requests(self, requests: Iterable[Request]) -> int:
-        """Return for how long the oldest block of the frontier that did not fit has been due."""
-        finder, lag_seconds, refusals = self._finder, 0, Counter[Need]()
+    def serve_requests(self, requests: Iterable[Request]) -> list[int]:
+        """Return for how long each block of the frontier that did not fit has been due."""
+        finder, lags, refusals = self._finder, [], Counter[Need]()
         queue = [
             (int(each.need is Need.BLOCK), each[:4], at, each) for at, each in enumerate(requests)
         ]
@@ -80,7 +80,7 @@ class FrameService:
             if refusals[need] >= _MAX_REFUSALS or not self._serve_request(row, request):
                 refusals[need] += request.boundary < finder.horizon - 1 or not request.block
                 if need is Need.BLOCK:
-                    lag_seconds = max(lag_seconds, finder.second - request.boundary)
+                    lags.append(finder.second - request.boundary)
                 continue
             if not tier:
                 self._credits_us[need] -= self._granted_us[row.address] - earlier_us
@@ -89,7 +89,7 @@ class FrameService:
                 if following:
                     tier = int(following.need is Need.BLOCK)
                     heapq.heappush(queue, (tier, following[:4], index, following))
-        return lag_seconds
+        return lags
 
     def _is_servable(self, row: SensorRow, block: BlockId) -> bool:
         """Return whether `block` is still needed, and within its sensor's duty cycle."""

@@ -10,8 +10,8 @@ LATE_SHARE = 0.01
 LASTING_LATE_SHARE = 0.004
 # A beacon follows the previous one after at most this share of a lease.
 KEEPALIVE_SHARE = 0.4
-# The lease is not renewed while a block has waited longer than this for airtime.
-MAX_LEASED_LAG_SECONDS = 8
+# The lease is not renewed while the blocks of more seconds than this wait for airtime.
+MAX_QUEUE_SECONDS = 8
 # The lease is not renewed while the live blocks need more than this share of the airtime.
 MAX_LEASED_LOAD = 1.0
 # A backlog of more block lengths than this runs beside the standing grants.
@@ -91,4 +91,4 @@ BIAS_GAIN = 0.06
 # A bias is announced once it has changed by this many bits.
 BIAS_STEP_BITS = 4.0
 # A syndrome that its standing grant cuts by this many bits mostly still decodes.
-TOLERATED_CUT_BITS = 8.0
+TOLERATED_CUT_BITS = 11.0
