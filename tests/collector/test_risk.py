@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.codec.tags import MIN_TAG_BITS
 from rokstad.collector.risk import RISK_PER_READING, RISK_UNIT, RiskBudget
@@ -23,7 +24,7 @@ def test_exhausted_budget_refuses_tests_and_is_inherited():
         assert test_count * 2.0**-32 <= 300 * OVERDRAFT_SECONDS * RISK_PER_READING
     successor = RiskBudget(300, 58, budget.save_if_changed())
     assert not successor.can_test(32)
-    successor.accrue_allowance(200)
+    successor.accrue_allowance(200 * 300)
     assert successor.can_test(32)
 
 
@@ -36,7 +37,17 @@ def test_chosen_tag_length_is_affordable(sensor_count, block_length, mode):
         tag_bits = budget.get_tag_bits(mode)
         assert tag_bits >= MIN_TAG_BITS and budget.can_test(tag_bits)
         budget.record_test(mode, tag_bits, is_match=False)
-        budget.accrue_allowance(1)
+        budget.accrue_allowance(sensor_count)
+
+
+def test_retired_installations_earn_no_allowance():
+    run = LinkRun(create_values(10, 10))
+    sensors = [replace(each, valid_until=run.start) for each in run.config.sensors[:6]]
+    run.config = replace(run.config, sensors=(*sensors, *run.config.sensors[6:]))
+    run.start_collector(run.epoch)
+    for second in range(run.start + 1, run.start + 1001):
+        run.collector.advance(second, [])
+    assert 0.8 < run.collector._risk.balance / (4 * 1000 * RISK_PER_READING) <= 1
 
 
 def test_single_sensor_has_no_packet_refused():

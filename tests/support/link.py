@@ -67,7 +67,7 @@ class LinkRun:
         self.summary, self.is_replicating = LinkSummary(), True
         self.ages = np.full(values.shape, -1)
         self.packets, self.acknowledgements, self.blocks = [], [], []
-        self.byte_counts = Counter()
+        self.byte_counts, self.beacons = Counter(), []
         self.transform_arrivals = list
         self._unconfirmed = []
         self.start_collector(epoch)
@@ -154,6 +154,7 @@ class LinkRun:
         beacon = decode_beacon(
             payload, key, self.grid.rotation, self.field.second + 1, scheduler.session
         )
+        self.beacons += [beacon] * (not beacon.copy_index)
         for item in beacon.announcements:
             if isinstance(item, RateCommand):
                 record = self.summary.rates[item.address]

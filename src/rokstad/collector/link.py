@@ -211,7 +211,7 @@ class LinkCollector:
 
     def list_duplicate_addresses(self) -> list[int]:
         """Return the addresses whose status has `has_duplicate_device`."""
-        return list(filter(self._unbound.has_duplicate, range(len(self._series))))
+        return self._unbound.list_duplicates()
 
     def _get_sensor_status(self, address: int) -> SensorStatus:
         entry, end = self.rate_controller.table.entries[address], self._series[address].known_end

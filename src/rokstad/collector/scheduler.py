@@ -278,7 +278,7 @@ class Scheduler:
             if len(sample_indices := np.flatnonzero(event.symbols != ABSENT)):
                 row.sampled_until = block.start + int(sample_indices[-1]) + 1
             else:
-                self._origin = None
+                self._origin, row.needed_report = None, GrantKind.SERIES_REPORT
         elif row.sampled_until is not None and block.end > row.sampled_until:
             self.resume_sensor(row.address)
         if last_symbol == OVERWRITTEN:
