@@ -11,13 +11,13 @@ from rokstad.protocol.grants import CLAIM_BYTES, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import Range, add_range
 
 # The longest time between two acknowledgements, unless no beacon is sent.
-_MAX_PERIOD_SECONDS = 48
+_MAX_PERIOD_SECONDS = 38
 # An announcement lists at most this many ranges.
 _MAX_RANGES = 16
 # This many first acknowledgements of a session follow a renewal.
 _INITIAL_RENEWALS = 4
 # After those, one acknowledgement in this many does.
-_RENEWAL_PERIOD = 6
+_RENEWAL_PERIOD = 7
 _CLAIM = Grant(0, Terms(GrantKind.CLAIM), CLAIM_BYTES)
 
 

@@ -19,6 +19,10 @@ _NEWEST_BYTES = 8
 _USUAL_BLOCKS = 40
 # The recent load is the mean over one block per sensor, and at least this many.
 _MIN_RECENT_BLOCKS = 8
+# The share of the airtime that delivers packets, until a backlog has shown it.
+_INITIAL_EFFICIENCY = 0.75
+# The efficiency is averaged over about this many seconds of backlog.
+_EFFICIENCY_SECONDS = 100
 
 
 @lru_cache(maxsize=4096)
@@ -40,6 +44,7 @@ class LoadEstimator:
 
     def __init__(self, airtime: Airtime, sensor_count: int, block_length: int) -> None:
         self.recent = self.usual = 0.0
+        self._efficiency = _INITIAL_EFFICIENCY
         self._airtime, self._sensor_count, self._block_count = airtime, sensor_count, 0
         self._byte_share = 1 / airtime.budget.bytes_per_second / block_length
         self._cell_share = airtime.get_cell(_FRAMING_BYTES) / MICROSECONDS / block_length
@@ -56,6 +61,12 @@ class LoadEstimator:
         recent_count = min(self._block_count, max(self._sensor_count, _MIN_RECENT_BLOCKS))
         self.recent += (share - self.recent) / recent_count
 
-    def get_newest_share(self, interval: float) -> float:
-        """Return the share that one sensor's newest readings take, every `interval` seconds."""
-        return self._airtime.get_cell(_NEWEST_BYTES) / MICROSECONDS / interval
+    def record_backlog_second(self, answered_us: int) -> None:
+        """Note the airtime of the answered slots in a second during which blocks were waiting."""
+        self._efficiency += (answered_us / MICROSECONDS - self._efficiency) / _EFFICIENCY_SECONDS
+
+    def has_room_for_newest(self, sensor_count: int, report_rate: float) -> bool:
+        """Return whether `report_rate` newest readings per second fit beside the usual load."""
+        load = sensor_count * (self.usual - _FRAMING_BYTES * self._byte_share)
+        load += report_rate * self._airtime.get_cell(_NEWEST_BYTES) / MICROSECONDS
+        return 2 * self._block_count >= sensor_count and load <= self._efficiency

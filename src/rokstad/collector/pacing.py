@@ -19,6 +19,8 @@ from rokstad.protocol.schedule import (
 _LATENESS_BLOCKS = 3
 # The lasting late share is averaged over about this many.
 _LASTING_LATENESS_BLOCKS = 150
+# A link keeps pace while less than this share of its readings is late.
+_STEADY_LATE_SHARE = 0.03
 # The running averages over frames have this gain.
 _FRAME_GAIN = 0.25
 # A beacon that fewer sensors than this share would miss gets no further copy.
@@ -44,7 +46,7 @@ class Pacer:
         self.airtime_price, self.lag_seconds = min(max(cold_load, _MIN_AIRTIME_PRICE), 1.0), 0
         frame_seconds = tuning.BACKLOG_FRAME_BYTES / airtime.budget.bytes_per_second
         self.max_frame_seconds = min(_round_to_period(frame_seconds), MAX_FRAME_SECONDS)
-        self._earlier_lag = 0, 0
+        self._earlier_lag, self._late_count = (0, 0), 0.0
         self.queue_seconds, self._block_rate = 0.0, sensor_count / length
         self._late_share = tuning.LATE_SHARE / 2
         self._lasting_late_share = 0.0
@@ -99,6 +101,7 @@ class Pacer:
         """Note a decoded block. A reading of exactly `max_age` is late once it is replicated."""
         late_share = (second + 1 - self._max_age - block.start) / (block.end - block.start)
         late_share = min(max(late_share, 0.0), 1.0)
+        self._late_count += late_share
         self._lasting_late_share += self._lasting_gain * (late_share - self._lasting_late_share)
         self._late_share += self._late_gain * (late_share - self._late_share)
         self._late_share = min(self._late_share, 2 * tuning.LATE_SHARE)
@@ -117,7 +120,9 @@ class Pacer:
         if abs(second - earlier_second) < self._block_length:
             return False
         self._earlier_lag, lag = (second, self.lag_seconds), self.lag_seconds
-        is_steady = 3 * earlier_lag / 4 < lag <= earlier_lag + BEACON_PERIOD_SECONDS
+        late_count, self._late_count = self._late_count, 0.0
+        is_steady = late_count < _STEADY_LATE_SHARE * self._block_rate * self._block_length
+        is_steady &= 3 * earlier_lag / 4 < lag <= earlier_lag + BEACON_PERIOD_SECONDS
         return is_steady and tuning.MAX_QUEUE_SECONDS < lag < self._block_length
 
     def record_frame(self, frame: PlannedFrame) -> None:

@@ -128,20 +128,17 @@ class RequestFinder:
             end = min(end, start + max(start - urgent_start, _MIN_URGENT_SECONDS))
         if end > self.second and (end > self.horizon or self.has_standing_grant(row, end)):
             return None
-        if end + length < self.second and not self.can_reach(row, start, self.second):
-            end += length * (-sum(divmod(end, length)) % (self.get_max_span(row) or 1))
-            end = min(
-                end,
-                self.grid.get_boundary(row.address, min(self.second, start + MAX_SPAN * length)),
-            )
+        span = self.get_max_span(row) if end + length <= self.second else 0
+        while span > 1 and end + length * (-sum(divmod(end, length)) % span) > self.second:
+            span //= 2
+        end += length * (-sum(divmod(end, length)) % (span or 1))
         block = self.create_block(row, start, end)
         return self._create_block_request(row, block, max(end, start + length))
 
     def can_reach(self, row: SensorRow, start: int, end: int) -> bool:
         """Return whether one packet of the sensor may cover `[start, end)`."""
-        if not (span := self.get_max_span(row)):
-            return False
-        return end - start <= min(2 * span, MAX_SPAN) * self.grid.block_length
+        max_seconds = tuning.MAX_EXTENDED_BLOCKS * self.grid.block_length
+        return end - start <= max_seconds and self.get_max_span(row) > 0
 
     def create_block(self, row: SensorRow, start: int, end: int) -> BlockId:
         """Return the block from `start` to the last second before `end` that is still needed."""
@@ -220,10 +217,11 @@ class RequestFinder:
             ready_second, backoff = (last_second // length + 1) * length, length
         else:
             since = max(row.miss_second, self.table.reachable_second)
-            limit = length if self.table.reachable_count else tuning.SILENCE_SECONDS / 3
+            interval = min(tuning.CALL_BACKOFF * (self.second - since), length)
             # A sensor on a weak path needs several calls per answer.
-            interval = min(tuning.CALL_BACKOFF * (self.second - since), limit)
             backoff = math.floor(interval / (1 + row.mean_misses))
+            if not self.table.reachable_count:
+                backoff = math.floor(min(interval, tuning.SILENCE_SECONDS / 3))
             ready_second = max(called_second, since - length) + backoff
         request = self._create_request(Need.CALL, row, GrantKind.CALL, ready_second)
         return request._replace(deadline=ready_second + backoff // 2)

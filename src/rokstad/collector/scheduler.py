@@ -85,7 +85,7 @@ class Scheduler:
         self._frame_end = self._beacon_second = self._session_second = self._sync_second = second
         self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
         self._frontier, self._frontier_second = second, -UNBOUNDED
-        self._skipped_boundaries = range(0)
+        self._skipped_boundaries, self._answered_us = range(0), 0
         # On a young link, a sensor that has not delivered has probably begun with the others.
         known = [row.series.known for row in table.rows if row.series.known]
         self._origin: int | None = min((each[0][0] for each in known), default=second)
@@ -133,6 +133,9 @@ class Scheduler:
             second + 1 - self._grid.block_length,
         )
         self.table.changed.update(addresses)
+        if self._pacer.lag_seconds > BEACON_PERIOD_SECONDS and not self._is_leased(second):
+            self._load.record_backlog_second(self._answered_us)
+        self._answered_us = 0
         for address in addresses if self._is_leased(second) else ():
             row = self.table.rows[address]
             if not (
@@ -164,7 +167,8 @@ class Scheduler:
         if grant and grant.terms.kind == GrantKind.CLAIM:
             return is_answered
         is_due = grant.terms.kind != GrantKind.IDENTITY_REPORT if grant else self._is_standing(row)
-        row.unaccounted_us += self._airtime.get_cell(slot.size)
+        row.unaccounted_us += (cell_us := self._airtime.get_cell(slot.size))
+        self._answered_us += is_answered * cell_us
         # A sensor that is still acquiring the session says nothing about the radio.
         if is_answered or (is_due and not self._sync_count):
             self.table.record_slot(row, slot, self._second, is_answered=is_answered)
@@ -248,7 +252,11 @@ class Scheduler:
             builder.add_announcement(bias)
         miss_probability = self.table.get_miss_probability(builder.beacon.copy_count)
         context = FrameContext(
-            second, self.is_leasing, pacer.airtime_price, miss_probability, builder.known_terms
+            second,
+            self._is_leased(second + 1),
+            pacer.airtime_price,
+            miss_probability,
+            builder.known_terms,
         )
         self._accrue_credits(requests, second_count)
         service = FrameService(builder, finder, self._sizer, context, self._credits_us)
@@ -376,12 +384,10 @@ class Scheduler:
         # A report waits for a frame to begin, and a retry can miss the next one.
         lead_seconds = frame_seconds + attempt_count * (frame_seconds + 2 * BEACON_PERIOD_SECONDS)
         interval = 2 * self._max_age - min(lead_seconds, 0.7 * self._max_age)
-        share = len(table.changed) * self._load.get_newest_share(interval) / (1 - table.loss)
-        return (
-            interval
-            if self.estimate_load(is_usual=True) + share <= tuning.USABLE_LOAD
-            else math.inf
+        has_room = self._load.has_room_for_newest(
+            table.reachable_count, len(table.changed) / interval
         )
+        return interval if has_room else math.inf
 
     def _create_finder(self, horizon: int) -> RequestFinder:
         return RequestFinder(
