@@ -226,10 +226,10 @@ class Sensor:
 
     def _create_packet(self, start_us: int, payload: bytes) -> Packet | None:
         """Return the packet at its local time, unless it would exceed the duty cycle."""
-        second = start_us // MICROSECONDS
-        if self._duty is None or self._duty.get_credit(second) <= 0:
+        second, duration_us = start_us // MICROSECONDS, self._airtime.get_duration(len(payload))
+        if self._duty is None or not self._duty.covers_packet(second, duration_us):
             return None
-        self._duty.spend_credit(second, self._airtime.get_duration(len(payload)))
+        self._duty.spend_credit(second, duration_us)
         return Packet(self.clock.to_local_time(start_us), payload)
 
     def _substitute_alert(self, start_us: int, max_size: int) -> bytes | None:
