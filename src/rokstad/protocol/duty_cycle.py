@@ -22,7 +22,7 @@ class DutyCredit:
         self._credit_us, self._second = has_credit * self._depth_us // 2, second
 
     def get_credit(self, second: int) -> int:
-        """Return the microseconds available in `second`. A packet may start if they are positive."""
+        """Return the microseconds available in `second`. An overdraft is negative."""
         earned_us = max(second + 1 - self._second, 0) * self._rate_us
         return min(self._credit_us + earned_us, self._depth_us)
 
