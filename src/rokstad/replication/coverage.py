@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection, Mapping
 from itertools import filterfalse
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -21,6 +22,9 @@ from rokstad.storage.summary import (
     merge_records,
     merge_summary,
 )
+
+_Key = TypeVar("_Key")
+_Value = TypeVar("_Value")
 
 
 def clip_coverage(coverage: Coverage, start: int, end: int = MAX_SECOND) -> Coverage:
@@ -51,11 +55,18 @@ def find_missing_coverage(summary: LinkSummary, coverage: Coverage) -> Coverage:
 
 def find_missing_metadata(summary: LinkSummary, other: LinkSummary) -> list[Record]:
     """Return the records, except blocks and chunks, that merging `other` would add to `summary`."""
-    present = list_metadata_records(replace(summary, lost={}))
-    merged = LinkSummary()
+    added = LinkSummary(
+        lost=subtract_coverage(other.lost, summary.lost),
+        series_starts=_omit_equal_items(other.series_starts, summary.series_starts),
+        rates=_omit_equal_items(other.rates, summary.rates),
+        states=_omit_equal_items(other.states, summary.states),
+        newest=_omit_equal_items(other.newest, summary.newest),
+    )
+    if added == LinkSummary():
+        return []
+    present, merged = list_metadata_records(replace(summary, lost={})), LinkSummary()
     merge_records(merged, present)
-    lost = subtract_coverage(other.lost, summary.lost)
-    merge_summary(merged, replace(other, covered={}, lost=lost, chunks={}))
+    merge_summary(merged, added)
     return list(filterfalse(set(present).__contains__, list_metadata_records(merged)))
 
 
@@ -83,6 +94,10 @@ def find_quorum_chunks(
         if is_quorum(holders[header.key]):
             result.setdefault(header.key, header)
     return list(result.values())
+
+
+def _omit_equal_items(items: dict[_Key, _Value], other: dict[_Key, _Value]) -> dict[_Key, _Value]:
+    return {key: value for key, value in items.items() if other.get(key) != value}
 
 
 def _find_quorum_ranges(

@@ -55,7 +55,8 @@ def subtract_coverage(coverage: Coverage, removed: Coverage) -> Coverage:
     return {
         address: remaining
         for address, ranges in coverage.items()
-        if (remaining := subtract_ranges(ranges, removed.get(address, ())))
+        if ranges != removed.get(address)
+        and (remaining := subtract_ranges(ranges, removed.get(address, ())))
     }
 
 
