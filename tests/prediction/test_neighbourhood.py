@@ -101,6 +101,38 @@ def test_scale_follows_short_bursts():
     assert Feed(values).measure_bits(900) < 1.6
 
 
+def test_second_blocks_of_a_cold_start_are_predicted():
+    # A first block of one reading is not stored, so the block that ends at 57 has no context.
+    feed = Feed(create_shared_field(60, 112)).run_until(57)
+    feed.bits[:] = np.nan
+    assert feed.measure_bits(0) < 1.6
+
+
+def test_new_loadings_are_learned_within_the_block():
+    values = np.hstack([create_shared_field(60, 500), create_shared_field(60, 84, seed=2)])
+    assert Feed(values).measure_bits(520) < 1.8
+
+
+@pytest.mark.parametrize(("gap_seconds", "symbol_bits"), [(0, 3), (3, 6)])
+def test_search_decodes_blocks_before_the_first_fit(gap_seconds, symbol_bits):
+    values = create_shared_field(60, 112)
+    values[::2, 30 : 30 + gap_seconds] = np.nan
+    feed = Feed(values).run_until(60)
+    for end in range(61, 66):
+        for address in feed.grid.get_addresses(end):
+            group, index = feed.neighbourhood.find_group(LINK, address, end - 56, end)
+            estimate = group.predict_block(index, end - 56, end)
+            assert estimate.is_adaptive
+            symbols, layout = feed.symbols[address, end - 56 : end], Layout(56 * symbol_bits, 8)
+            lanes = Lanes(encode_lane(symbols, layout, seed=1, lane=0), layout, 56)
+            if gap_seconds:  # The search proposes an unexpected marker only with an increment.
+                lanes.add_increment(encode_lane(symbols, Layout(8, 0), seed=1, lane=1), 8, 0)
+            candidate = Search(lanes, estimate.prediction, 1, 5000).find_candidate()
+            # Only a tag can verify the last symbols.
+            assert np.array_equal(candidate[:50], symbols[:50])
+            assert group.observe_block(index, end - 56, symbols, estimate) < 0.8 * layout.bit_count
+
+
 def test_regression_learns_a_new_regime():
     values = np.hstack([create_local_field(16, 900), create_local_field(16, 800, seed=2)])
     assert Feed(values).measure_bits(1400) < 2.6

@@ -14,6 +14,7 @@ LAG_COUNT = 6
 # the mean square of the neighbours' whitened readings, and RELEVANT_ENERGY weights each by what it
 # tells of this sensor. From COEFFICIENTS on, there is one per lag.
 USUAL_VARIANCE, ENERGY, RELEVANT_ENERGY, COEFFICIENTS = range(3, 7)
+# Any columns from this one on weight the earlier symbols of the block, and add to MEAN.
 SIDE_COLUMNS = COEFFICIENTS + LAG_COUNT
 # Further fields of a state: two averages of the squared error over USUAL_VARIANCE, an average of
 # its ratio to ENERGY, and the latest indices.

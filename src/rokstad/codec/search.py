@@ -23,7 +23,7 @@ from rokstad.codec import path_model as path
 from rokstad.codec.activity import measure_change
 from rokstad.codec.hash_tree import absorb_symbol, count_symbol_bits
 from rokstad.codec.lanes import BIT_COUNT, BITS, Lanes, read_word
-from rokstad.codec.quantizer import ABSENT, MISSING
+from rokstad.codec.quantizer import ABSENT, INDEX_LIMIT, MISSING
 
 MAX_NODES = 1 << 14
 
@@ -106,6 +106,19 @@ def _push_entry(
     return entry + 1
 
 
+@inline_kernel
+def _locate_on_path(
+    side: FloatArray, state: path.PathState, node: int, nodes: FloatArray, links: IntArray
+) -> float:
+    """Return the location after `node`, for a `side` that weights every earlier symbol."""
+    location, value = float(side[path.MEAN]), state[regression_path.LAGS]
+    for depth in range(links[node, _DEPTH] - 1, -1, -1):
+        location += side[regression_path.SIDE_COLUMNS + depth] * value
+        node = links[node, _PARENT]
+        value = nodes[node, regression_path.LAGS]
+    return location if abs(location) < INDEX_LIMIT else 0.0
+
+
 @allocation_free_kernel
 def _search(
     syndrome: bytes,
@@ -158,6 +171,8 @@ def _search(
             metric -= count
             if is_regression:
                 location, row = regression_path.predict_symbol(side, parameters, state)
+                if side.size > regression_path.SIDE_COLUMNS:
+                    location = _locate_on_path(side, state, node, nodes, links)
             else:
                 location, row = factor_path.predict_symbol(side, parameters, state)
             link[_HASH], link[_ROW], link[_POSITION] = hash_state, row, position

@@ -44,6 +44,15 @@ def add_multiple(target: FloatArray, factor: float, source: FloatArray) -> None:
         target[index] += factor * source[index]
 
 
+@inline_kernel
+def compute_dot(left: FloatArray, right: FloatArray) -> float:
+    """Return the dot product of `left` and the start of `right`."""
+    total = 0.0
+    for index in range(np.uint64(left.size)):
+        total += left[index] * right[index]
+    return total
+
+
 @allocation_free_kernel
 def add_evidence(evidence: FloatArray, offset: int, loading: FloatArray, trace: FloatArray) -> None:
     """Add one sensor's `trace` from column `offset`. It replaces the evidence that it disputes."""

@@ -7,6 +7,7 @@ from rokstad.prediction.evidence import (
     CONTEXT_SECONDS,
     DIFFUSE_PRECISION,
     add_multiple,
+    compute_dot,
     store_moments,
 )
 
@@ -38,14 +39,6 @@ def _invert_matrix(matrix: FloatArray, column: FloatArray) -> None:
 
 
 @inline_kernel
-def _compute_dot(left: FloatArray, right: FloatArray) -> float:
-    total = 0.0
-    for index in range(np.uint64(left.size)):
-        total += left[index] * right[index]
-    return total
-
-
-@inline_kernel
 def _compute_variance(covariances: FloatArray, gains: FloatArray, vectors: FloatArray) -> float:
     """Return the variance of `vectors[0] @ factors` in the first second of the arguments.
 
@@ -55,12 +48,12 @@ def _compute_variance(covariances: FloatArray, gains: FloatArray, vectors: Float
     for time in range(min(len(covariances), len(vectors) - 1)):
         term, vector = 0.0, vectors[time]
         for row in range(rank):
-            term += vector[row] * _compute_dot(covariances[time, row], vector)
+            term += vector[row] * compute_dot(covariances[time, row], vector)
         variance += term
         if term < _VARIANCE_TOLERANCE * variance:
             break
         for row in range(rank):
-            vectors[time + 1, row] = _compute_dot(gains[time, row], vector)
+            vectors[time + 1, row] = compute_dot(gains[time, row], vector)
     return variance
 
 
@@ -99,9 +92,9 @@ def smooth_factors(
         _invert_matrix(covariance, vector)
         for row in range(rank):
             vector[row] = volatility * evidence[row, first + time]
-            vector[row] += _compute_dot(transition[row], means[time - 1]) if time else 0.0
+            vector[row] += compute_dot(transition[row], means[time - 1]) if time else 0.0
         for row in range(rank):
-            means[time, row] = _compute_dot(covariance[row], vector)
+            means[time, row] = compute_dot(covariance[row], vector)
         np.dot(transition, covariance, gains[time])
         np.dot(gains[time], transition.T, carried)
 
@@ -110,6 +103,6 @@ def smooth_factors(
     for time in range(count - 1, CONTEXT_SECONDS - 1, -1):
         for row in range(rank if time < count - 1 else 0):
             add_multiple(means[time], means[time + 1, row], gains[time, row])
-        mean = _compute_dot(loading, means[time])
+        mean = compute_dot(loading, means[time])
         variance = volatility * _compute_variance(covariances[time:], gains[time:], vectors)
         store_moments(moments, time, mean, variance)

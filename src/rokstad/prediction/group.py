@@ -1,11 +1,14 @@
 """The online model of a group of sensors around one point in time."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.path_model import Prediction
+from rokstad.prediction.adaptive_predictor import AdaptivePredictor
+from rokstad.prediction.evidence import CLEANED
 from rokstad.prediction.factor_predictor import FactorPredictor
 from rokstad.prediction.fitter import CONVERGED_ROWS
 from rokstad.prediction.history import History, create_trace, has_implausible_jumps
@@ -20,12 +23,18 @@ _REVIEW_SECONDS = (6, 18)
 _MIN_TRIAL_ROWS = 56
 # If no more sensors than this have left the factors, their readings would mislead the factors.
 _MAX_FAULTY_SHARE = 0.1
+# While the cost is rising, the adaptive predictor is tried on the blocks that exceed the usual cost
+# by this many bits per reading.
+_ADAPTIVE_TRIAL_BITS = 0.7
+# The adaptive predictor's entropies are as accurate as those of a model of this many rows.
+_ADAPTIVE_ROWS = 48
 
 
 class Estimate(msgspec.Struct, frozen=True, gc=False):
     """A block's prediction, valid until the group changes."""
 
     prediction: Prediction
+    is_adaptive: bool = False
 
 
 class Group:
@@ -38,6 +47,7 @@ class Group:
         self._readings, self._history = readings, History(readings, rows)
         self._factors = FactorPredictor(self._history, readings.phases[rows])
         self._regressions = RegressionPredictor(readings, self._history, rows.start)
+        self._adaptive = AdaptivePredictor(readings, self._history, rows)
         self._trials = Trials(rows.stop - rows.start)
         # The sensors whose last block had implausible jumps. They have no model until those stop.
         self._faulty: set[int] = set()
@@ -62,7 +72,8 @@ class Group:
     @property
     def row_count(self) -> int:
         """The number of seconds that most sensors' predictor was fitted to."""
-        return self._regression_rows or self._factors.row_count
+        row_count = self._regression_rows or self._factors.row_count
+        return max(row_count, _ADAPTIVE_ROWS) if self._adaptive.is_preferred else row_count
 
     def resume_after_jump(self) -> None:
         """Follow the readings to a distant time."""
@@ -75,10 +86,10 @@ class Group:
 
     def predict_block(self, index: int, start: int, end: int) -> Estimate | None:
         """Return the prediction from the neighbours known now, or None without a model."""
-        if index in self._faulty:
-            return None
-        prediction = self._prepare_predictor(index, end).predict_block(index, start, end)
-        return Estimate(prediction) if prediction else None
+        for predictor in self._prepare_predictors(index, end):
+            if prediction := predictor.predict_block(index, start, end):
+                return Estimate(prediction, predictor is self._adaptive)
+        return None
 
     def forecast_entropies(
         self, index: int, start: int, end: int, *, is_typical: bool = False
@@ -87,17 +98,19 @@ class Group:
 
         A forecast that `is_typical` ignores the gusts within this block, so it suits later ones.
         """
-        if index in self._faulty:
-            return None
-        return self._prepare_predictor(index, end).forecast_entropies(index, start, end, is_typical)
+        for predictor in self._prepare_predictors(index, end):
+            if (bits := predictor.forecast_entropies(index, start, end, is_typical)) is not None:
+                return bits
+        return None
 
     def compute_entropies(
         self, index: int, start: int, end: int, expected: Sequence[tuple[int, int, int]] = ()
     ) -> FloatArray | None:
         """Return each symbol's entropy, given known blocks and `expected` (index, start, end)."""
-        if index in self._faulty:
-            return None
-        return self._prepare_predictor(index, end).compute_entropies(index, start, end, expected)
+        for predictor in self._prepare_predictors(index, end):
+            if (bits := predictor.compute_entropies(index, start, end, expected)) is not None:
+                return bits
+        return None
 
     def estimate_jump_probability(self, index: int, length: int) -> float:
         """Return the probability that `length` readings have a jump beyond the search's reach."""
@@ -114,8 +127,10 @@ class Group:
             return None
         self._faulty.discard(index)
         end = start + len(symbols)
-        predictor = self._prepare_predictor(index, end)
-        prediction = estimate.prediction if estimate else predictor.predict_block(index, start, end)
+        self._extend_to(end)
+        predictor = self._regressions if self._trials.uses_regression[index] else self._factors
+        prediction = estimate.prediction if estimate and not estimate.is_adaptive else None
+        prediction = prediction or predictor.predict_block(index, start, end)
         if prediction:
             cost, trace = predictor.learn_block(index, start, symbols, prediction)
             self._history.record_cost(cost / len(symbols))
@@ -125,6 +140,10 @@ class Group:
                 self._run_trial(index, start, symbols, cost)
         else:
             cost, trace = None, create_trace(symbols)
+        if self._adaptive.is_preferred or cost is None or self._is_costly(cost / len(symbols)):
+            prediction = estimate.prediction if estimate and estimate.is_adaptive else None
+            if prediction := prediction or self._adaptive.predict_block(index, start, end):
+                cost = self._compare_adaptive(symbols, prediction, cost, trace)
         self._history.store_trace(index, start, trace)
         self._factors.add_trace(index, start, trace)
         if end >= self._review_second:
@@ -157,6 +176,7 @@ class Group:
         if not history.is_rising and history.head >= (self._disturbance_end or history.head):
             trials.save_choices()
         self._regressions.shape.review_costs()
+        self._adaptive.shape.review_costs()
         self._regression_share = sum(uses_regression) / len(uses_regression)
         is_majority = self._regression_share > 0.5
         self._regression_rows = self._regressions.count_rows() if is_majority else 0
@@ -166,10 +186,33 @@ class Group:
         """Whether the factor model has kept restarting for longer than a disturbance lasts."""
         return self._disturbance_end is not None and self._history.head >= self._disturbance_end
 
-    def _prepare_predictor(self, index: int, end: int) -> FactorPredictor | RegressionPredictor:
-        """Return a sensor's predictor, with its windows extended to `end`."""
+    def _prepare_predictors(
+        self, index: int, end: int
+    ) -> tuple[FactorPredictor | RegressionPredictor | AdaptivePredictor, ...]:
+        """Return a sensor's predictors, best first, with their windows extended to `end`."""
+        if index in self._faulty:
+            return ()
         self._extend_to(end)
-        return self._regressions if self._trials.uses_regression[index] else self._factors
+        fitted = self._regressions if self._trials.uses_regression[index] else self._factors
+        return (self._adaptive, fitted) if self._adaptive.is_preferred else (fitted, self._adaptive)
+
+    def _is_costly(self, bits_per_reading: float) -> bool:
+        history = self._history
+        return bits_per_reading > history.usual_cost + _ADAPTIVE_TRIAL_BITS and history.is_rising
+
+    def _compare_adaptive(
+        self, symbols: IntArray, prediction: Prediction, fitted_cost: float | None,
+        trace: FloatArray,
+    ) -> float:  # fmt: skip
+        """Code a block with the adaptive predictor. Return the cost under the predictor in use."""
+        adaptive, was_preferred = self._adaptive, self._adaptive.is_preferred
+        cost, adaptive_trace = adaptive.learn_block(symbols, prediction)
+        adaptive.record_saving(math.inf if fitted_cost is None else fitted_cost - cost)
+        if fitted_cost is not None and not was_preferred:
+            return fitted_cost
+        # A model of another regime takes valid readings for spikes.
+        trace[CLEANED] = adaptive_trace[CLEANED]
+        return cost
 
     def _extend_to(self, end: int) -> None:
         readings = self._readings

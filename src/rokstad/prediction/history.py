@@ -96,7 +96,7 @@ class History:
         self._readings, self._rows, sensor_count = readings.window, rows, rows.stop - rows.start
         self.activity = TimeWindow(ACTIVITY_ROWS, self._length, head, np.float64(0))
         self.regime_start = head - self._length - _TRANSITION_SECONDS
-        self.recent_cost = self._usual_cost = self._peak_cost = 0.0
+        self.recent_cost = self.usual_cost = self._peak_cost = 0.0
         self._block_count = 0
         self._cost_gains = [min(1 / (blocks * sensor_count), 1.0) for blocks in _COST_MEMORY_BLOCKS]
 
@@ -108,7 +108,7 @@ class History:
     @property
     def is_rising(self) -> bool:
         """Whether recent blocks have cost clearly more than usual."""
-        return self.recent_cost >= self._usual_cost + _CHANGE_BITS / 3
+        return self.recent_cost >= self.usual_cost + _CHANGE_BITS / 3
 
     def move_to(self, head: int) -> None:
         """Make `head` the newest block end."""
@@ -134,8 +134,8 @@ class History:
         recent_gain, usual_gain, peak_gain = self._cost_gains
         self._block_count += 1
         self.recent_cost += recent_gain * (bits_per_reading - self.recent_cost)
-        self._usual_cost += max(usual_gain, 1 / self._block_count) * (
-            bits_per_reading - self._usual_cost
+        self.usual_cost += max(usual_gain, 1 / self._block_count) * (
+            bits_per_reading - self.usual_cost
         )
         excess = self._peak_cost - self.recent_cost
         self._peak_cost -= excess * peak_gain if excess > 0 else excess
