@@ -9,9 +9,9 @@ LATE_SHARE = 0.01
 # Retries make no reading late by waiting once this share of the last hours' readings was late.
 LASTING_LATE_SHARE = 0.004
 # A beacon follows the previous one after at most this share of a lease.
-KEEPALIVE_SHARE = 0.4
+KEEPALIVE_SHARE = 0.5
 # The lease is not renewed while the blocks of more seconds than this wait for airtime.
-MAX_QUEUE_SECONDS = 8
+MAX_QUEUE_SECONDS = 5
 # The lease is not renewed while the live blocks need more than this share of the airtime.
 MAX_LEASED_LOAD = 1.0
 # A backlog of more block lengths than this runs beside the standing grants.
@@ -21,7 +21,7 @@ MAX_BACKLOG_LOAD = 0.45
 # The share of the airtime up to which a link stays on time.
 USABLE_LOAD = 0.9
 # A delayed block reaches the present if it then has at most this many block lengths.
-MAX_EXTENDED_BLOCKS = 1.5
+MAX_EXTENDED_BLOCKS = 0
 # A backlog's frames are long enough for about this many bytes.
 BACKLOG_FRAME_BYTES = 1400
 # What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
@@ -93,4 +93,4 @@ BIAS_GAIN = 0.06
 # A bias is announced once it has changed by this many bits.
 BIAS_STEP_BITS = 4.0
 # A syndrome that its standing grant cuts by this many bits mostly still decodes.
-TOLERATED_CUT_BITS = 11.0
+TOLERATED_CUT_BITS = 8.0

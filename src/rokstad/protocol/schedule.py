@@ -20,9 +20,9 @@ MAX_FRAME_SECONDS = 16
 # A sensor transmits for at most this long after a beacon. Then its clock may be too inexact.
 MAX_LEASE_SECONDS = 120
 # The shortest lease, which outlasts a failover.
-_MIN_LEASE_SECONDS = 32
+_MIN_LEASE_SECONDS = 16
 # Within those limits, a link that nobody hears stops after this many packets.
-_LEASE_PACKETS = 160
+_LEASE_PACKETS = 80
 # The size of the longest alert.
 ALERT_BYTES = 16
 # A block that is lost in its standing grant can arrive through a single one this much later.
