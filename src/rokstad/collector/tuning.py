@@ -21,7 +21,7 @@ MAX_BACKLOG_LOAD = 0.45
 # The share of the airtime up to which a link stays on time.
 USABLE_LOAD = 0.9
 # A delayed block reaches the present if it then has at most this many block lengths.
-MAX_EXTENDED_BLOCKS = 0
+MAX_EXTENDED_BLOCKS = 4
 # A backlog's frames are long enough for about this many bytes.
 BACKLOG_FRAME_BYTES = 1400
 # What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
