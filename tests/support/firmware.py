@@ -41,7 +41,7 @@ def load_library(directory):
 
 
 class _Provisioning(ctypes.Structure):
-    _fields_ = (("keys", ctypes.c_uint8 * 64), ("error_bound", c_double), ("fields", c_int32 * 11))
+    _fields_ = (("keys", ctypes.c_uint8 * 64), ("error_bound", c_double), ("fields", c_int32 * 12))
 
 
 class CSensor:
@@ -54,6 +54,7 @@ class CSensor:
             own.address, own.interval_seconds, *own.rotation,
             budget.bytes_per_second, budget.packet_overhead_bytes,
             *(round(1000 * time_ms) for time_ms in times_ms), budget.max_packet_bytes,
+            round(budget.downlink_duty_cycle * MICROSECONDS),
         )  # fmt: skip
         self._own = _Provisioning(tuple(own.sensor_key + own.beacon_key), own.error_bound, fields)
         self._sensor = ctypes.byref(ctypes.c_char.in_dll(library, "sensor"))
@@ -66,7 +67,9 @@ class CSensor:
         self.reboot_sensor()
 
     def reboot_sensor(self):
-        self.library.boot_sensor(self._sensor, ctypes.byref(self._own), c_uint32(SERIES_ID))
+        self.library.boot_sensor(
+            self._sensor, ctypes.byref(self._own), c_uint32(SERIES_ID), BOOT_ID
+        )
 
     def record_sample(self, second, value):
         self.library.record_sample(self._sensor, c_uint64(0), c_int64(second), c_double(value))
@@ -78,23 +81,31 @@ class CSensor:
     def stamp_samples(self, *arguments):
         self.library.stamp_samples(self._flash, *map(c_int64, arguments))
 
+    def write_settings(self, content):
+        self.library.write_settings(self._flash, content, ctypes.c_size_t(len(content)))
+
     def read_symbols(self, start, end):
         return [self.library.read_second(c_int64(second)) for second in range(start, end)]
 
-    def encode_body(self, start, count):
+    def encode_body(self, start, count, is_continuation=False):
         body = ctypes.create_string_buffer(1 << 16)
-        size = self.library.encode_stored_body(c_int64(start), count, body, len(body))
+        size = self.library.encode_stored_body(
+            c_int64(start), count, is_continuation, body, len(body)
+        )
         return body.raw[:size]
 
     def receive_beacon(self, payload, local_us):
         return self.library.receive_beacon(self._sensor, payload, len(payload), c_int64(local_us))
 
-    def get_packets(self, second):
-        self._packets, start_us = [], second * MICROSECONDS
-        self.library.transmit_due_packets(
-            self._sensor, c_int64(start_us), c_int64(start_us + MICROSECONDS)
-        )
-        return sorted(self._packets, key=lambda packet: packet.time_us)
+    def get_ungranted_packets(self, second):
+        self._packets = []
+        self.library.transmit_ungranted_packets(self._sensor, c_int64(second))
+        return self._packets
+
+    def get_answers(self, second):
+        self._packets = []
+        self.library.transmit_answers(self._sensor, c_int64(second))
+        return self._packets
 
     def get_acknowledged_until(self):
         until = self.library.get_acknowledged_until()
@@ -119,10 +130,12 @@ class PythonSensor:
     def receive_beacon(self, payload, local_us):
         return self._sensor.receive_beacon(payload, local_us=local_us) is not None
 
-    def get_packets(self, second):
-        ungranted = self._sensor.get_slot_packet(second), self._sensor.get_alert_packet(second)
-        packets = [*self._sensor.get_granted_packets(second), *filter(None, ungranted)]
-        return sorted(packets, key=lambda packet: packet.time_us)
+    def get_ungranted_packets(self, second):
+        packets = self._sensor.get_slot_packet(second), self._sensor.get_alert_packet(second)
+        return list(filter(None, packets))
+
+    def get_answers(self, second):
+        return self._sensor.get_granted_packets(second)
 
     def get_acknowledged_until(self):
         return self._sensor.settings.acknowledged_until

@@ -133,6 +133,7 @@ def format_exchange(sensor):
     rows = []
     for index in range(58):
         sensor.record_sample(START + index, 100 if index == 50 else 20 + index * index % 7 / 4)
+        packets = sensor.get_ungranted_packets(START + index)
         if index in BEACONS:
             description, beacon = BEACONS[index]
             payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
@@ -140,11 +141,12 @@ def format_exchange(sensor):
             start_us = end_us - Airtime(OWN.budget).get_duration(len(payload))
             rows.append((start_us, f"Beacon: {description}", payload))
         rows += [
-            (each.time_us, "Sensor", each.payload) for each in sensor.get_packets(START + index)
+            (each.time_us, "Sensor", each.payload)
+            for each in packets + sensor.get_answers(START + index)
         ]
     return "".join(
         f"| {(time_us - START * MICROSECONDS) / MICROSECONDS:.6f} | {text} | `{payload.hex()}` |\n"
-        for time_us, text, payload in rows
+        for time_us, text, payload in sorted(rows)
     )
 
 
