@@ -61,6 +61,8 @@ The rows for 440 sensors and `hardware-irregular` above have the first rule, and
 ## Why it is not shipped
 It is later than `a51c5a4` on `narrow`, Brady and `hardware`. A 20 B/s link whose flash overflows never catches up: it requests seconds that are overwritten before they are complete. Eleven of the collector's 186 tests failed in the last run, the tests with real processes had not passed, and it is no shorter than the scheduler that it replaces.
 
+Known bugs there: a displaced sensor ignores a claim in a beacon that has nothing else for it, and answers claims out of time order, which fails 4 of the C sensor's 35 tests. The counter `rate_changes` is never incremented. The collector can grant a packet that a sensor's duty cycle then drops.
+
 ## Leads
 - After the change of regime in `hardware-irregular`, 60 to 100 commands are sent every 30 s for six minutes, while no lease is in force. Rates should not be reviewed then.
 - On `narrow`, the link sends 88 to 103 of its 120 B/s, and beacons take a tenth of that. The removed rule that laid out short answers last may explain the rest.
