@@ -10,9 +10,9 @@ import numpy as np
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
-from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
+from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import (
     Block,
     LinkSummary,
@@ -88,6 +88,11 @@ class Series:
         if index := bisect_right(self.known, second, key=itemgetter(0)):
             second = max(second, self.known[index - 1][1])
         return second if second < self.valid_until else UNBOUNDED
+
+    def is_durable(self, second: int) -> bool:
+        """Return whether `second` is on a majority of replicas, or will never be stored."""
+        is_installed = self.valid_from <= second < self.valid_until
+        return not (is_installed and find_gaps(self.durable, second, second + 1))
 
     def count_outstanding(self, end: int) -> int:
         """Return the number of unknown seconds of the series before `end`."""
