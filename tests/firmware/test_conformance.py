@@ -175,7 +175,7 @@ def test_authentic_random_bytes_get_identical_answers(library):
         is_accepted = sensor.receive_beacon(payload, compute_beacon_end(OWN, beacon, payload))
         return is_accepted, sensor.get_answers(second)
 
-    for second in range(START, START + 20_000, 2):
+    for second in range(START, START + 40_000, 2):
         beacon, value = Beacon(second, session, is_sync=True), rng.random()
         payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
         if second > START + 2:

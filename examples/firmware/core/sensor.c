@@ -27,9 +27,9 @@ void record_sample(Sensor *sensor, uint64_t clock_id, int64_t second, double val
 
 static void renew_lease(Sensor *sensor) {
     const Beacon *beacon = &sensor->beacon;
-    int64_t duration = 160 * sensor->own->block_length / beacon->session.address_count;
+    int64_t duration = 80 * sensor->own->block_length / beacon->session.address_count;
     if (sensor->lease_end <= beacon->second) sensor->lease_start = beacon->second + 1;
-    sensor->lease_end = beacon->second + 1 + select_min(select_max(duration, 32), 120);
+    sensor->lease_end = beacon->second + 1 + select_min(select_max(duration, 16), 120);
 }
 
 static bool has_own_introduction(const Provisioning *own, const Beacon *beacon) {

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -166,13 +167,14 @@ class Sensor:
             self._lease_end = orders.lease_end
         self._beacon_second, self._turns = second, orders.turns.get(own.address, ())
         items = orders.announcements
-        if not (is_new_session or self._turns or None in items or own.address in items):
+        has_broadcast = None in items or None in orders.turns
+        if not (is_new_session or self._turns or has_broadcast or own.address in items):
             return _EMPTY_RECEPTION
         acknowledged = self._update_settings(
             beacon, items.get(own.address, []) + items.get(None, [])
         )
         if self.settings.admission == Admission.DISPLACED:
-            self._turns = [*self._turns, *orders.turns.get(None, ())]
+            self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
         return Reception(acknowledged, self._turns)
 
     def get_slot_packet(self, second: int) -> Packet | None:
