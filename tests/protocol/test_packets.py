@@ -167,7 +167,8 @@ def test_consecutive_calls_share_an_entry(omitted, delayed):
 @seeded
 @given(epochs, st.just((None, None)) | st.tuples(codings, STANDING_GRANTS), LIMITS, WORDS)
 def test_rate_round_trip(epoch, parameters, limits, admission_id):
-    rate = Rate(RateVersion(epoch, admission_id**2), *parameters, limits, admission_id)
+    version, (coding, grant) = RateVersion(epoch, admission_id**2), parameters
+    rate = Rate(version, coding, grant=grant, limits=limits, admission_id=admission_id)
     assert unpack_rate(pack_rate(rate)) == rate
 
 
@@ -263,7 +264,7 @@ def list_field_changes(struct):
 
 def test_block_tag_covers_every_parameter():
     coding, symbols = Coding(Mode.SYNDROME, 14, 40), np.arange(9)
-    rate = Rate(VERSION, coding, StandingGrant(500, 20))
+    rate = Rate(VERSION, coding, grant=StandingGrant(500, 20))
     original = {"identity": uplink.Identity(KEY, 1), "start": 0, "symbols": symbols, "rate": rate}
     rate_changes = {
         "version": [

@@ -13,6 +13,7 @@ from unittest.mock import AsyncMock
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts
@@ -124,7 +125,10 @@ def test_epoch_lost_range_pending_rate_and_horizon(store):
     summary = store.get_summary(written.RECORD_LINK)
     assert store.get_epoch(written.RECORD_LINK) == written.EPOCH
     assert (summary.lost, summary.series_starts) == ({0: [(START - 10, START)]}, {0: START - 10})
-    assert (summary.rates, get_horizon(summary)) == ({1: written.RATE}, START - 20)
+    assert (summary.rates.keys(), get_horizon(summary)) == ({1}, START - 20)
+    record = summary.rates[1]
+    active, pending = (replace(rate, slot_offset=0) for rate in (record.active, record.pending))
+    assert replace(record, active=active, pending=pending) == written.RATE
 
 
 def test_alarms_their_log_and_drift_reports(store, responses):
@@ -198,7 +202,7 @@ def test_acknowledgements_can_be_restored(store):
     records = store.get_summary(LINK).states
     state = LinkAlarmState(LINK, {key: record.value for key, record in records.items()})
     expected = state.table.get_open_alarms()
-    unacknowledged = [msgspec.structs.replace(alarm, acknowledgement=None) for alarm in expected]
+    unacknowledged = [replace(alarm, acknowledgement=None) for alarm in expected]
     state.table = AlarmTable(LINK, unacknowledged, state.log)
     saved = AcknowledgementSet()
     saved.merge_chunk(None, state.log.get_committed_entries())

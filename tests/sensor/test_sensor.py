@@ -34,7 +34,7 @@ from rokstad.protocol.rates import (
     StandingGrant,
 )
 from rokstad.protocol.reports import Reading, compute_token, decode_alert
-from rokstad.protocol.schedule import MAX_LEASE_SECONDS, Airtime, Rotation, get_block_length
+from rokstad.protocol.schedule import Airtime, Rotation, get_block_length
 from rokstad.protocol.uplink import Identity, decode_message
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import DEFAULT_CAPACITY, Flash, create_memory_flash
@@ -65,7 +65,7 @@ def deliver_beacon(
 def deliver_command(sensor, second, counter, session=SESSION, coding=CODING, **fields):
     command = RateCommand(3, RateVersion(session.epoch, counter), coding, GRANT, **fields)
     deliver_beacon(sensor, second, command, session=session, is_sync=True, renews_lease=True)
-    return Rate(command.version, coding, GRANT, admission_id=ADMISSION_ID)
+    return Rate(command.version, coding, grant=GRANT, admission_id=ADMISSION_ID)
 
 
 def create_token(series_id, session=SESSION):
@@ -209,19 +209,20 @@ def test_reused_epoch_number_is_another_epoch(sensor):
 def test_standing_grant_needs_a_lease_which_only_a_renewing_beacon_extends(sensor, flash):
     deliver_command(sensor, 102, 1)
     deliver_beacon(sensor, 104)
-    assert list_standing_seconds(sensor, 90, 200) == list(range(109, 200, 10))
-    deliver_beacon(sensor, 200)
-    assert list_standing_seconds(sensor, 200, 240) == [209, 219]
+    assert list_standing_seconds(sensor, 90, 160) == list(range(109, 160, 10))
+    deliver_beacon(sensor, 160)
+    # 9 sensors with blocks of 10 s send the lease's 80 packets in 88 s.
+    assert list_standing_seconds(sensor, 160, 240) == list(range(169, 103 + 88, 10))
     deliver_beacon(sensor, 240, renews_lease=True)
-    assert list_standing_seconds(sensor, 230, 400) == list(range(249, 241 + MAX_LEASE_SECONDS, 10))
+    assert list_standing_seconds(sensor, 230, 400) == list(range(249, 241 + 88, 10))
     assert Sensor(PROVISIONING, flash).get_slot_packet(249) is None
     assert boot_sensor(flash, 244).get_slot_packet(249) is None
 
 
 def test_lease_of_a_large_link_is_short_and_outlasts_a_failover(sensor):
-    deliver_command(sensor, 102, 1, Session(EPOCH, 0, 300))
-    deliver_beacon(sensor, 104, session=Session(NEXT_SESSION.epoch, 0, 300), is_sync=True)
-    assert list_standing_seconds(sensor, 104, 400) == [109, 119, 129]
+    deliver_command(sensor, 104, 1, Session(EPOCH, 0, 300))
+    deliver_beacon(sensor, 106, session=Session(NEXT_SESSION.epoch, 0, 300), is_sync=True)
+    assert list_standing_seconds(sensor, 106, 400) == [109, 119]
 
 
 def test_bias_applies_to_its_group_until_the_next_session(sensor):
@@ -343,7 +344,8 @@ def test_largest_settings_fit_the_flash(flash):
     for each in (second, second + 2):
         items = command, Acknowledgement(second, ((3, 4),))
         deliver_beacon(sensor, each, *items, session=session, is_sync=True)
-    rate = Rate(*fields, compute_admission_id(epoch, 2**39))
+    admission_id = compute_admission_id(epoch, 2**39)
+    rate = Rate(command.version, coding, grant=grant, limits=limits, admission_id=admission_id)
     expected = Settings(rate, session, Admission.ADMITTED, second, second + 2)
     assert Sensor(PROVISIONING, flash).settings == expected
 

@@ -201,8 +201,10 @@ class RequestFinder:
         if not row.is_reachable or row.sampled_until == NEVER_SAMPLED:
             return None
         lacks_start = series.start is None and (self.origin is None or series.known or has_stopped)
-        # A device that has stopped sends no block that could introduce it.
-        if row.needed_report or lacks_start or (has_stopped and not row.rate.series_id):
+        # A device that has stopped sends no block that could introduce it. Neither may one whose
+        # series was stored without an id, by radio format 1.
+        lacks_id = not row.rate.series_id and (has_stopped or series.start is not None)
+        if row.needed_report or lacks_start or lacks_id:
             return GrantKind.SERIES_REPORT
         if row.rate.is_doubted:
             return GrantKind.RATE_REPORT if row.rate.series_id else GrantKind.SERIES_REPORT

@@ -66,7 +66,8 @@ class RateCommand(msgspec.Struct, frozen=True, gc=False):
         if self.token:
             admission_id = compute_admission_id(self.version.epoch, self.token.generation)
         limits = self.limits or rate.limits
-        return Rate(self.version, self.coding if grant else None, grant, limits, admission_id)
+        coding = self.coding if grant else None
+        return Rate(self.version, coding, grant=grant, limits=limits, admission_id=admission_id)
 
 
 class Bias(msgspec.Struct, frozen=True, gc=False):

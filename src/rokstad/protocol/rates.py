@@ -82,6 +82,8 @@ class Rate(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     version: RateVersion
     coding: Coding | None = None
+    # Unused. The stored rates of radio format 1 have an integer at this index.
+    slot_offset: int = 0
     grant: StandingGrant | None = None
     limits: Limits = NO_LIMITS
     admission_id: int = 0
@@ -112,5 +114,6 @@ def unpack_rate(data: bytes) -> Rate:
     number, nonce, counter, mode, *values, low, high, admission_id = _RATE.unpack(data)
     coding, grant = Coding(Mode(mode), *values[:5]), StandingGrant(*values[5:])
     limits = (None if low == _NO_LIMIT else low), (None if high == _NO_LIMIT else high)
-    rate = Rate(RateVersion(Epoch(number, nonce), counter), None, None, limits, admission_id)
+    version = RateVersion(Epoch(number, nonce), counter)
+    rate = Rate(version, limits=limits, admission_id=admission_id)
     return msgspec.structs.replace(rate, coding=coding, grant=grant) if grant.size else rate
