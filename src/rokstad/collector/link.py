@@ -152,7 +152,9 @@ class LinkCollector:
             self._risk.accrue_allowance(self._count_installed())
             beacons = self._plan_beacons()
         self._save_state()
-        records, self._records = self.rate_controller.drain_records() + self._records, []
+        rates = self.rate_controller.drain_records()
+        self._statistics.counters["rate_changes"] += sum(each.pending is not None for each in rates)
+        records, self._records = rates + self._records, []
         return Step(records, beacons)
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
