@@ -125,13 +125,16 @@ class Checker:
         self.check_equal("an old rule raises a new alarm", is_raised, True)
 
     def check_drift_alarms(self, site: Site) -> None:
-        """Check that the old drift alarms last until they are accepted."""
+        """Check that the old drift alarms last until their sensor returns or is accepted."""
         old = _select_drift_alarms(self._old["responses"]["alarms"])
         if not old:
             print("skipped drift alarms: the old release raised none")
             return
         current = _select_drift_alarms(site.call_api("GET", "alarms"))
-        self.check_equal(f"{len(old)} drift alarms continue", old - current, set())
+        # The pulse of måler-2 ends five minutes before its last sample. 0.1.0 kept no reference.
+        has_references = not self._old["is_first_release"]
+        returned = {alarm for alarm in old if has_references and alarm[0] == "måler-2"}
+        self.check_equal(f"of {len(old)} drift alarms, only returns clear", old - current, returned)
         site.call_api("POST", "drift/acceptances", sensor=[alarm[0] for alarm in old])
         site.wait_until(lambda: not old & _select_drift_alarms(site.call_api("GET", "alarms")))
 
