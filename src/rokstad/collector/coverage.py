@@ -7,7 +7,7 @@ from operator import itemgetter
 
 import numpy as np
 
-from rokstad.arrays import IntArray
+from rokstad.arrays import IntArray, allocation_free_kernel
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.protocol.inventory import SensorInfo
@@ -26,9 +26,13 @@ from rokstad.protocol.records import (
 UNBOUNDED = 1 << 62
 
 
+@allocation_free_kernel
 def has_markers(symbols: IntArray) -> bool:
     """Return whether a block has an ABSENT or OVERWRITTEN symbol."""
-    return not {ABSENT, OVERWRITTEN}.isdisjoint(symbols.tolist())
+    is_found = False
+    for symbol in symbols:
+        is_found |= (symbol == ABSENT) | (symbol == OVERWRITTEN)
+    return is_found
 
 
 def _is_critical(symbol: int, limits: Limits) -> bool:
