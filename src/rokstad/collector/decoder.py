@@ -50,8 +50,7 @@ class Decoder(msgspec.Struct):
         self, block: BlockId, reception: Reception, interval_seconds: int
     ) -> IntArray | None:
         """Return the symbols of a complete body, if they match its tag."""
-        body, length = bytes(reception.body), block.end - block.start
-        symbols = decode_body(body, length, interval_seconds, reception.previous)
+        symbols = decode_body(bytes(reception.body), block.end - block.start, interval_seconds)
         return symbols if self._verify_symbols(block, reception, symbols) else None
 
     def search_block(
@@ -91,5 +90,7 @@ class Decoder(msgspec.Struct):
 
     def _verify_symbols(self, block: BlockId, reception: Reception, symbols: IntArray) -> bool:
         coding = reception.coding
-        tag = uplink.compute_block_tag(reception.identity, block.start, symbols, reception.rate)
+        tag = uplink.compute_block_tag(
+            reception.identity, block.start, symbols, reception.version, coding
+        )
         return self.check_tag(coding.mode, coding.tag_bits, tag, reception.tag)

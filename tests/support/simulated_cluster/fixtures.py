@@ -6,7 +6,6 @@ from typing import Any
 
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
-from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.records import Block, LinkSummary
 from rokstad.replication.coverage import count_readings
 from rokstad.storage.summary import copy_summary
@@ -16,7 +15,7 @@ from tests.support.simulated_cluster.cluster import (
     ClusterOptions,
     SimulatedCluster,
 )
-from tests.support.simulated_cluster.history import SentCommand
+from tests.support.simulated_cluster.history import RateCommand
 from tests.support.simulated_cluster.validators import validate_history
 
 
@@ -50,7 +49,7 @@ def count_delivered_readings(cluster: SimulatedCluster) -> int:
 
 
 def list_rate_commands(cluster: SimulatedCluster) -> list[RateCommand]:
-    return [event.command for event in cluster.history.events if isinstance(event, SentCommand)]
+    return [event for event in cluster.history.events if isinstance(event, RateCommand)]
 
 
 def wait_for_delivery(cluster: SimulatedCluster, timeout_seconds: float) -> None:

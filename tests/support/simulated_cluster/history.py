@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from rokstad.arrays import FloatArray
 from rokstad.configuration.model import Configuration
-from rokstad.protocol.beacon import RateCommand
+from rokstad.protocol.rates import Rate
 from rokstad.protocol.records import Block, LinkSummary, Record
 
 # The state key whose values clients write in increasing order.
@@ -29,11 +29,12 @@ class Acknowledgement:
 
 
 @dataclass(frozen=True, slots=True)
-class SentCommand:
-    """A gateway transmitted `command` to a sensor."""
+class RateCommand:
+    """A gateway transmitted `rate` to a sensor."""
 
     link: str
-    command: RateCommand
+    address: int
+    rate: Rate
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,7 +53,7 @@ class Read:
     result: LinkSummary | None = None
 
 
-HistoryEvent = Sync | Acknowledgement | SentCommand | Delivery | Read
+HistoryEvent = Sync | Acknowledgement | RateCommand | Delivery | Read
 
 
 @dataclass
