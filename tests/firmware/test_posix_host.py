@@ -1,5 +1,6 @@
 """The C sensor's POSIX host, with a gateway that never answers."""
 
+import shutil
 import socket
 import subprocess
 import time
@@ -13,20 +14,37 @@ from rokstad.devices.file_flash import FileDevice
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
-from rokstad.sensor.flash import Flash
+from rokstad.sensor.flash import Flash, UnformattedFlashError
+from tests.support.cluster import wait_until
 from tests.support.firmware import FIRMWARE, run_compiler
 
 SENSORS = (SensorInfo("a", "d", "l", "k", address=0),)
+SUSPEND_SECONDS = 100
+# Once the file `resumed` exists, the clocks read as Linux's do after a suspend.
+CLOCK_SOURCE = f"""
+#include <time.h>
+#include <unistd.h>
+int __real_clock_gettime(clockid_t clock_id, struct timespec *now);
+int __wrap_clock_gettime(clockid_t clock_id, struct timespec *now) {{
+    int status = __real_clock_gettime(clock_id, now);
+    if (clock_id != CLOCK_MONOTONIC && !access("resumed", F_OK)) now->tv_sec += {SUSPEND_SECONDS};
+    return status;
+}}
+"""
 
 
 @pytest.fixture(scope="module")
 def start_sensor(tmp_path_factory):
     def start_process(flash_path):
         command = [directory / "sensor", path, flash_path, *map(str, gateway.getsockname())]
-        return subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+        return subprocess.Popen(
+            command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0, cwd=flash_path.parent
+        )
 
     directory = tmp_path_factory.mktemp("posix")
-    run_compiler(directory, *FIRMWARE.glob("posix/*.c"), "-lm", "-o", "sensor")
+    (directory / "suspend.c").write_text(CLOCK_SOURCE)
+    sources = *FIRMWARE.glob("posix/*.c"), "suspend.c"
+    run_compiler(directory, *sources, "-Wl,--wrap=clock_gettime", "-lm", "-o", "sensor")
     config = LinkConfig("l", SENSORS, bytes(32), budget=RADIO_PROFILES["fsk"])
     (path,) = write_device_files(config, directory)
     with socket.socket(type=socket.SOCK_DGRAM) as gateway:
@@ -54,3 +72,28 @@ def test_the_gap_after_a_restored_flash_is_lost(start_sensor, tmp_path, is_resto
         flash = Flash(device)
         flash.append_symbols(2, np.array([8]))
         assert flash.read_block(0, 3).tolist() == [7, expected, 8]
+
+
+def test_samples_after_a_suspend_keep_their_distance_from_earlier_ones(start_sensor, tmp_path):
+    def find_sample(symbol):
+        """Write one line, and return the seconds of the flash that have `symbol`."""
+        process.stdin.write(f"{0.0999 * symbol}\n".encode())
+        with shutil.copy(path, tmp_path / "copy").open("r+b") as file:
+            try:
+                flash = Flash(FileDevice(file))
+            except UnformattedFlashError:
+                return []
+            if not flash.has_unstamped_samples:
+                return []
+            flash.stamp_samples(flash._head.clock_id, 0, 0)
+            return np.flatnonzero(flash.read_block(*flash.bounds) == symbol).tolist()
+
+    with start_sensor(path := tmp_path / "flash") as process:
+        try:
+            wait_until(lambda: path.exists() and path.stat().st_size, 30)
+            earlier_seconds = wait_until(lambda: find_sample(10), 30)
+            (tmp_path / "resumed").touch()
+            later_seconds = wait_until(lambda: find_sample(20), 30)
+        finally:
+            process.kill()
+    assert later_seconds[0] - earlier_seconds[0] >= SUSPEND_SECONDS - 1
