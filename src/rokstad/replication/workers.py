@@ -80,6 +80,11 @@ class Worker:
         return sum(each.sensor_count for each in self.objects.values())
 
     @property
+    def is_busy(self) -> bool:
+        """Whether a request that was sent has no result yet."""
+        return self._wait_start < math.inf
+
+    @property
     def is_overdue(self) -> bool:
         """Whether it has been silent for longer than any pending request may take."""
         seconds = self._clock.now - self._wait_start
@@ -138,6 +143,11 @@ class WorkerPool:
         self._ids = itertools.count(1)
         self._stopped_ids: list[int] = []
         self.workers: dict[int, Worker] = {}
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether any shared worker is busy."""
+        return any(each.is_busy for each in self._list_shared_workers())
 
     def get_delay(self) -> float:
         """Return the largest `Worker.get_delay` of the shared workers."""

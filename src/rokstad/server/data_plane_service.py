@@ -42,7 +42,8 @@ class DataPlaneService:
     """The links that this node stores and owns. Use it on the event loop only.
 
     Every input of the data plane is queued and then applied by one task, in rounds. The inputs of
-    a round share their frames and their fsync, and an exception stops the node.
+    a round share their frames and their fsync, and an exception stops the node. While a worker is
+    busy, the next round waits for its batch, so rounds grow with the load.
     """
 
     def __init__(self, context: NodeContext, launcher: WorkerLauncher) -> None:
@@ -136,6 +137,8 @@ class DataPlaneService:
                 processes = WorkerProcesses(self.workers, self._launcher, tasks, self._queue_input)
                 while await self._has_work.wait():
                     self._run_round(processes)
+                    if not self._inputs:
+                        await processes.wait_for_batch()
                     await asyncio.sleep(0)
 
     async def _run_timer(self) -> None:

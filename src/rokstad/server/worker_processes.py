@@ -13,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from rokstad.processes import wait_for_event
 from rokstad.replication import worker_messages as messages
 from rokstad.replication.collector_host import CollectorHost
 from rokstad.replication.workers import WorkerPool
@@ -22,6 +23,8 @@ from rokstad.server.fork_server import ForkServer
 _LENGTH_BYTES = 4
 # A worker collects results for this long, so that their writes share frames and an fsync.
 _MAX_BATCH_SECONDS = 0.025
+# A batch ends with the request that passes its deadline, so its results arrive slightly later.
+_BATCH_TIMEOUT_SECONDS = _MAX_BATCH_SECONDS + 0.01
 # The number of workers that a node can have at once.
 _SLOT_COUNT = 1 << 16
 
@@ -96,6 +99,15 @@ class WorkerProcesses:
         self._pool, self._launcher = pool, launcher
         self._tasks, self._queue_input = tasks, queue_input
         self._processes: dict[int, _Process] = {}
+        self._has_results = asyncio.Event()
+        # The monotonic time by which the batch that began with the latest frame should end.
+        self._batch_deadline = 0.0
+
+    async def wait_for_batch(self) -> None:
+        """Wait for a busy worker's next results. Return at once if all are idle or overdue."""
+        if self._pool.is_busy and (timeout_seconds := self._batch_deadline - time.monotonic()) > 0:
+            self._has_results.clear()
+            await wait_for_event(self._has_results, timeout_seconds)
 
     def flush_output(self) -> None:
         """Send the pool's frames, and start and kill processes as it demands."""
@@ -104,6 +116,7 @@ class WorkerProcesses:
             send = process.writer.write if process.writer else process.unsent.append
             if not (process.writer and process.writer.is_closing()):
                 send(_add_length(frame))
+            self._batch_deadline = time.monotonic() + _BATCH_TIMEOUT_SECONDS
         for worker_id in self._pool.drain_stopped_ids():
             self._kill_process(worker_id)
 
@@ -134,6 +147,8 @@ class WorkerProcesses:
                 size = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
                 frame = await reader.readexactly(size)
                 self._queue_input(partial(self._pool.receive_frame, worker_id, frame))
+                self._batch_deadline = time.monotonic() + _BATCH_TIMEOUT_SECONDS
+                self._has_results.set()
         self._queue_input(partial(self._handle_exit, worker_id))
 
     def _handle_exit(self, worker_id: int) -> None:
