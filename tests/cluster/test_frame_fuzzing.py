@@ -82,6 +82,16 @@ def test_mutated_gateway_traffic_raises_no_exception(cluster):
     assert sum(node.counters["malformed_frames"] for node in cluster.nodes.values()) > 100
 
 
+def test_gateway_ignores_a_report_whose_epoch_it_cannot_send(cluster):
+    cluster.run_for(10)
+    gateway, epoch = cluster.site.host.gateways[LINK], Epoch(messages.GATEWAY_EPOCH_LIMIT, 1)
+    expected, replica_set = gateway.epoch, cluster.initial_configuration.placements[LINK]
+    report = messages.OwnerReport(gateway._session, replica_set, epoch, True, epoch, 1)
+    gateway.receive_reply("A", report)
+    cluster.run_for(3)
+    assert gateway.epoch == expected
+
+
 def test_gateway_cannot_send_the_messages_of_an_owner(cluster):
     node = cluster.nodes["A"]
     write = messages.Write(Epoch(9, 1), 0, 1, [StateRecord("key", (9, 1), b"")])

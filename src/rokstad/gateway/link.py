@@ -100,7 +100,10 @@ class Gateway:
         if reply.session != self._session:
             return []
         if isinstance(reply, messages.OwnerReport):
-            self._receive_report(node, reply)
+            # No request could carry a higher epoch, so the gateway must not adopt one.
+            epochs = filter(None, (reply.promised, reply.owned_epoch))
+            if all(epoch.number < messages.GATEWAY_EPOCH_LIMIT for epoch in epochs):
+                self._receive_report(node, reply)
             return []
         if reply.epoch != self.epoch or node != self._discovery.owner:
             self.refused_reply_count += 1

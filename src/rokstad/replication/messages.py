@@ -24,6 +24,8 @@ MAX_REQUEST_CHUNKS = 16
 TICK_WINDOW = 16
 # The number of ticks over which a gateway counts the packets that it receives.
 RECENT_TICKS = 30
+# A gateway's epoch number is below this, so that an owner can always pick a higher one.
+GATEWAY_EPOCH_LIMIT = EPOCH_FIELD_LIMIT // 2
 
 _Second = Annotated[int, msgspec.Meta(ge=MIN_SECOND, le=MAX_SECOND)]
 
@@ -162,8 +164,7 @@ class _GatewayRequest(_Message, frozen=True):
     epoch: Epoch
 
     def __post_init__(self) -> None:
-        # The margin ensures that an owner can always pick a higher number.
-        if not 0 <= self.epoch.number < EPOCH_FIELD_LIMIT // 2:
+        if not 0 <= self.epoch.number < GATEWAY_EPOCH_LIMIT:
             raise ValueError(f"epoch number must be in [0, 2**31), got {self.epoch.number}")
 
 
