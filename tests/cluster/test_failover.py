@@ -41,23 +41,27 @@ def test_failover_causes_no_rate_command():
         assert {each.rate.version.epoch for each in list_rate_commands(cluster)} == {old_epoch}
 
 
-def test_resumed_owner_with_an_old_rate_table_is_fenced():
+@pytest.mark.parametrize("hears_gateway", [False, True])
+def test_resumed_owner_with_an_old_rate_table_is_fenced(hears_gateway):
     with run_cluster(sample_count=400) as cluster:
         cluster.wait_for_rate_command()
         cluster.coordinator.disconnected.add("A")
         reconnect_node = cluster.network.block_routes(product("BCDE", "A"))
         cluster.nodes["A"].pause_process()
         cluster.run_for(2)
-        # A later message of the gateway would fence the owner before its worker has answered.
-        reconnect_gateway = cluster.network.block_routes([(GATEWAY_NAME, "A")])
+        routes = [] if hears_gateway else [(GATEWAY_NAME, "A")]
+        reconnect_gateway = cluster.network.block_routes(routes)
         cluster.run_for(98)
         successor = cluster.get_owned_link()
         assert successor.summary.rates != cluster.nodes["A"].store.get_summary(LINK).rates
 
-        # The old owner finds ticks in its socket buffer, and answers them.
+        # The old owner finds ticks in its socket buffer, and answers them, unless a later
+        # message of the gateway fences it first.
         cluster.nodes["A"].resume_process()
         cluster.run_for(2)
-        assert cluster.site.host.gateways[LINK].refused_reply_count > 0
+        gateway = cluster.site.host.gateways[LINK]
+        assert gateway.epoch == successor.epoch
+        assert hears_gateway or gateway.refused_reply_count > 0
         reconnect_node()
         reconnect_gateway()
         cluster.run_for(40)

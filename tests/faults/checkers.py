@@ -152,7 +152,8 @@ def check_notifications(history: History) -> Iterator[str]:
     """A link's alarm events first arrive in sequence, and an id denotes one event.
 
     The sequence may go back only over revertible events, and must be consecutive from there.
-    An owner that finds a reverted event again repeats its id, under any sequence number.
+    An owner that finds a reverted event again repeats its id, under any sequence number that
+    leaves no gap.
     """
     first_indices: dict[str, int] = {}
     # By link and sequence, the index of the first arrival of the event that is now in the log.
@@ -166,11 +167,13 @@ def check_notifications(history: History) -> Iterator[str]:
             yield f"{event} has the id of {history.notifications[first_index]}"
         elif event.sequence == len(log):
             log.append(first_index)
-        elif first_index < index or event.sequence is None:
+        elif event.sequence is None or (
+            first_index < index and event == history.notifications[first_index]
+        ):
             continue
         elif event.sequence > len(log):
             yield f"{event.link}: event {event.sequence} arrived before event {len(log)}"
-        else:
+        elif first_index == index:
             if not history.revertible_notifications.issuperset(log[event.sequence :]):
                 yield f"{event.link}: the sequence went back from {len(log)} to {event.sequence}"
             log[event.sequence :] = [index]

@@ -53,7 +53,7 @@ def check_device_samples(history: History) -> Iterator[str]:
     delivered = _locate_samples(history, _remove_duplicates(results))
     denials = _find_denials(readings)
     for device in history.devices:
-        # Until a restore undid its end, the seconds after that end were rightly `no_reading`.
+        # Until a restore undid its end, later unacknowledged seconds were rightly `no_reading`.
         later_denials = denials
         if device.end_undone_at is not None:
             later_denials = _find_denials(_collect_readings(history, device.end_undone_at))
@@ -62,7 +62,12 @@ def check_device_samples(history: History) -> Iterator[str]:
             if not (_is_required(device, second) or (device.index, sample_time) in delivered):
                 continue
             description = f"the sample of {device.name} at {sample_time:.2f}"
-            applicable_denials = denials if second < device.end else later_denials
+            was_required = second < device.end or any(
+                history.get_receipt_time(ack) <= (device.end_undone_at or 0)
+                for ack in device.acknowledgements
+                if ack.start <= second < ack.end
+            )
+            applicable_denials = denials if was_required else later_denials
             if state := applicable_denials.get((device.sensor, second)):
                 yield f"{description} was delivered as {state.name}"
             # If two samples of a device fall into one second, that keeps the first.

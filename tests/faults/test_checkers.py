@@ -210,6 +210,18 @@ def test_sequence_goes_back_only_over_revertible_events(
     assert list(find_violations(history)) == expected
 
 
+@pytest.mark.parametrize(
+    ("sequence", "revertible_indices", "expected"),
+    [(1, {0}, []), (1, set(), ["notifications"]), (2, {0}, ["notifications"])],
+)
+def test_only_a_revertible_event_is_renumbered_and_leaves_no_gap(
+    history, sequence, revertible_indices, expected
+):
+    history.notifications = [Notification("link", 0, "a"), Notification("link", sequence, "a")]
+    history.revertible_notifications = revertible_indices
+    assert list(find_violations(history)) == expected
+
+
 @pytest.mark.parametrize("sequence", [0, None])
 def test_two_events_with_one_id_violate_notifications(history, sequence):
     history.notifications = [

@@ -124,3 +124,13 @@ def test_query_may_be_incomplete_only_during_a_restore(history, end, expected):
     add_query(history, (0, 5, np.nan, State.UNDECODED), started_at=5.0)
     history.restore_periods.append((3.0, end))
     assert list_failed_checkers(history) == expected
+
+
+@pytest.mark.parametrize(("offset", "is_violation"), [(-0.1, False), (0.1, True)])
+def test_sample_acknowledged_before_a_restore_may_never_be_denied(history, offset, is_violation):
+    device, acknowledgement = history.devices[0], Acknowledgement(0, 7, 8, 8)
+    device.acknowledgements.append(acknowledgement)
+    device.end_undone_at = history.get_receipt_time(acknowledgement) + offset
+    history.audits[0].readings[2] = 0, 7, 7.0, State.OK
+    add_query(history, ROWS[2])
+    assert ("device_samples" in list_failed_checkers(history)) == is_violation
