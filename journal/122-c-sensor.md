@@ -22,3 +22,12 @@ The three body coders matched on the first run, and the lanes needed no change. 
 - An acknowledgement that ends before the oldest sample is not stored.
 - An introduction needs 4 bytes more than `min_size`.
 - Some slot levels put a cell before the start of its second.
+
+## Format 3
+The C sensor was again changed from the page alone, and the tests afterwards. State and deepest stack are 3,520 bytes.
+
+- The page gave a rate 57 bytes, but its fields add up to 55. Every block tag and rate report differed.
+- The vectors took a second's alert after its beacon, against the order that the page states. In the stated order, the exchange has one more alert.
+- The page did not say that `duty` comes from `downlink_duty_cycle`, or from which end alert cells are counted.
+
+The settings were stored as a C struct, which no longer fits their record of 96 bytes. They are now 91 serialized bytes with a version. Older settings are dropped, since nothing in them is valid in format 3 except the acknowledged time, which the collector repeats. Samples and the series id are kept.

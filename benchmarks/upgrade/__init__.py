@@ -1,1 +1,1 @@
-"""An upgrade from release 0.1.0 with real nodes, gateways and sensors."""
+"""An upgrade from a released commit with real nodes, gateways and sensors."""

@@ -1,8 +1,8 @@
-"""Follow docs/upgrade.md on three nodes that release 0.1.0 created and filled.
+"""Follow docs/upgrade.md on three nodes that 88a501c (0.1.0) or a51c5a4 created and filled.
 
-Run from the repository root, with mosquitto and 0.1.0's dependency aiomqtt installed:
+Run from the repository root, with mosquitto installed, and for 0.1.0 its dependency aiomqtt:
 
-    mkdir /tmp/old && git archive 88a501c src | tar -x -C /tmp/old
+    mkdir /tmp/old && git archive a51c5a4 src | tar -x -C /tmp/old
     python -m benchmarks.upgrade /tmp/old/src /tmp/trial
 
 The output directory keeps all data and logs. The exit status is 1 if a check fails. With --stage,
@@ -29,19 +29,18 @@ from tests.support.receivers import start_broker, start_webhook_server, subscrib
 NEW_SOURCE = Path(rokstad.__file__).parents[1]
 # The parts of the trial. The last two need the directory of the first.
 STAGES = ("fill", "upgrade", "restore")
-# The only change of the stored settings: the limit that a narrower rule hid is explicitly off.
-EXPECTED_CHANGES = ["/alarms/rules/rules/override/high_high: None -> 'off'"]
 # The time for which the old sensors run beside the new gateway.
 OVERLAP_SECONDS = 15
 
 
-def upgrade_cluster(site: Site, checker: Checker) -> None:
+def upgrade_cluster(site: Site, checker: Checker, *, is_first_release: bool) -> None:
     site.source_directory = NEW_SOURCE
     site.start_nodes()
-    checker.check_stored_data(site, EXPECTED_CHANGES)
+    checker.check_stored_data(site)
     site.start_process("field", "field", "new/scenario.toml", "--output=new/run", "--speed=200")
-    options = "--link=radio", "--output=devices", "--former-devices", "--radio-profile=ideal"
-    site.run_command("provision", *options)
+    if is_first_release:
+        options = "--link=radio", "--output=devices", "--former-devices", "--radio-profile=ideal"
+        site.run_command("provision", *options)
     site.check_processes()
     site.stop_processes(*site.processes.keys() & {"gateway"})
     site.start_gateway()
@@ -55,7 +54,8 @@ def upgrade_cluster(site: Site, checker: Checker) -> None:
         for address in range(len(workload.DEVICE_IDS))
         if address != workload.DESTROYED_ADDRESS
     ]
-    site.run_command("cluster", "renew-certificates", "cluster")
+    if is_first_release:
+        site.run_command("cluster", "renew-certificates", "cluster")
     site.run_command("instrument", "abandon-backlog", "destroyed")
     # A replaced device does not exit, because its samples after the replacement are not collected.
     names.remove(format_device_name(workload.FORMER_ADDRESS))
@@ -82,7 +82,7 @@ def run_trial(old_source: Path, directory: Path, stages: list[str]) -> int:
         closing(Site(directory, old_source)) as site,
     ):
         if "fill" in stages:
-            print("Filling a cluster with 0.1.0")
+            print(f"Filling a cluster with {old_source}")
             old = fill_old_cluster(site, webhook, broker_port)
             old.update(broker_port=broker_port, messages=list(messages))
             old.update(webhook_port=webhook.server_port, webhook_events=webhook.get_events())
@@ -92,7 +92,7 @@ def run_trial(old_source: Path, directory: Path, stages: list[str]) -> int:
         checker = Checker(old)
         if "upgrade" in stages:
             print("Upgrading it")
-            upgrade_cluster(site, checker)
+            upgrade_cluster(site, checker, is_first_release=old["is_first_release"])
             checker.check_readings(site)
             checker.check_streams(site, messages)
             checker.check_names(site)
@@ -101,12 +101,12 @@ def run_trial(old_source: Path, directory: Path, stages: list[str]) -> int:
             shutil.copytree(directory / "old/backup", directory / "new/backup")
             site.run_command("backup", "cluster/node-00", "--output=new/backup", "--verify")
             print(site.run_command("status"))
-    restores = ("restored-new", NEW_SOURCE, EXPECTED_CHANGES), ("restored-old", old_source, [])
-    for name, source_directory, expected_changes in restores if "restore" in stages else ():
+    restores = ("restored-new", NEW_SOURCE), ("restored-old", old_source)
+    for name, source_directory in restores if "restore" in stages else ():
         print(f"Restoring the old backup with {source_directory}")
         with closing(restore_backup(directory, name, source_directory)) as site:
             site.start_nodes()
-            checker.check_stored_data(site, expected_changes)
+            checker.check_stored_data(site)
     logs = [path for path in directory.rglob("logs/*.log") if "Traceback" in path.read_text()]
     checker.check_equal("no log has a traceback", logs, [])
     return checker.failure_count
@@ -114,7 +114,7 @@ def run_trial(old_source: Path, directory: Path, stages: list[str]) -> int:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old_source", type=Path, help="The directory src of release 0.1.0.")
+    parser.add_argument("old_source", type=Path, help="The directory src of the old release.")
     parser.add_argument("output_directory", type=Path, help="The stage `fill` creates it.")
     parser.add_argument("--stage", nargs="+", choices=STAGES, default=STAGES)
     arguments = parser.parse_args()

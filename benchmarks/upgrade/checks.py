@@ -1,4 +1,4 @@
-"""Compares a cluster with the true samples, and with the last snapshot of release 0.1.0."""
+"""Compares a cluster with the true samples, and with the last snapshot of the old release."""
 
 from collections import defaultdict
 from collections.abc import Iterable
@@ -18,7 +18,9 @@ from rokstad.delivery.times import parse_time
 from rokstad.errors import InvalidInputError
 from tests.release import workload
 
-# Only the dashboard used this route.
+# The only change of 0.1.0's settings: the limit that a narrower rule hid is explicitly off.
+_CHANGED_SETTINGS = ["/alarms/rules/rules/override/high_high: None -> 'off'"]
+# Only 0.1.0's dashboard used this route.
 _REMOVED_NAMES = ["DELETE /api/v1/session "]
 
 
@@ -36,8 +38,10 @@ class Checker:
             self.failure_count += 1
             print(f"FAILED  {description}: expected {expected!r:.500}, got {actual!r:.2000}")
 
-    def check_stored_data(self, site: Site, expected_changes: list[str]) -> None:
+    def check_stored_data(self, site: Site) -> None:
         old, new = self._old, take_snapshot(site)
+        is_converted = old["is_first_release"] and not site.is_first_release
+        expected_changes = _CHANGED_SETTINGS if is_converted else []
         self.check_equal("settings", list_changed_settings(old, new), expected_changes)
         for path, name in (("alarms", "alarms"), ("alarms/events", "events")):
             expected, actual = (each["responses"][path][name] for each in (old, new))
@@ -98,9 +102,8 @@ class Checker:
     def check_names(self, site: Site) -> None:
         names = self._old["names"]
         missing = sorted(set(names) - set(take_snapshot(site)["names"]))
-        self.check_equal(
-            f"{len(names)} routes, parameters, fields and metrics", missing, _REMOVED_NAMES
-        )
+        expected = _REMOVED_NAMES if self._old["is_first_release"] else []
+        self.check_equal(f"{len(names)} routes, parameters, fields and metrics", missing, expected)
 
     def check_alarms(self, site: Site, webhook_events: list[dict]) -> None:
         def list_limit_alarms(sensor_id):
@@ -122,10 +125,16 @@ class Checker:
         self.check_equal("an old rule raises a new alarm", is_raised, True)
 
     def check_drift_alarms(self, site: Site) -> None:
-        """Check that the old drift alarms last until they are accepted."""
+        """Check that the old drift alarms last until their sensor returns or is accepted."""
         old = _select_drift_alarms(self._old["responses"]["alarms"])
+        if not old:
+            print("skipped drift alarms: the old release raised none")
+            return
         current = _select_drift_alarms(site.call_api("GET", "alarms"))
-        self.check_equal(f"{len(old)} drift alarms continue", old - current, set())
+        # The pulse of måler-2 ends five minutes before its last sample. 0.1.0 kept no reference.
+        has_references = not self._old["is_first_release"]
+        returned = {alarm for alarm in old if has_references and alarm[0] == "måler-2"}
+        self.check_equal(f"of {len(old)} drift alarms, only returns clear", old - current, returned)
         site.call_api("POST", "drift/acceptances", sensor=[alarm[0] for alarm in old])
         site.wait_until(lambda: not old & _select_drift_alarms(site.call_api("GET", "alarms")))
 

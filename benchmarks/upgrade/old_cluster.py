@@ -1,4 +1,4 @@
-"""Creates and fills a cluster with release 0.1.0."""
+"""Creates and fills a cluster with the old release."""
 
 import shutil
 import time
@@ -25,11 +25,13 @@ def fill_old_cluster(site: Site, webhook: WebhookServer, broker_port: int) -> di
     drift_ids = [
         each["id"] for each in alarms if each["condition"] == "drift" and each["is_active"]
     ]
-    assert drift_ids, f"0.1.0 has no active drift alarm: {alarms}"
-    alarm_ids = list({drift_ids[0], *(each["id"] for each in alarms if each["rule"] == "override")})
+    assert drift_ids or not site.is_first_release, f"0.1.0 has no active drift alarm: {alarms}"
+    alarm_ids = list(
+        {*drift_ids[:1], *(each["id"] for each in alarms if each["rule"] == "override")}
+    )
     site.call_api("POST", "alarms/acknowledgements", ids=alarm_ids, comment="inspected")
     streamed_rows, cursor = read_stream(site, None)
-    snapshot = take_snapshot(site)
+    snapshot = take_snapshot(site) | {"is_first_release": site.is_first_release}
     site.stop_processes(*NODES)
     site.run_command("backup", "cluster/node-00", "--output=old/backup")
     return snapshot | {"secrets": secrets, "cursor": cursor, "streamed_rows": streamed_rows}
@@ -43,7 +45,10 @@ def _create_cluster(site: Site, webhook_url: str, broker_port: int) -> dict[str,
     shutil.copytree(site.cluster_directory, site.directory / "old/cluster")
     site.start_nodes()
     for rule in workload.RULES:
-        site.call_api("POST", "alarms/rules", **rule)
+        is_explicit = rule["name"] == "override" and not site.is_first_release
+        site.call_api(
+            "POST", "alarms/rules", **rule | ({"high_high": "off"} if is_explicit else {})
+        )
     site.call_api("POST", "alarms/channels", type="webhook", name="hook", url=webhook_url)
     site.call_api("PUT", "mqtt", host=HOST, port=broker_port, tls=False, start="earliest")
     secrets = {
@@ -65,8 +70,9 @@ def _collect_readings(site: Site) -> None:
     site.stop_processes(*names[1:])
     _change_sensors(site, "replace-sensors", int(time.time()) + 1, "replaced", "destroyed")
     _start_devices(site, (4, 5))
-    # 0.1.0 hides the readings that it has stored after this second.
-    _change_sensors(site, "retire-sensors", START + 800, "måler-5")
+    # 0.1.0 hides the readings that it has stored after this second. Later releases refuse it.
+    end = START + 800 if site.is_first_release else workload.SERIES_ENDS["måler-5"]
+    _change_sensors(site, "retire-sensors", end, "måler-5")
     pattern = "node-*/data/store/archive/field*/manifest"
     site.wait_until(lambda: len(list(site.cluster_directory.glob(pattern))) == len(NODES))
 

@@ -32,6 +32,11 @@ class Site:
             udp_socket.bind(("127.0.0.1", 0))
             self._gateway_address = "{}:{}".format(*udp_socket.getsockname())
 
+    @property
+    def is_first_release(self) -> bool:
+        """Whether the source is that of 0.1.0, whose flash files have no journal."""
+        return not (self.source_directory / "rokstad/sensor/journal.py").exists()
+
     def close(self) -> None:
         self.stop_processes(*self.processes)
 

@@ -76,12 +76,16 @@ def list_changed_settings(old: dict, new: dict) -> list[str]:
 def iterate_changes(old: object, new: object, path: str) -> Iterator[str]:
     """Yield each value of `old` that `new` lacks or has changed. Items are matched by their key."""
     if isinstance(old, list) and isinstance(new, list) and old and isinstance(old[0], dict):
-        old, new = ({each.get("id") or each["name"]: each for each in rows} for rows in (old, new))
+        old, new = _index_rows(old), _index_rows(new)
     if isinstance(old, dict) and isinstance(new, dict):
         for name, value in old.items():
             yield from iterate_changes(value, new.get(name, "absent"), f"{path}/{name}")
     elif old != new:
         yield f"{path}: {old!r} -> {new!r}"
+
+
+def _index_rows(rows: list[dict]) -> dict:
+    return {row.get("id") or row.get("name", index): row for index, row in enumerate(rows)}
 
 
 def _iterate_field_names(value: object, path: str) -> Iterator[str]:

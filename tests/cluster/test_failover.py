@@ -34,11 +34,11 @@ def test_failover_causes_no_rate_command():
     with run_cluster(sample_count=440) as cluster:
         cluster.run_for(400)
         old_epoch = cluster.get_owned_link().epoch
-        assert len({command.address for command in list_rate_commands(cluster)}) == 6
+        assert len({each.address for each in list_rate_commands(cluster) if each.coding}) == 6
         cluster.kill_nodes("A")
         cluster.run_for(30)
         assert count_delivered_readings(cluster) > 6 * 420
-        assert {each.rate.version.epoch for each in list_rate_commands(cluster)} == {old_epoch}
+        assert {each.version.epoch for each in list_rate_commands(cluster)} == {old_epoch}
 
 
 @pytest.mark.parametrize("hears_gateway", [False, True])

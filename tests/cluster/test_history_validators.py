@@ -6,7 +6,16 @@ import pytest
 from rokstad.codec.packing import pack_symbols
 from rokstad.configuration.model import Configuration
 from rokstad.delivery.batches import LOST
-from rokstad.protocol.rates import INITIAL_RATE, Coding, Epoch, Mode, Rate, RateVersion
+from rokstad.protocol.beacon import RateCommand
+from rokstad.protocol.rates import (
+    INITIAL_RATE,
+    Coding,
+    Epoch,
+    Mode,
+    Rate,
+    RateVersion,
+    StandingGrant,
+)
 from rokstad.protocol.records import Block, LinkSummary, RateRecord, SeriesStart, StateRecord
 from rokstad.storage.summary import merge_records
 from tests.support.simulated_cluster import validators
@@ -15,8 +24,8 @@ from tests.support.simulated_cluster.history import (
     Acknowledgement,
     Delivery,
     History,
-    RateCommand,
     Read,
+    SentCommand,
     Sync,
 )
 
@@ -25,9 +34,13 @@ def build_block(start, *symbols):
     return Block(0, start, start + len(symbols), pack_symbols(np.array(symbols)))
 
 
+def build_command(size, limits=None):
+    version, coding = RateVersion(Epoch(1, 1), 1), Coding(Mode.SYNDROME, 0, 32)
+    return RateCommand(0, version, coding, StandingGrant(0, size) if size else None, limits)
+
+
 def build_rate_record(size):
-    rate = Rate(RateVersion(Epoch(1, 1), 1), Coding(Mode.SYNDROME, size, 32))
-    return RateRecord(0, (1, 1), INITIAL_RATE, rate)
+    return RateRecord(0, (1, 1), INITIAL_RATE, build_command(size).apply_to(INITIAL_RATE))
 
 
 def build_syncs(nodes, *records):
@@ -51,7 +64,7 @@ SAVED = [*build_syncs("AB", *RECORDS), Acknowledgement("link", RECORDS)]
 
 def test_valid_history_is_accepted():
     deliveries = [Delivery("link", FIRST), Delivery("link", SECOND)]
-    command = RateCommand("link", 0, RATE.pending)
+    command = SentCommand("link", build_command(10))
     validate_events([build_read(), *SAVED, *deliveries, command, build_read(*RECORDS)])
 
 
@@ -92,8 +105,14 @@ def test_order_violation_is_rejected(blocks):
 @pytest.mark.parametrize(
     "events",
     [
-        [*build_syncs("A", RATE), RateCommand("link", 0, RATE.pending)],
-        [*SAVED, RateCommand("link", 0, build_rate_record(11).pending)],
+        [*build_syncs("A", RATE), SentCommand("link", build_command(10))],
+        [*SAVED, SentCommand("link", build_command(11))],
+        [*SAVED, SentCommand("link", build_command(None))],
+        [*SAVED, SentCommand("link", build_command(10, limits=(None, 5)))],
+        [
+            *SAVED,
+            *build_syncs("C", RateRecord(0, (2, 1), INITIAL_RATE, Rate(RATE.pending.version))),
+        ],
         [*SAVED, *build_syncs("C", build_rate_record(11))],
     ],
 )

@@ -72,6 +72,22 @@ def test_symbols_round_trip(symbols):
     assert unpack_symbols([pack_symbols(array)] * 2).tolist() == symbols * 2
 
 
+@seeded
+@given(symbol_lists)
+def test_continuation_round_trip(symbols):
+    for previous in (symbols[-1], 1 - 2**30, ABSENT, OVERWRITTEN, -(2**63)):
+        code = encode_block(np.array(symbols), previous)
+        assert decode_block(code, len(symbols), previous).tolist() == symbols
+
+
+@pytest.mark.parametrize("spread", [2, 200])
+def test_continuation_saves_the_first_literal_only_after_an_index(spread):
+    symbols = 10**7 + np.random.default_rng(1).integers(0, spread, 56)
+    code = encode_block(symbols)
+    assert len(encode_block(symbols, 10**7)) <= len(code) - 2
+    assert {encode_block(symbols, each) for each in (ABSENT, OVERWRITTEN, 2**62)} == {code}
+
+
 @pytest.mark.parametrize("length", [1, 4, 58, 3 * 598])
 def test_self_contained_code_fits_its_buffer_at_every_scale(length):
     rng = np.random.default_rng(length)

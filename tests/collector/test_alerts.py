@@ -53,7 +53,7 @@ def test_fluttering_sensor_sends_one_crossing():
 def test_changed_limits_reach_every_sensor():
     run = start_run(create_values(100, 400), radio=RadioSettings(loss=0.2)).run_until(250)
     run.collector.set_limits([(None, 9000 + address) for address in range(100)])
-    limits = [device.sensor.settings.limits for device in run.run_until(350).field.devices]
+    limits = [device.sensor.settings.rate.limits for device in run.run_until(350).field.devices]
     assert limits == [(None, 9000 + address) for address in range(100)]
 
 

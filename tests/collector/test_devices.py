@@ -1,5 +1,6 @@
 """A device is told that readings are saved only if they are its own."""
 
+import copy
 import random
 
 import pytest
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from rokstad.protocol.link import Packet
 from rokstad.protocol.rates import Epoch
 from rokstad.sensor.device import Sensor
-from rokstad.sensor.flash import create_memory_flash
+from rokstad.sensor.flash import Flash, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from tests.support.link import LinkRun, create_values
 
@@ -16,9 +17,9 @@ from tests.support.link import LinkRun, create_values
 class Rival:
     """A second device at address 0, whose packets reach the gateway beside the first one's."""
 
-    def __init__(self, run, offset=5.0, **changes):
+    def __init__(self, run, offset=5.0, flash=None, **changes):
         provisioning = replace(provision_sensors(run.config)[0], **changes)
-        self.sensor = Sensor(provisioning, create_memory_flash(random.Random(2)))
+        self.sensor = Sensor(provisioning, flash or create_memory_flash(random.Random(2)), 77)
         self._run, self._offset = run, offset
         run.transform_arrivals = self._add_packets
 
@@ -36,6 +37,9 @@ class Rival:
             Packet(each.time_us + run.airtime.get_duration(len(each.payload)), each.payload)
             for each in packets
         ]
+        return self.combine_packets(own, arrivals)
+
+    def combine_packets(self, own, arrivals):
         return own + arrivals
 
 
@@ -59,6 +63,42 @@ def test_duplicate_does_not_take_over_seconds_that_are_stored_from_the_other_dev
     run.run_until(300).field.devices[0].reboot(run.start + 9999)
     assert run.run_until(700).collector.get_sensor_statuses()[0].has_duplicate_device
     assert rival.sensor.settings.acknowledged_until is None
+
+
+@pytest.mark.parametrize("do_packets_collide", [False, True])
+def test_copies_of_one_flash_are_reported_and_not_stored_until_one_is_left(do_packets_collide):
+    run = LinkRun(create_values(6, 1900)).run_until(400)
+    rival = Rival(run, offset=0.0, flash=Flash(copy.deepcopy(run.field.devices[0].flash.device)))
+    rival._offset, run._check_block = 5.0, run.blocks.append
+
+    def remove_collisions(own, arrivals):
+        packets = own + arrivals
+        starts = [each.time_us - run.airtime.get_duration(len(each.payload)) for each in packets]
+        return [each for each, at in zip(packets, starts, strict=True) if starts.count(at) == 1]
+
+    if do_packets_collide:
+        rival.combine_packets = remove_collisions
+    assert run.run_until(1000).collector.list_duplicate_addresses() == [0]
+    covered = list(run.run_until(1100).summary.covered[0])
+    assert run.run_until(1400).summary.covered[0] == covered
+    run.transform_arrivals = list
+    assert run.run_until(1900).summary.covered[0][-1][1] > run.start + 1800
+    assert not run.collector.list_duplicate_addresses()
+
+
+def test_device_admitted_after_a_backup_takes_no_acknowledgement_of_its_successor():
+    run = LinkRun(create_values(6, 800), max_age=20)
+    device = run.field.devices[0]
+    device.reboot(run.start + 100)
+    backup = copy.deepcopy(run.run_until(90).summary)
+    until = run.run_until(300).field.devices[0].sensor.settings.acknowledged_until
+    device.on_air_from = run.start + 500
+    run.run_until(430).summary, run.ages[:], run.blocks = backup, -1, []
+    run.start_collector(Epoch(2, 1))
+    successor = Rival(run, offset=0.0)
+    assert run.run_until(800).collector.list_duplicate_addresses() == [0]
+    assert successor.sensor.settings.acknowledged_until > run.start + 700
+    assert run.start + 200 < device.sensor.settings.acknowledged_until == until
 
 
 def test_new_flash_takes_over_and_the_former_device_gets_no_more_acknowledgements():

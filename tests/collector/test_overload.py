@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from rokstad.collector.scheduler import State
 from rokstad.formats.scenario import RadioOutage, RadioSettings, WeakPath
 from tests.support.link import LINK, LinkRun, create_values
 
@@ -68,13 +67,13 @@ def test_impaired_sensors_do_not_delay_the_others(fault):
     assert max(run.field.second - each.newest_second for each in statuses) <= 120
 
 
-def test_lossy_link_returns_to_periodic_slots_after_a_disturbance():
+def test_lossy_link_returns_to_standing_grants_after_a_disturbance():
     radio, events = RadioSettings(loss=0.2, corrupt=0.03), [RadioOutage(LINK, 400, 30)]
     run = LinkRun(create_values(120, 900), radio=radio, max_age=20, events=events)
-    assert run.run_until(450).collector.scheduler.state is State.POLLED
+    assert not run.run_until(450).collector.scheduler.is_leasing
     assert (run.run_until(600).ages[:580] < 0).sum() < 120
     assert sum(rate.coding is not None for rate in run.get_sensor_rates()) > 60
-    assert run.run_until(880).collector.scheduler.state is State.SLOTTED
+    assert run.run_until(880).collector.scheduler.is_leasing
     assert (run.ages[:860] < 0).sum() < 120
 
 

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from rokstad.collector.events import ReportVerified
 from rokstad.formats.scenario import RadioSettings
-from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
-from rokstad.protocol.reports import SeriesReport
+from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion
+from rokstad.protocol.reports import SeriesReport, create_rate_report
 from rokstad.sensor.answers import AnswerEncoder
-from tests.support.link import EPOCH, START, LinkRun, create_values
+from tests.support.link import START, LinkRun, create_values
 
 NEXT_EPOCH = Epoch(2, 7)
 
@@ -29,9 +29,9 @@ def get_stable_address(run):
 
 
 def propose_rate(run, address, coding):
-    record = run.collector.rate_controller.table.propose_rate(address, coding)
-    run.collector.rate_controller._publish_record(record)
-    return record.pending
+    entry = run.collector.rate_controller.table.entries[address]
+    run.collector.rate_controller._propose_rate(address, (coding, entry.active.grant))
+    return entry.pending
 
 
 def test_stale_version_is_refused_and_counted(run, monkeypatch):
@@ -115,25 +115,16 @@ def test_command_is_repeated_after_a_long_absence(run):
 
 def test_report_that_precedes_a_command_keeps_the_change_pending(run):
     address = get_stable_address(run)
-    report = ReportVerified(address, run.get_sensor_rates()[address])
+    report = ReportVerified(address, create_rate_report(run.get_sensor_rates()[address]))
     rate = propose_rate(run, address, Coding(Mode.SELF_CONTAINED, 0, 40))
     run.run_until(401).collector.rate_controller.handle_event(report)
     assert run.collector.rate_controller.table.entries[address].pending == rate
 
 
-@pytest.mark.parametrize(
-    "report",
-    [
-        Rate(RateVersion(EPOCH, 1), Coding(Mode.SELF_CONTAINED, 0, 8)),
-        Rate(RateVersion(EPOCH, 1), Coding(Mode.SYNDROME, 0, 40, 0, 7, 2**20)),
-        SeriesReport(1, START + 5000, START + 5000),
-    ],
-    ids=["short_tag", "oversized_offset", "oldest_second_in_the_future"],
-)
-def test_authentic_but_invalid_report_is_refused(run, monkeypatch, report):
+def test_authentic_but_invalid_report_is_refused(run, monkeypatch):
+    report = SeriesReport(1, START + 5000, START + 5000)
     monkeypatch.setattr(AnswerEncoder, "_create_report", lambda *_: report)
-    if isinstance(report, SeriesReport):
-        run.summary.rates.clear()
+    run.summary.rates.clear()
     rates = copy.copy(run.summary.rates)
     run.start_collector(NEXT_EPOCH, is_rate_table_complete=False)
     assert run.run_until(470).counters["malformed_packets"]

@@ -90,7 +90,7 @@ def test_newest_readings_are_current_during_outage_recovery():
     ).run_until(1450)
     assert run.collector.get_status().backlog_readings > 5000
     statuses = run.collector.get_sensor_statuses()
-    assert max(run.field.second - status.newest_second for status in statuses) <= 120
+    assert max(run.field.second - status.newest_second for status in statuses) <= 70
     assert not run.run_to_completion().summary.lost
 
 

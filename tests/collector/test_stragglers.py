@@ -14,8 +14,7 @@ def test_overdue_block_arrives_soon_after_its_losses_end(loss_seconds):
         [] if end <= run.elapsed_seconds <= end + loss_seconds else packets
     )
     delay = run.run_to_completion().ages[end - 1, 0] - 1
-    # An absent sensor is called first, and beacons start only every other second.
-    assert loss_seconds < delay <= loss_seconds + 4
+    assert loss_seconds < delay <= loss_seconds + (1 if loss_seconds == 11 else 3)
 
 
 def test_lone_unheard_sensor_is_found_soon_after_it_starts():

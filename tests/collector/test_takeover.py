@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.rates import Epoch
 from tests.support.link import START, LinkRun, create_values
 
@@ -29,6 +30,26 @@ def test_failover_adds_at_most_a_tenth_of_the_budget():
     assert run.ages[:570].min() >= 0 and np.percentile(run.ages[400:570], 99) <= 62
     acknowledgements = run.run_until(760).acknowledgements
     assert len({each[0] for each in acknowledgements if each[2] > START + 420}) == 300
+
+
+def test_failovers_cost_no_packet_per_sensor_and_acknowledgements_continue():
+    run = LinkRun(create_values(100, 700))
+    run.collector.set_limits([(None, 9000)] * 100)
+    run.run_until(400).start_collector(Epoch(2, 1))
+    run.run_until(406).start_collector(Epoch(3, 2))
+    run.run_until(430).collector.set_limits([(None, 9000)] * 100)
+    assert run.run_until(520).counters["status_packets"] + run.counters["rate_commands"] <= 5
+    assert {rate.limits for rate in run.get_sensor_rates()} == {(None, 9000)}
+    acknowledgements = run.run_until(580).acknowledgements
+    assert len({each[0] for each in acknowledgements if each[2] > START + 400}) == 100
+
+
+def test_new_collector_continues_from_the_stored_symbols():
+    values = np.random.default_rng(1).normal(0, 0.01, (700, 5)).cumsum(axis=0) + 300
+    run = LinkRun(values, radio=RadioSettings(loss=0.0)).run_until(500)
+    run.start_collector(Epoch(2, 1))
+    assert run.run_until(620).counters["self_contained_packets"] >= 5
+    assert not run.counters["granted_self_contained_packets"]
 
 
 def test_new_collector_requests_the_first_blocks_that_its_predecessor_lost():

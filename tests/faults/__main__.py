@@ -5,6 +5,7 @@ import logging
 import pickle
 import random
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -53,6 +54,12 @@ def check_run(seed: int, faults: list[str], plant: str = "", expected_checker: s
     return has_passed
 
 
+def exit_on_signal(number: int, _frame: object) -> None:
+    """Raise SystemExit, so that the run ends its child processes. Ignore any further SIGTERM."""
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    sys.exit(128 + number)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tests.faults", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
@@ -61,6 +68,7 @@ def main() -> int:
         "--plant", choices=[*PLANTS, "all"], help="succeed only if this defect is detected"
     )
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, exit_on_signal)
     logging.basicConfig(format="%(asctime)s %(message)s", stream=sys.stdout)
     logging.getLogger("tests.faults").setLevel(logging.INFO)
     if arguments.plant:

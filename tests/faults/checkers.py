@@ -197,21 +197,27 @@ def find_reverted_changes(history: History, entry_list: EntryList) -> Iterator[s
 
 
 def check_radio_budget(history: History) -> Iterator[str]:
-    """What a beacon orders fits the budget of each second, and no two of its packets overlap."""
-    budget = history.workload.bytes_per_second
-    for link, beacon_second, transmissions in history.schedules:
-        source = f"{link}: the beacon of second {beacon_second - history.workload.start}"
-        placed = sorted(each for each in transmissions if each[0] is not None)
-        if len(placed) < len(transmissions):
-            yield f"{source} has {len(transmissions) - len(placed)} grants that fit no second"
-        totals: Counter[int] = Counter()
-        for start_us, size in placed:
-            totals[start_us // 10**6] += size
-        if (byte_count := max(totals.values())) > budget:
-            yield f"{source} orders {byte_count} bytes in one second"
-        for (start_us, size), (next_us, _) in pairwise(placed):
+    """A link's beacons and grants together fit the budget of each second, and no two overlap."""
+    groups = defaultdict(list)
+    for link, source, transmissions, is_on_air in history.schedules:
+        cells = [(*each, source) for each in transmissions if each[0] is not None]
+        if void_count := len(transmissions) - len(cells):
+            yield f"{link}: {source} has {void_count} grants that fit no second"
+        groups[link, None if is_on_air else source] += cells
+    budget, origin = history.workload.bytes_per_second, history.workload.start
+    for (link, _), cells in groups.items():
+        byte_counts: Counter[int] = Counter()
+        for start_us, size, _ in cells:
+            byte_counts[start_us // 10**6] += size
+        for second, byte_count in byte_counts.items():
+            if byte_count > budget:
+                yield f"{link}: {byte_count} bytes are ordered into second {second - origin}"
+        for (start_us, size, source), (next_us, _, next_source) in pairwise(sorted(cells)):
             if (next_us - start_us) * budget < size * 10**6:
-                yield f"{source} orders overlapping packets at {start_us} and {next_us} us"
+                yield (
+                    f"{link}: a packet of {source} overlaps one of {next_source} "
+                    f"at second {next_us / 10**6 - origin:.3f}"
+                )
 
 
 def check_liveness(history: History) -> Iterator[str]:

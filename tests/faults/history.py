@@ -159,14 +159,16 @@ class StalePacket(NamedTuple):
 
 
 class Schedule(NamedTuple):
-    """The copies of the beacon of a Unix `second`, and all the slots and grants that it orders.
+    """The copies of one beacon and its grants, or the standing and alert cells of one second.
 
     Each is a start in Unix microseconds, or None for a grant that fits no second, and a size.
+    `is_on_air` is false for a beacon that reached the gateway after its time.
     """
 
     link: str
-    second: int
+    source: str
     transmissions: list[tuple[int | None, int]]
+    is_on_air: bool = True
 
 
 @dataclass

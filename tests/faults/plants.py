@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from rokstad.collector import scheduler
+from rokstad.collector import frames
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.pacing import Pacer
 from rokstad.collector.rate_table import RateTable
@@ -89,7 +89,7 @@ def overfill_beacon_seconds() -> None:
         return MAX_COPY_COUNT, choose_shape(*arguments, **options)[1]
 
     Pacer.choose_shape = choose_most_copies
-    scheduler.get_max_beacon_size = lambda plan, *_: plan.airtime.max_size
+    frames.get_max_beacon_size = lambda airtime, *_: airtime.max_size
 
 
 def trust_gateway_clock() -> None:

@@ -43,7 +43,7 @@ class StaleSender:
     # The owner that reported `rate` in use, and the link time at which that was first known.
     report: tuple[Epoch, int] | None = None
 
-    def create_stale_packet(self, sensor: Sensor, second: int) -> Packet | None:
+    def create_stale_payload(self, sensor: Sensor, second: int) -> bytes | None:
         settings = sensor.settings
         if settings.rate != self.rate:
             self.stale_rate, self.rate, self.report = self.rate, settings.rate, None
@@ -61,7 +61,7 @@ class StaleSender:
         # The same owner's acknowledgement of a later block shows that its table is replicated.
         if (settings.acknowledged_until or 0) <= self.report[1]:
             return None
-        return self._encode_packet(sensor, second)
+        return self._encode_payload(sensor, second)
 
     def _is_in_use(self, epoch: Epoch) -> bool:
         path, version = self.directory / f"{self.link}.json", self.rate.version
@@ -70,21 +70,28 @@ class StaleSender:
         is_current_owner = bool(report) and report[0] >= epoch.number
         return is_current_owner and report[1:] == [version.epoch.number, version.counter]
 
-    def _encode_packet(self, sensor: Sensor, second: int) -> Packet | None:
+    def _encode_payload(self, sensor: Sensor, second: int) -> bytes | None:
         rate, start = self.stale_rate, second + 1 - sensor._provisioning.rotation.block_length
         symbols = sensor._flash.read_block(start, second + 1).copy()
         if abs(int(symbols[-1])) > _MAX_ORDINARY_SYMBOL:
             return None
         symbols[-1] += 2
         payload = sensor._encoder.encode_block(
-            start, symbols, rate.version, rate.coding, sensor._plan.width
+            start,
+            symbols,
+            rate,
+            is_continuation=True,
+            bias_bits=sensor._biases[rate.grant.bias_group],
         )
+        # The collector listens only in the current cell, and refuses a longer packet as malformed.
+        if len(payload) > sensor.settings.rate.grant.size:
+            return None
         self.remaining_count -= 1
         with (self.directory / "packets.ndjson").open("a") as log:
             print(
                 json.dumps([self.sensor_id, second - sensor._flash.bounds.first_second]), file=log
             )
-        return Packet(sensor.clock.to_local_time(sensor.get_slot_time(second)), payload)
+        return payload
 
 
 def install_stale_senders(directory: Path) -> None:
@@ -102,7 +109,8 @@ def install_stale_senders(directory: Path) -> None:
         packet = get_slot_packet(self, second)
         if packet is None:
             return None
-        return senders[self._provisioning.sensor_key].create_stale_packet(self, second) or packet
+        payload = senders[self._provisioning.sensor_key].create_stale_payload(self, second)
+        return Packet(packet.time_us, payload) if payload else packet
 
     field.provision_sensors = provision_and_register
     Sensor.get_slot_packet = get_current_or_stale_packet

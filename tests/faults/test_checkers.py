@@ -55,7 +55,7 @@ def history():
         acknowledgements=[Acknowledgement(0, 0, 4, 9.5)],
         rate_tables=[RateTable("link", 7, {"sensor": VERSION}, 1.0, 2.0)],
         stale_packets=[StalePacket(0, 3)],
-        schedules=[Schedule("link", 0, [(0, 200), (800_000, 50), (1_000_000, 1)])],
+        schedules=[Schedule("link", "first", [(0, 200), (800_000, 50), (1_000_000, 1)])],
         tick_times={"link": np.arange(10) + 0.25},
         healed_second=3,
     )
@@ -274,9 +274,28 @@ def test_reverted_creation_or_removal_violates_confirmed_changes(history, names,
 
 
 @pytest.mark.parametrize("transmission", [(800_000, 51), (799_999, 1), (None, 1)])
-def test_excess_byte_overlap_or_unplaced_grant_violates_radio_budget(history, transmission):
-    history.schedules.append(Schedule("link", 0, [(0, 200), transmission]))
+@pytest.mark.parametrize("is_on_air", [False, True])
+def test_excess_byte_overlap_or_void_grant_violates_radio_budget(history, transmission, is_on_air):
+    history.schedules = [Schedule("link", "first", [(0, 200), transmission], is_on_air)]
     assert list(find_violations(history)) == ["radio_budget"]
+
+
+def test_two_beacons_that_order_480_bytes_into_one_second_violate_radio_budget(history):
+    history.schedules = [
+        Schedule("link", "first", [(0, 10), (3_000_000, 240)]),
+        Schedule("link", "second", [(2_000_000, 10), (3_960_000, 240)]),
+    ]
+    expected = ["link: 480 bytes are ordered into second 3"]
+    assert find_violations(history) == {"radio_budget": expected}
+
+
+@pytest.mark.parametrize(
+    ("link", "is_on_air", "expected"),
+    [("link", True, ["radio_budget"]), ("link", False, []), ("other", True, [])],
+)
+def test_schedules_on_one_radio_must_not_overlap(history, link, is_on_air, expected):
+    history.schedules.append(Schedule(link, "second", [(1_003_999, 1)], is_on_air))
+    assert list(find_violations(history)) == expected
 
 
 def test_stalled_stream_violates_liveness(history):

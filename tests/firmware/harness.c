@@ -28,9 +28,12 @@ int64_t get_acknowledged_until(void) { return sensor.settings.acknowledged_until
 
 Flash *get_flash(void) { return &sensor.flash; }
 
-int64_t read_second(int64_t second) { return read_symbol(&(Block){&sensor.flash, second, 1}, 0); }
+int64_t read_second(int64_t second) {
+    return read_symbol(&(Block){&sensor.flash, second, 1, false}, 0);
+}
 
-int32_t encode_stored_body(int64_t start, int32_t count, uint8_t *bytes, int32_t size) {
-    Block block = {&sensor.flash, start, count};
+int32_t encode_stored_body(int64_t start, int32_t count, bool is_continuation, uint8_t *bytes,
+                           int32_t size) {
+    Block block = {&sensor.flash, start, count, is_continuation};
     return encode_body(&block, sensor.own->interval_seconds, (Window){bytes, 0, size});
 }

@@ -8,19 +8,22 @@ import pytest
 from hypothesis import given
 from msgspec.structs import replace
 
-from rokstad.codec.self_contained import encode_block
 from rokstad.protocol.beacon import (
     Acknowledgement,
+    AlertAcknowledgement,
     Beacon,
+    Bias,
     RateCommand,
+    Renewal,
+    Token,
+    compute_admission_id,
     encode_beacon,
     pack_context,
 )
-from rokstad.protocol.grants import Grant, GrantKind, Terms, get_min_size
-from rokstad.protocol.link import MICROSECONDS
+from rokstad.protocol.bodies import encode_body
+from rokstad.protocol.grants import BLOCK_KINDS, FIXED_SIZES, Grant, GrantKind, Terms, get_min_size
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
-from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion, Session
-from rokstad.protocol.schedule import Airtime, SlotPlan
+from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion, Session, StandingGrant
 from rokstad.sensor.flash import DEFAULT_CAPACITY, count_sectors, create_memory_flash
 from rokstad.sensor.nor import SECTOR_BYTES
 from rokstad.sensor.provisioning import provision_sensors
@@ -37,21 +40,19 @@ from tests.support.strategies import seeded, symbol_lists
 
 
 def draw_terms(rng):
-    kind, span, tag_bits = rng.choice([*GrantKind]), rng.choice([1, 1, 2, 4]), rng.choice([32, 45])
+    kind, tag_bits = rng.choice([*GrantKind]), rng.choice([32, 45])
     match kind:
         case GrantKind.SYNDROME:
-            return Terms(kind, span, tag_bits, rng.randrange(32))
+            return Terms(kind, tag_bits, rng.randrange(32))
         case GrantKind.INCREMENT:
-            return Terms(kind, span, 0, rng.randrange(32), rng.randint(1, 4))
+            return Terms(kind, 0, rng.randrange(32), rng.randint(1, 4))
         case GrantKind.ADAPTIVE_SYNDROME:
-            return Terms(kind, span, tag_bits, 0, rng.randrange(20))
-        case GrantKind.MESSAGE | GrantKind.INTRODUCTION:
-            return Terms(kind, span, tag_bits)
+            return Terms(kind, tag_bits, 0, rng.randrange(20))
         case GrantKind.FRAGMENT:
-            return Terms(kind, span)
-        case GrantKind.SETUP:
+            return Terms(kind, parameter=rng.randrange(2))
+        case GrantKind.CALL | GrantKind.CLAIM:
             return Terms(kind)
-    return Terms(kind, 0, tag_bits)
+    return Terms(kind, tag_bits)
 
 
 def draw_coding(rng):
@@ -60,40 +61,63 @@ def draw_coding(rng):
     return rng.choice([None, syndrome, syndrome, Coding(Mode.SELF_CONTAINED, 0, tag_bits)])
 
 
+def draw_address(rng, own, session):
+    return rng.choice([own.address, own.address, rng.randrange(session.sensor_count)])
+
+
+def draw_grant(rng, own, session, second, terms):
+    address, length = draw_address(rng, own, session), own.rotation.block_length
+    size = get_min_size(terms) + rng.choice([0, 1, 5, 12, 40])
+    size = FIXED_SIZES.get(terms.kind, size + 4 * (terms.kind == GrantKind.INTRODUCTION))
+    grant = Grant(address, terms, size, delay=rng.choice([0, 0, 1, 1, 2, 15]))
+    if terms.kind not in BLOCK_KINDS:
+        return grant
+    end = second - rng.choice([0, length, length, 300, 100])
+    while own.rotation.get_address(end, address // length) != address:
+        end += 1
+    end -= rng.choice([0, 0, rng.randrange(length)])
+    count = rng.choice([length, rng.randint(1, 4) * length, rng.randint(1, 4 * length)])
+    offset = rng.randrange(30) if terms.kind == GrantKind.FRAGMENT else 0
+    return replace(grant, start=end - count, end=end, offset=offset)
+
+
+def draw_announcement(rng, own, session, second):
+    address = draw_address(rng, own, session)
+    start = max(0, address - rng.randrange(30))
+    ranges = (rng.choice([(0, session.sensor_count), (start, address + 1)]),)
+    admitting = session._replace(generation=session.generation - (rng.random() < 0.1))
+    token = Token(admitting.generation, compute_token(own, admitting) ^ (rng.random() < 0.1))
+    coding = draw_coding(rng)
+    standing = StandingGrant(rng.randrange(1000), rng.randint(10, 40), rng.randrange(4))
+    command = RateCommand(
+        address,
+        RateVersion(session.epoch, second - START + rng.randrange(9)),
+        coding,
+        coding and rng.choice([None, standing, standing]),
+        rng.choice([None, (None, None), (-900, 900), (None, 0), (-3, None)]),
+        rng.choice([None, token]),
+    )
+    announcements = (
+        command,
+        Bias(rng.randrange(4), 2 * rng.randint(-20, 20)),
+        Acknowledgement(second - rng.randrange(99), ranges),
+        AlertAcknowledgement(address, second - rng.randrange(9)),
+        Renewal(compute_admission_id(admitting.epoch, admitting.generation), ranges),
+    )
+    return rng.choices(announcements, [5, 3, 3, 1, 1])[0]
+
+
 def draw_beacon(rng, own, session, second):
-    def draw_address():
-        return rng.choice([own.address, rng.randrange(session.sensor_count)])
-
-    def draw_ranges():
-        address = draw_address()
-        return rng.choice([(), ((max(0, address - rng.randrange(30)), address + 1),)])
-
-    grants, end = [], second - 5
-    for _ in range(rng.choice([0, 1, 3, 9])):
-        address, terms = draw_address(), draw_terms(rng)
-        end += rng.choice([0, 0, -20, -300, 100])
-        while own.rotation.get_address(end, address // own.rotation.block_length) != address:
-            end += 1
-        grant = Grant(address, end, terms, get_min_size(terms) + rng.choice([0, 1, 5, 12, 40]))
-        if terms.kind == GrantKind.INTRODUCTION:
-            grant = replace(grant, size=grant.size + 4)
-        if terms.kind == GrantKind.FRAGMENT:
-            grant = replace(grant, offset=rng.randrange(30))
-        if terms.kind == GrantKind.SETUP:
-            token = rng.choice([None, 7, *[compute_token(own, session)] * 3])
-            grant = replace(grant, token=token, limits=rng.choice([(None, None), (-900, 900)]))
-        grants.append(grant)
-    rate = Rate(RateVersion(session.epoch, second - START + rng.randrange(9)), draw_coding(rng))
-    copy_count, level, has_alerts = rng.choice([1, 1, 2]), rng.randrange(8), rng.random() < 0.7
-    plan = SlotPlan(own.rotation, Airtime(own.budget), session.sensor_count, level, has_alerts)
-    has_room = all(plan.get_grants_end(each) >= each * MICROSECONDS for each in range(112))
-    return Beacon(
-        second, session, rng.random() < 0.5,
-        level if has_room else 0, has_alerts,
+    terms = rng.choices([draw_terms(rng) for _ in range(12)], k=rng.choice([0, 1, 3, 9]))
+    copy_count = rng.choice([1, 1, 2])
+    beacon = Beacon(
+        second, session, rng.random() < 0.5, rng.random() < 0.5,
         copy_count, rng.randrange(copy_count),
-        rng.choice([None, Acknowledgement(second - rng.randrange(99), draw_ranges())]),
-        rng.choice([(), (RateCommand(draw_address(), rate),)]), draw_ranges(), tuple(grants),
+        tuple(draw_announcement(rng, own, session, second) for _ in range(rng.randrange(4))),
     )  # fmt: skip
+    grants = [draw_grant(rng, own, session, second, each) for each in terms]
+    grants.sort(key=beacon.create_grant_coder(own.rotation).locate_grant)
+    return replace(beacon, grants=tuple(grants))
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -133,28 +157,37 @@ def test_random_beacons_get_identical_answers(library, seed):
         if 30 < second - START < 650 and second % own.interval_seconds == 0:
             outlier = rng.choice([np.nan, np.inf, -1e12, 500, -500])
             call_both("record_sample", second, outlier if rng.random() < 0.02 else value)
+        packet_count += len(call_both("get_ungranted_packets", second))
         if payload:
             call_both("receive_beacon", payload, end_us)
-        packet_count += len(call_both("get_packets", second))
+        packet_count += len(call_both("get_answers", second))
         call_both("get_acknowledged_until")
     assert packet_count > 10
 
 
-def test_authentic_random_bytes_cause_no_undefined_behaviour(library):
-    rng, sensor, session = random.Random(1), CSensor(library, OWN), Session(Epoch(1, 5), 1, 1)
+def test_authentic_random_bytes_get_identical_answers(library):
+    rng, session = random.Random(1), Session(Epoch(1, 5), 1, 1)
+    sensors = PythonSensor(OWN), CSensor(library, OWN)
     accepted_count = 0
-    for second in range(START, START + 20_000, 2):
-        beacon = Beacon(second, session, is_sync=True)
+
+    def run_second(sensor):
+        sensor.record_sample(second, value)
+        is_accepted = sensor.receive_beacon(payload, compute_beacon_end(OWN, beacon, payload))
+        return is_accepted, sensor.get_answers(second)
+
+    for second in range(START, START + 40_000, 2):
+        beacon, value = Beacon(second, session, is_sync=True), rng.random()
         payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
         if second > START + 2:
-            # The prefix is a header without acknowledgement, command or roll call, and one grant.
-            body = bytes([0x05, 0xE0 | rng.randrange(32)]) + rng.randbytes(rng.randrange(12))
+            # The bits 001 are the header of a single copy without time, session or lease.
+            body = bytes([0x20 | rng.randrange(32)]) + rng.randbytes(rng.randrange(12))
+            body += bytes(rng.randrange(2))
             message = pack_context(second, session) + body
-            mac = hashlib.blake2s(message, digest_size=8, key=OWN.beacon_key, person=b"beacon/2")
+            mac = hashlib.blake2s(message, digest_size=8, key=OWN.beacon_key, person=b"beacon/3")
             payload = body + mac.digest()[:4]
-        sensor.record_sample(second, rng.random())
-        accepted_count += sensor.receive_beacon(payload, compute_beacon_end(OWN, beacon, payload))
-        sensor.get_packets(second)
+        expected, actual = map(run_second, sensors)
+        assert actual == expected, payload.hex()
+        accepted_count += actual[0]
     assert 1000 < accepted_count < 9900
 
 
@@ -163,7 +196,10 @@ def test_authentic_random_bytes_cause_no_undefined_behaviour(library):
 def test_bodies_of_arbitrary_symbols_are_identical(library, symbols):
     sensor = CSensor(library, OWN)
     sensor.append_symbols(START, symbols)
-    assert sensor.encode_body(START, len(symbols)) == encode_block(np.array(symbols))
+    assert sensor.encode_body(START, len(symbols)) == encode_body(np.array(symbols), 1)
+    if len(symbols) > 1:
+        expected = encode_body(np.array(symbols[1:]), 1, symbols[0])
+        assert sensor.encode_body(START + 1, len(symbols) - 1, is_continuation=True) == expected
 
 
 def test_flash_images_are_identical_and_read_alike(library):
@@ -185,3 +221,13 @@ def test_flash_images_are_identical_and_read_alike(library):
         for start in (0, max(0, flash.bounds.next_second - 1990)):
             expected = flash.read_block(start, start + 2000).tolist()
             assert sensor.read_symbols(start, start + 2000) == expected
+
+
+def test_a_flash_with_the_settings_of_radio_format_2_keeps_its_samples(library):
+    sensor = CSensor(library, OWN)
+    sensor.append_symbols(START, range(40))
+    sensor.write_settings(bytes([3] * 88))
+    image = sensor.chip.raw
+    sensor.reboot_sensor()
+    assert sensor.read_symbols(START, START + 40) == list(range(40))
+    assert sensor.get_acknowledged_until() is None and sensor.chip.raw == image

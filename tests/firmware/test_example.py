@@ -17,10 +17,10 @@ from tests.support.protocol_vectors import OWN, format_bodies, format_exchange, 
 
 
 def test_the_c_sensor_matches_the_document(library):
-    def encode_symbols(symbols, interval_seconds):
+    def encode_symbols(symbols, interval_seconds, *previous):
         sensor = CSensor(library, replace(OWN, interval_seconds=interval_seconds))
-        sensor.append_symbols(0, symbols)
-        return sensor.encode_body(0, len(symbols))
+        sensor.append_symbols(0, [*previous, *symbols])
+        return sensor.encode_body(len(previous), len(symbols), bool(previous))
 
     assert is_documented(format_exchange(CSensor(library, OWN)))
     assert is_documented(format_bodies(encode_symbols))

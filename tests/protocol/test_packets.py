@@ -7,21 +7,35 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from rokstad.protocol import reports, uplink
 from rokstad.protocol.beacon import (
     Acknowledgement,
+    AlertAcknowledgement,
     Beacon,
+    Bias,
     RateCommand,
+    Renewal,
+    Token,
     decode_beacon,
     encode_beacon,
 )
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.bodies import decode_body, encode_body, get_max_body_size
-from rokstad.protocol.grants import REPORT_KINDS, Grant, GrantKind, Terms
+from rokstad.protocol.grants import BLOCK_KINDS, FIXED_SIZES, REPORT_KINDS, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import add_range, find_gaps
-from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion, Session
+from rokstad.protocol.rates import (
+    Coding,
+    Epoch,
+    Mode,
+    Rate,
+    RateVersion,
+    Session,
+    StandingGrant,
+    pack_rate,
+    unpack_rate,
+)
 from rokstad.protocol.schedule import BlockGrid
 from tests.support.strategies import (
     codings,
@@ -35,33 +49,66 @@ from tests.support.strategies import (
 
 KEY, SECOND, EPOCH = bytes(32), 1_798_761_600, Epoch(3, 4)
 VERSION, SESSION, GRID = RateVersion(EPOCH, 1), Session(EPOCH, 0, 300), BlockGrid("link", 300, 60)
-SPANS, INTEGERS = st.integers(1, 4), st.integers(-(2**63), 2**63 - 1)
+LENGTH, ADDRESSES = GRID.block_length, st.integers(0, 299)
+INTEGERS, WORDS = st.integers(-(2**63), 2**63 - 1), st.integers(0, 2**32 - 1)
+AGES = st.integers(0, 40) | st.integers(0, 10**6)
+LIMITS = st.tuples(*[st.none() | st.integers(1 - 2**63, 2**63 - 1)] * 2)
+STANDING_GRANTS = st.builds(StandingGrant, st.integers(0, 999), sizes, st.integers(0, 3))
+RANGES = st.just(((0, 300),)) | st.integers(0, 50).map(lambda start: ((start, 60), (61, 4096)))
 
 
-def create_grant(address, age, *fields):
-    return Grant(address, GRID.get_boundary(address, SECOND - age), *fields)
+def build_terms(kind, **fields):
+    return st.builds(Terms, st.just(kind), **dict.fromkeys(Terms._fields[1:], st.just(0)) | fields)
 
 
-def build_grants(kind, *fields, **terms):
-    terms = {name: st.just(0) for name in Terms._fields[1:]} | terms
-    ages = st.integers(-16, 40) | st.integers(0, 10**6)
-    terms = st.builds(Terms, st.just(kind), **terms)
-    return st.builds(create_grant, st.integers(0, 299), ages, terms, sizes, *fields)
+TERMS = st.one_of(
+    build_terms(GrantKind.SYNDROME, tag_bits=tag_lengths, profile=profiles),
+    build_terms(GrantKind.ADAPTIVE_SYNDROME, tag_bits=tag_lengths, parameter=sizes),
+    build_terms(GrantKind.CONTINUATION, tag_bits=tag_lengths),
+    build_terms(GrantKind.MESSAGE, tag_bits=tag_lengths),
+    build_terms(GrantKind.INTRODUCTION, tag_bits=tag_lengths),
+    build_terms(GrantKind.INCREMENT, profile=profiles, parameter=st.integers(1, 4)),
+    build_terms(GrantKind.FRAGMENT, parameter=st.integers(0, 1)),
+    *(build_terms(kind) for kind in FIXED_SIZES),
+    *(build_terms(kind, tag_bits=tag_lengths) for kind in sorted(REPORT_KINDS)),
+)
 
 
-GRANTS = st.one_of(
-    build_grants(GrantKind.SYNDROME, span=SPANS, tag_bits=tag_lengths, profile=profiles),
-    build_grants(GrantKind.ADAPTIVE_SYNDROME, span=SPANS, tag_bits=tag_lengths, parameter=sizes),
-    build_grants(GrantKind.MESSAGE, span=SPANS, tag_bits=tag_lengths),
-    build_grants(GrantKind.INTRODUCTION, span=SPANS, tag_bits=tag_lengths),
-    build_grants(GrantKind.INCREMENT, span=SPANS, profile=profiles, parameter=st.integers(1, 4)),
-    build_grants(GrantKind.FRAGMENT, st.integers(0, 20_000), span=SPANS),
-    build_grants(
-        GrantKind.SETUP, st.just(0), st.none() | st.integers(0, 2**32 - 1),
-        st.tuples(st.none() | INTEGERS, st.none() | INTEGERS),
-    ),
-    *(build_grants(kind, tag_bits=tag_lengths) for kind in REPORT_KINDS),
-)  # fmt: skip
+@st.composite
+def draw_grant(draw):
+    address, terms, delay = draw(ADDRESSES), draw(TERMS), draw(st.integers(0, 15))
+    size, start, end = FIXED_SIZES.get(terms.kind) or draw(sizes), 0, 0
+    if terms.kind in BLOCK_KINDS:
+        end = SECOND + 16 - draw(AGES)
+        if span := draw(st.integers(0, 4)):
+            end = GRID.get_boundary(address, end)
+        start = end - (span * LENGTH or draw(st.integers(1, 4 * LENGTH)))
+    offset = draw(st.integers(0, 20_000)) if terms.kind == GrantKind.FRAGMENT else 0
+    return Grant(address, terms, size, start, end, offset, delay)
+
+
+@st.composite
+def draw_command(draw, epoch):
+    version, coding = RateVersion(epoch, draw(st.integers(0, 2**39))), draw(st.none() | codings)
+    grant = draw(st.none() | STANDING_GRANTS) if coding else None
+    limits, token = draw(st.none() | LIMITS), draw(st.none() | st.builds(Token, WORDS, WORDS))
+    return RateCommand(draw(ADDRESSES), version, coding, grant, limits, token)
+
+
+def build_announcements(epoch):
+    seconds = AGES.map(lambda age: SECOND - age)
+    return st.one_of(
+        draw_command(epoch),
+        st.builds(Bias, st.integers(0, 3), st.integers(-999, 999).map(lambda units: 2 * units)),
+        st.builds(Acknowledgement, seconds, RANGES),
+        st.builds(AlertAcknowledgement, ADDRESSES, seconds),
+        st.builds(Renewal, WORDS, RANGES),
+    )
+
+
+def add_grants(beacon, grants):
+    coder = beacon.create_grant_coder(GRID.rotation)
+    return replace(beacon, grants=tuple(sorted(grants, key=coder.locate_grant)))
 
 
 def decode_packet(payload, key=KEY, second=SECOND, session=SESSION):
@@ -69,40 +116,74 @@ def decode_packet(payload, key=KEY, second=SECOND, session=SESSION):
 
 
 @seeded
-@given(epochs, st.booleans(), st.lists(GRANTS, max_size=9), st.none() | codings, st.integers(0, 50))
-def test_beacon_round_trip(epoch, is_sync, grants, coding, number):
+@given(epochs, st.booleans(), st.lists(draw_grant(), max_size=9), st.integers(0, 50), st.data())
+def test_beacon_round_trip(epoch, is_sync, grants, number, data):
     session = Session(epoch, number, 300)
-    beacon = Beacon(
-        SECOND, session, is_sync, number % 8, number % 3 == 1, number % 6 + 1, number % 6 // 2,
-        Acknowledgement(SECOND - number**3, ((number, 60), (61, 4096))),
-        (RateCommand(number, Rate(RateVersion(epoch, number**6), coding)),),
-        ((number, 99),), tuple(grants),
-    )  # fmt: skip
+    items = tuple(data.draw(st.lists(build_announcements(epoch), max_size=9)))
+    copies = number % 6 + 1, number % 6 // 2
+    beacon = add_grants(Beacon(SECOND, session, is_sync, number % 3 == 1, *copies, items), grants)
     assert decode_packet(encode_beacon(beacon, KEY, GRID.rotation), session=session) == beacon
 
 
 @seeded
 @given(
-    st.lists(GRANTS, min_size=8, max_size=8),
-    st.lists(st.integers(0, 9), max_size=30),
+    st.lists(draw_grant(), min_size=8, max_size=8),
+    st.lists(st.integers(0, 9), min_size=12, max_size=30),
     st.booleans(),
 )
-def test_round_of_repeated_terms_round_trips(models, indices, has_slots):
+def test_round_of_repeated_terms_round_trips(models, indices, renews_lease):
+    def move_grant(grant, address, end):
+        shift = end - grant.end if grant.end else 0
+        size = FIXED_SIZES.get(grant.terms.kind) or grant.size + address % 5
+        return replace(
+            grant, address=address, size=size, start=grant.start + shift, end=grant.end + shift
+        )
+
     positions = [
         (each, end) for end in range(SECOND - 9, SECOND) for each in GRID.get_addresses(end)
     ]
-    grants = tuple(
-        replace(models[index], address=address, end=end)
-        for (address, end), index in zip(positions, indices, strict=False)
+    grants = [
+        move_grant(models[index], *position)
+        for position, index in zip(positions, indices, strict=False)
         if index < len(models)
-    )
-    beacon = Beacon(SECOND, SESSION, slot_level=has_slots, grants=grants)
+    ]
+    beacon = add_grants(Beacon(SECOND, SESSION, renews_lease=renews_lease), grants)
     assert decode_packet(encode_beacon(beacon, KEY, GRID.rotation)) == beacon
+
+
+@seeded
+@given(st.sets(ADDRESSES), st.sets(ADDRESSES))
+def test_consecutive_calls_share_an_entry(omitted, delayed):
+    calls = [
+        Grant(address, Terms(GrantKind.CALL), 1, delay=int(address in delayed))
+        for address in set(range(300)) - omitted
+    ]
+    beacon = add_grants(Beacon(SECOND, SESSION), calls)
+    payload = encode_beacon(beacon, KEY, GRID.rotation)
+    assert decode_packet(payload) == beacon
+    assert len(payload) <= 11 + 3 * len(omitted) + 4 * len(delayed)
+
+
+@seeded
+@given(epochs, st.just((None, None)) | st.tuples(codings, STANDING_GRANTS), LIMITS, WORDS)
+def test_rate_round_trip(epoch, parameters, limits, admission_id):
+    version, (coding, grant) = RateVersion(epoch, admission_id**2), parameters
+    rate = Rate(version, coding, grant=grant, limits=limits, admission_id=admission_id)
+    assert unpack_rate(pack_rate(rate)) == rate
+
+
+@seeded
+@given(st.integers(0, 4095), AGES, INTEGERS)
+def test_alert_round_trip(address, age, symbol):
+    reading = reports.Reading(SECOND - age, symbol)
+    payload = reports.encode_alert(address, SECOND, reading, 99)
+    assert reports.read_alert_address(payload) == address
+    assert reports.decode_alert(payload, SECOND) == (99, reading)
 
 
 @pytest.mark.parametrize("is_sync", [False, True])
 def test_damaged_beacon_is_refused(is_sync):
-    beacon = Beacon(SECOND, SESSION, is_sync, acknowledgement=Acknowledgement(5, ((0, 9),)))
+    beacon = Beacon(SECOND, SESSION, is_sync, announcements=(Acknowledgement(5, ((0, 9),)),))
     payload = encode_beacon(beacon, KEY, GRID.rotation)
     for bit in range(8 * len(payload)):
         assert decode_packet((int.from_bytes(payload) ^ 1 << bit).to_bytes(len(payload))) is None
@@ -120,23 +201,26 @@ def test_beacon_is_bound_to_its_key_time_and_session():
 @seeded
 @given(epochs, st.none() | codings, INTEGERS, st.integers(0, 2**33))
 def test_report_round_trip(epoch, coding, symbol, count):
-    expected = (
-        reports.Reading(SECOND - 1 - count, symbol),
-        reports.SeriesReport(7, SECOND - 2 * count, SECOND - count),
-        Rate(RateVersion(epoch, count), coding),
-    )
-    for kind, report in zip(REPORT_KINDS, expected, strict=True):
+    expected = {
+        GrantKind.NEWEST_REPORT: reports.Reading(SECOND - 1 - count, symbol),
+        GrantKind.SERIES_REPORT: reports.SeriesReport(7, SECOND - 2 * count, SECOND - count),
+        GrantKind.IDENTITY_REPORT: reports.SeriesReport(7, 0, SECOND, count % 2**16, True),
+        GrantKind.RATE_REPORT: reports.create_rate_report(Rate(RateVersion(epoch, count), coding)),
+    }
+    assert expected.keys() == REPORT_KINDS
+    for kind, report in expected.items():
         payload = reports.encode_report(report, SECOND, 99, 35)
-        assert reports.decode_report(payload, SECOND, Terms(kind, 0, 35)) == (99, report)
+        assert reports.decode_report(payload, SECOND, Terms(kind, 35)) == (99, report)
 
 
 @seeded
-@given(symbol_lists, st.sampled_from([1, 2, 60, 86_400]), st.binary(max_size=30))
-def test_body_round_trip(symbols, interval_seconds, random_body):
-    body = encode_body(np.array(symbols), interval_seconds)
+@given(symbol_lists, st.sampled_from([1, 2, 60, 86_400]), st.binary(max_size=30), symbol_lists)
+def test_body_round_trip(symbols, interval_seconds, random_body, earlier):
+    parameters = interval_seconds, earlier[-1]
+    body = encode_body(np.array(symbols), *parameters)
     assert len(body) <= get_max_body_size(len(symbols))
-    assert decode_body(body.rstrip(b"\0"), len(symbols), interval_seconds).tolist() == symbols
-    assert len(decode_body(random_body, len(symbols), interval_seconds)) == len(symbols)
+    assert decode_body(body.rstrip(b"\0"), len(symbols), *parameters).tolist() == symbols
+    assert len(decode_body(random_body, len(symbols), *parameters)) == len(symbols)
 
 
 @seeded
@@ -153,7 +237,7 @@ def test_message_round_trip(size, tag_bits, tag, body):
 @pytest.mark.parametrize(
     ("parse_packet", "arguments"),
     [
-        *((reports.decode_report, (SECOND, Terms(kind, 0, 32))) for kind in REPORT_KINDS),
+        *((reports.decode_report, (SECOND, Terms(kind, 32))) for kind in REPORT_KINDS),
         (reports.decode_alert, (SECOND,)),
         (uplink.decode_message, (Coding(Mode.SELF_CONTAINED, 14, 47), 14)),
         (uplink.decode_syndrome, (Coding(Mode.SYNDROME, 14, 40),)),
@@ -174,27 +258,31 @@ def test_random_bytes_parse_or_are_malformed(parse_packet, arguments):
     assert outcomes["parsed"] and outcomes["malformed"]
 
 
+def list_field_changes(struct):
+    return [replace(struct, **{name: value ^ 1}) for name, value in asdict(struct).items()]
+
+
 def test_block_tag_covers_every_parameter():
     coding, symbols = Coding(Mode.SYNDROME, 14, 40), np.arange(9)
-    original = {
-        "identity": uplink.Identity(KEY, 1),
-        "start": 0,
-        "symbols": symbols,
-        "version": VERSION,
-        "coding": coding,
-    }
-    changes = {
-        "identity": [uplink.Identity(*each) for each in ((KEY, 1), (b"other", 1), (KEY, 2))],
-        "start": [2**16, 2**32],
-        "symbols": [symbols + 2**32, symbols[:-1]],
+    rate = Rate(VERSION, coding, grant=StandingGrant(500, 20))
+    original = {"identity": uplink.Identity(KEY, 1), "start": 0, "symbols": symbols, "rate": rate}
+    rate_changes = {
         "version": [
             RateVersion(EPOCH, 3),
             RateVersion(Epoch(3, 5), 1),
             RateVersion(Epoch(4, 4), 1),
         ],
-        "coding": [
-            replace(coding, **{name: getattr(coding, name) ^ 1})
-            for name in ("mode", "size", "profile", "activity_weight", "activity_offset")
+        "coding": list_field_changes(coding),
+        "grant": list_field_changes(rate.grant),
+        "limits": [(0, None), (None, 0)],
+        "admission_id": [1],
+    }
+    changes = {
+        "identity": [uplink.Identity(*each) for each in ((KEY, 1), (b"other", 1), (KEY, 2))],
+        "start": [2**16, 2**32],
+        "symbols": [symbols + 2**32, symbols[:-1]],
+        "rate": [
+            replace(rate, **{name: value}) for name in rate_changes for value in rate_changes[name]
         ],
     }
     tags = [

@@ -13,6 +13,7 @@ from unittest.mock import AsyncMock
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts
@@ -49,6 +50,9 @@ from tests.release.fixture_writer import DURATION, LINK, SENSORS, START
 
 RELEASE_DIRECTORY = Path(__file__).parent
 END = START + DURATION
+# By release: the sequence numbers that its alarm state retains, and its channels' next ones.
+RETAINED_SEQUENCES = {"0.1.0": range(4), "a51c5a4": range(256, 2328)}
+CHANNEL_CURSORS = {"0.1.0": {"hook": 4, "mail": 2}, "a51c5a4": {"hook": 2307, "mail": 1315}}
 
 
 @pytest.fixture(params=["0.1.0", "a51c5a4"])
@@ -124,21 +128,28 @@ def test_epoch_lost_range_pending_rate_and_horizon(store):
     summary = store.get_summary(written.RECORD_LINK)
     assert store.get_epoch(written.RECORD_LINK) == written.EPOCH
     assert (summary.lost, summary.series_starts) == ({0: [(START - 10, START)]}, {0: START - 10})
-    assert (summary.rates, get_horizon(summary)) == ({1: written.RATE}, START - 20)
+    assert (summary.rates.keys(), get_horizon(summary)) == ({1}, START - 20)
+    record = summary.rates[1]
+    active, pending = (replace(rate, slot_offset=0) for rate in (record.active, record.pending))
+    assert replace(record, active=active, pending=pending) == written.RATE
 
 
-def test_alarms_their_log_and_drift_reports(store, responses):
+def test_alarms_their_log_and_drift_reports(release, store, responses):
     records = store.get_summary(LINK).states
     state = LinkAlarmState(LINK, {key: record.value for key, record in records.items()})
     alarms = sorted(state.table.get_open_alarms(), key=lambda alarm: alarm.id)
-    assert {alarm.trigger.condition for alarm in alarms} >= {"high", "drift"}
+    expected_conditions = {"high", "drift"} | ({"dead_link"} if release == "a51c5a4" else set())
+    assert {alarm.trigger.condition for alarm in alarms} == expected_conditions
     assert_has_fields(
         [create_alarm_view(alarm, SENSORS) for alarm in alarms],
         sorted(responses["alarms"]["alarms"], key=itemgetter("id")),
     )
+    log, sequences = responses["alarms/events"], RETAINED_SEQUENCES[release]
+    assert [entry.sequence for entry in state.log.get_committed_entries()] == list(sequences)
+    assert len(log["events"]) + len(log.get("actions", [])) == sequences.stop
     events = [create_event_view(event, SENSORS) for event in state.log.get_committed_events()]
-    assert_has_fields(events, responses["alarms/events"]["events"][: len(events)][::-1])
-    assert state.log.cursors.keys() == {"hook", "mail"}
+    assert_has_fields(events, log["events"][: len(events)][::-1])
+    assert state.log.cursors == CHANNEL_CURSORS[release]
     assert state.progress.evaluated == {sensor.address: [(START, END)] for sensor in SENSORS}
     active = [each for each in alarms if each.trigger.condition == "drift" and each.is_active]
     departures = {(each.address, each.start) for each in decode_state(records)}
@@ -198,7 +209,7 @@ def test_acknowledgements_can_be_restored(store):
     records = store.get_summary(LINK).states
     state = LinkAlarmState(LINK, {key: record.value for key, record in records.items()})
     expected = state.table.get_open_alarms()
-    unacknowledged = [msgspec.structs.replace(alarm, acknowledgement=None) for alarm in expected]
+    unacknowledged = [replace(alarm, acknowledgement=None) for alarm in expected]
     state.table = AlarmTable(LINK, unacknowledged, state.log)
     saved = AcknowledgementSet()
     saved.merge_chunk(None, state.log.get_committed_entries())

@@ -7,8 +7,10 @@ from pathlib import Path
 
 import numpy as np
 
+from rokstad.devices.file_flash import FileDevice
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
+from rokstad.sensor.flash import Flash
 
 # The first second of the simulated link: five minutes before an hour, so that some are archived.
 START = 1_767_225_300
@@ -97,6 +99,9 @@ def list_samples(flash_directory: Path) -> dict[tuple[str, int], float]:
 
 
 def read_old_bounds(path: Path) -> list[int]:
-    """Return the range of seconds in a flash file of 0.1.0, without the migration's code."""
+    """Return the range of seconds in an old flash file, without the migration's code."""
+    with path.open("r+b") as file:
+        if not file.read(16).startswith(b"SQLite"):
+            return list(Flash(FileDevice(file)).bounds)
     with closing(sqlite3.connect(path)) as connection:
         return json.loads(connection.execute("SELECT json FROM state").fetchone()[0])["bounds"]

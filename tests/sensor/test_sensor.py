@@ -1,60 +1,99 @@
-"""One sensor against replayed, delayed, stale and random beacons."""
+"""One sensor's admission, lease, alerts and limits, also against stale and random beacons."""
 
 import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol.beacon import (
     Acknowledgement,
+    AlertAcknowledgement,
     Beacon,
+    Bias,
     RateCommand,
+    Renewal,
+    Token,
+    compute_admission_id,
     encode_beacon,
     pack_context,
 )
+from rokstad.protocol.bodies import decode_body
 from rokstad.protocol.grants import Grant, GrantKind, Terms
 from rokstad.protocol.link import MICROSECONDS, RadioBudget
-from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion, Session
-from rokstad.protocol.reports import compute_token
-from rokstad.protocol.schedule import MAX_LEASE_SECONDS, Airtime, Rotation
-from rokstad.protocol.uplink import Identity
+from rokstad.protocol.radio_profiles import RADIO_PROFILES
+from rokstad.protocol.rates import (
+    INITIAL_RATE,
+    Coding,
+    Epoch,
+    Mode,
+    Rate,
+    RateVersion,
+    Session,
+    StandingGrant,
+)
+from rokstad.protocol.reports import Reading, compute_token, decode_alert
+from rokstad.protocol.schedule import Airtime, Rotation, get_block_length
+from rokstad.protocol.uplink import Identity, decode_message
 from rokstad.sensor.device import Sensor
-from rokstad.sensor.flash import create_memory_flash
+from rokstad.sensor.flash import DEFAULT_CAPACITY, Flash, create_memory_flash
 from rokstad.sensor.provisioning import Provisioning
+from rokstad.sensor.settings import Admission, Settings
+from tests.sensor.test_flash import DAY, FaultyDevice
 
 KEY, EPOCH, ROTATION, AIRTIME = bytes(32), Epoch(7, 100), Rotation(10, 3, 3), Airtime(RadioBudget())
 PROVISIONING = Provisioning(3, ROTATION, 0.05, 1, RadioBudget(), b"sensor", KEY)
 SESSION, OWN_ACKNOWLEDGEMENT = Session(EPOCH, 0, 9), Acknowledgement(50, ((3, 4),))
+NEXT_SESSION, ADMISSION_ID = Session(Epoch(8, 0), 0, 9), compute_admission_id(EPOCH, 0)
+CODING, GRANT = Coding(Mode.SYNDROME, 0, 40, 0, 1, 12), StandingGrant(300, 30)
+ALL_ADDRESSES = ((0, 9),)
 
 
-def deliver_payload(sensor, second, payload, delay_seconds=0):
-    end_us = AIRTIME.get_beacon_start(second, len(payload), 0) + AIRTIME.get_duration(len(payload))
+def deliver_payload(sensor, second, payload, delay_seconds=0, airtime=AIRTIME):
+    end_us = airtime.get_beacon_start(second, len(payload), 0) + airtime.get_duration(len(payload))
     return sensor.receive_beacon(payload, local_us=end_us + round(delay_seconds * MICROSECONDS))
 
 
-def deliver_beacon(sensor, second, epoch=EPOCH, *, delay_seconds=0, **fields):
-    payload = encode_beacon(Beacon(second, SESSION._replace(epoch=epoch), **fields), KEY, ROTATION)
-    return deliver_payload(sensor, second, payload, delay_seconds)
+def deliver_beacon(
+    sensor, second, *items, session=SESSION, delay_seconds=0, airtime=AIRTIME, **fields
+):
+    payload = encode_beacon(Beacon(second, session, announcements=items, **fields), KEY, ROTATION)
+    return deliver_payload(sensor, second, payload, delay_seconds, airtime)
 
 
-def deliver_command(sensor, second, epoch, counter, offset=12):
-    rate = Rate(RateVersion(epoch, counter), Coding(Mode.SYNDROME, 0, 40, 0, 1, offset))
-    commands = (RateCommand(3, rate),)
-    deliver_beacon(sensor, second, epoch, is_sync=True, slot_level=3, commands=commands)
-    return rate
+def deliver_command(sensor, second, counter, session=SESSION, coding=CODING, **fields):
+    command = RateCommand(3, RateVersion(session.epoch, counter), coding, GRANT, **fields)
+    deliver_beacon(sensor, second, command, session=session, is_sync=True, renews_lease=True)
+    return Rate(command.version, coding, grant=GRANT, admission_id=ADMISSION_ID)
 
 
-def deliver_token(sensor, second, series_id):
-    token = compute_token(Identity(b"sensor", series_id), SESSION)
-    deliver_beacon(sensor, second, grants=(Grant(3, 90, Terms(GrantKind.SETUP), 1, 0, token),))
+def create_token(series_id, session=SESSION):
+    admission_id = compute_admission_id(session.epoch, session.generation)
+    return Token(session.generation, compute_token(Identity(b"sensor", series_id), admission_id))
 
 
-def boot_sensor(flash, second=98):
-    sensor = Sensor(PROVISIONING, flash)
-    assert deliver_beacon(sensor, second - 2, is_sync=True) is None
-    assert deliver_beacon(sensor, second, is_sync=True) is not None
+def boot_sensor(flash, second=98, airtime=AIRTIME):
+    sensor = Sensor(replace(PROVISIONING, budget=airtime.budget), flash)
+    assert deliver_beacon(sensor, second - 2, airtime=airtime, is_sync=True) is None
+    assert deliver_beacon(sensor, second, airtime=airtime, is_sync=True) is not None
     return sensor
+
+
+def list_standing_seconds(sensor, start, end):
+    return [second for second in range(start, end) if sensor.get_slot_packet(second)]
+
+
+def collect_alerts(sensor, start, values):
+    """Sample `values` under beacons, and return the reading of each second's alert."""
+    alerts = {}
+    for second, value in enumerate(values, start):
+        sensor.record_samples(second, np.array([value], float))
+        if packet := sensor.get_alert_packet(second):
+            alerts[second] = decode_alert(packet.payload, second)[1]
+        if second % 8 == 0:
+            deliver_beacon(sensor, second)
+    return alerts
 
 
 @pytest.fixture
@@ -64,39 +103,83 @@ def flash():
 
 @pytest.fixture
 def sensor(flash):
-    sensor = boot_sensor(flash)
-    deliver_token(sensor, 100, flash.series_id)
+    sensor, token = boot_sensor(flash), create_token(flash.series_id)
+    deliver_beacon(sensor, 100, RateCommand(3, RateVersion(EPOCH, 0), None, None, None, token))
     sensor.record_samples(0, np.zeros(400))
     return sensor
 
 
 def test_acknowledgement_denotes_an_absolute_range_of_listed_addresses(sensor):
-    others = Acknowledgement(90, ((0, 3), (4, 9)))
-    assert deliver_beacon(sensor, 102, acknowledgement=others).acknowledged is None
-    assert deliver_beacon(sensor, 104, acknowledgement=OWN_ACKNOWLEDGEMENT).acknowledged == (0, 50)
-    assert deliver_beacon(sensor, 106, acknowledgement=OWN_ACKNOWLEDGEMENT).acknowledged is None
+    assert deliver_beacon(sensor, 102, Acknowledgement(90, ((0, 3), (4, 9)))).acknowledged is None
+    assert deliver_beacon(sensor, 104, OWN_ACKNOWLEDGEMENT).acknowledged == (0, 50)
+    assert deliver_beacon(sensor, 106, OWN_ACKNOWLEDGEMENT).acknowledged is None
 
 
 def test_acknowledgement_needs_an_admission_in_the_same_session(sensor):
-    fields = {"is_sync": True, "acknowledgement": OWN_ACKNOWLEDGEMENT}
-    assert deliver_beacon(sensor, 102, Epoch(8, 0), **fields).acknowledged is None
+    reception = deliver_beacon(sensor, 102, OWN_ACKNOWLEDGEMENT, session=NEXT_SESSION, is_sync=True)
+    assert reception.acknowledged is None
 
 
-def test_token_of_another_device_ends_acknowledgements_and_periodic_packets(sensor, flash):
-    deliver_token(sensor, 102, flash.series_id ^ 1)
-    assert deliver_beacon(sensor, 104, acknowledgement=OWN_ACKNOWLEDGEMENT).acknowledged is None
-    deliver_command(sensor, 106, EPOCH, 1)
-    assert sensor.get_slot_packet(109) is None
+def test_token_of_another_device_ends_acknowledgements_and_the_standing_grant(sensor, flash):
+    deliver_command(sensor, 102, 1)
+    assert sensor.get_slot_packet(109)
+    deliver_command(sensor, 110, 2, token=create_token(flash.series_id ^ 1))
+    assert deliver_beacon(sensor, 112, OWN_ACKNOWLEDGEMENT).acknowledged is None
+    deliver_command(sensor, 114, 3)
+    assert sensor.get_slot_packet(119) is None
+
+
+def test_device_without_an_admission_takes_no_command(flash):
+    sensor = boot_sensor(flash)
+    deliver_command(sensor, 100, 1, limits=(0, 9))
+    assert sensor.settings.rate == INITIAL_RATE
+    rate = deliver_command(sensor, 102, 1, token=create_token(flash.series_id))
+    assert sensor.settings.rate == rate
+
+
+@pytest.mark.parametrize(
+    ("renewal", "expected"),
+    [
+        (Renewal(ADMISSION_ID, ALL_ADDRESSES), Admission.ADMITTED),
+        (Renewal(ADMISSION_ID ^ 2, ALL_ADDRESSES), Admission.DISPLACED),
+        (Renewal(ADMISSION_ID, ((4, 9),)), Admission.UNKNOWN),
+        (Renewal(ADMISSION_ID ^ 2, ((0, 3),)), Admission.UNKNOWN),
+    ],
+)
+def test_renewal_admits_or_displaces_the_listed_devices(sensor, flash, renewal, expected):
+    rate, items = deliver_command(sensor, 102, 1), (OWN_ACKNOWLEDGEMENT, renewal)
+    reception = deliver_beacon(sensor, 104, *items, session=NEXT_SESSION, is_sync=True)
+    assert bool(reception.acknowledged) == (expected == Admission.ADMITTED)
+    settings = Sensor(PROVISIONING, flash).settings
+    assert settings.admission == expected
+    assert settings.rate == (INITIAL_RATE if expected == Admission.DISPLACED else rate)
+
+
+def test_only_a_displaced_device_claims_and_it_sends_no_block(sensor):
+    def collect_payloads(start):
+        payloads = []
+        for second in range(start, start + 200, 2):
+            deliver_beacon(sensor, second, grants=grants)
+            payloads += [packet.payload for packet in sensor.get_granted_packets(second)]
+        return payloads
+
+    grants = Grant(3, Terms(GrantKind.MESSAGE, 32), 20, 0, 10), Grant(0, Terms(GrantKind.CLAIM), 2)
+    payloads = collect_payloads(102)
+    assert len(payloads) == 100 and b"\0\3" not in payloads
+    deliver_beacon(sensor, 302, Renewal(1, ALL_ADDRESSES))
+    payloads = collect_payloads(304)
+    assert 30 < len(payloads) < 70 and set(payloads) == {b"\0\3"}
 
 
 @pytest.mark.parametrize("is_sync", [False, True])
 @pytest.mark.parametrize("delay_seconds", [0, 10, 2**8, 2**16, 2**32])
 def test_replayed_beacon_is_refused_also_after_a_reboot(sensor, flash, is_sync, delay_seconds):
-    fields = {"is_sync": is_sync, "acknowledgement": OWN_ACKNOWLEDGEMENT}
-    assert deliver_beacon(sensor, 104, **fields).acknowledged
+    # This acknowledgement is stored, because the last write was over 600 s ago.
+    assert deliver_beacon(sensor, 704, OWN_ACKNOWLEDGEMENT, is_sync=is_sync).acknowledged
+    fields = {"is_sync": is_sync, "delay_seconds": delay_seconds}
     for receiver in (sensor, Sensor(PROVISIONING, flash)):
-        for second in (102, 104):
-            assert deliver_beacon(receiver, second, delay_seconds=delay_seconds, **fields) is None
+        for second in (702, 704):
+            assert deliver_beacon(receiver, second, OWN_ACKNOWLEDGEMENT, **fields) is None
 
 
 def test_one_delayed_beacon_does_not_step_the_clock(sensor):
@@ -105,64 +188,193 @@ def test_one_delayed_beacon_does_not_step_the_clock(sensor):
 
 
 def test_only_a_higher_version_changes_the_rate(sensor, flash):
-    rate = deliver_command(sensor, 102, EPOCH, 5)
-    deliver_command(sensor, 104, EPOCH, 5, offset=20)
-    deliver_command(boot_sensor(flash, 110), 112, EPOCH, 4)
+    rate = deliver_command(sensor, 102, 5)
+    deliver_command(sensor, 104, 5, coding=replace(CODING, activity_offset=20))
+    deliver_command(boot_sensor(flash, 110), 112, 4)
     assert Sensor(PROVISIONING, flash).settings.rate == rate
 
 
 def test_resumed_owner_cannot_revert_the_rate(sensor, flash):
-    rate = deliver_command(sensor, 102, Epoch(8, 0), 0)
+    rate = deliver_command(sensor, 102, 0, NEXT_SESSION)
     for receiver in (sensor, Sensor(PROVISIONING, flash)):
         for second in (104, 106, 108):
-            deliver_command(receiver, second, EPOCH, 99)
+            deliver_command(receiver, second, 99)
     assert Sensor(PROVISIONING, flash).settings.rate == rate
 
 
 def test_reused_epoch_number_is_another_epoch(sensor):
-    assert deliver_beacon(sensor, 102, Epoch(EPOCH.number, 101)) is None
+    assert deliver_beacon(sensor, 102, session=Session(Epoch(EPOCH.number, 101), 0, 9)) is None
 
 
-def test_slot_is_empty_without_recent_beacons_or_at_level_zero(sensor, flash):
-    deliver_command(sensor, 102, EPOCH, 1)
-    assert [second for second in range(102, 121) if sensor.get_slot_packet(second)] == [109, 119]
-    assert sensor.get_slot_packet(109 + MAX_LEASE_SECONDS) is None
-    assert Sensor(PROVISIONING, flash).get_slot_packet(109) is None
+def test_standing_grant_needs_a_lease_which_only_a_renewing_beacon_extends(sensor, flash):
+    deliver_command(sensor, 102, 1)
     deliver_beacon(sensor, 104)
-    assert sensor.get_slot_packet(109) is None
+    assert list_standing_seconds(sensor, 90, 160) == list(range(109, 160, 10))
+    deliver_beacon(sensor, 160)
+    # 9 sensors with blocks of 10 s send the lease's 80 packets in 88 s.
+    assert list_standing_seconds(sensor, 160, 240) == list(range(169, 103 + 88, 10))
+    deliver_beacon(sensor, 240, renews_lease=True)
+    assert list_standing_seconds(sensor, 230, 400) == list(range(249, 241 + 88, 10))
+    assert Sensor(PROVISIONING, flash).get_slot_packet(249) is None
+    assert boot_sensor(flash, 244).get_slot_packet(249) is None
+
+
+def test_lease_of_a_large_link_is_short_and_outlasts_a_failover(sensor):
+    deliver_command(sensor, 104, 1, Session(EPOCH, 0, 300))
+    deliver_beacon(sensor, 106, session=Session(NEXT_SESSION.epoch, 0, 300), is_sync=True)
+    assert list_standing_seconds(sensor, 106, 400) == [109, 119]
+
+
+def test_bias_applies_to_its_group_until_the_next_session(sensor):
+    deliver_command(sensor, 102, 1)
+    size = len(sensor.get_slot_packet(109).payload)
+    deliver_beacon(sensor, 110, Bias(0, 16), Bias(1, 80))
+    assert len(sensor.get_slot_packet(119).payload) == size + 2
+    deliver_beacon(sensor, 120, session=NEXT_SESSION, is_sync=True)
+    assert len(sensor.get_slot_packet(129).payload) == size
+
+
+def test_standing_message_continues_from_the_symbol_before_its_block(sensor):
+    coding = Coding(Mode.SELF_CONTAINED, 0, 32)
+    deliver_command(sensor, 402, 1, coding=coding)
+    sensor.record_samples(409, 0.0999 * np.arange(5000, 5011))
+    body = decode_message(sensor.get_slot_packet(419).payload, coding, GRANT.size).body
+    assert decode_body(body, 10, 1, 5000).tolist() == list(range(5001, 5011))
+
+
+def test_alert_repeats_with_backoff_until_it_is_acknowledged(sensor):
+    deliver_command(sensor, 398, 1, limits=(None, 50))
+    alerts = collect_alerts(sensor, 400, [9.99] * 602)
+    assert set(alerts.values()) == {Reading(400, 100)}
+    assert alerts.keys() >= {400, 401} and max(alerts) > 800 and len(alerts) < 60
+    deliver_beacon(sensor, 1002, AlertAcknowledgement(3, 399), AlertAcknowledgement(4, 400))
+    assert sensor.has_alert
+    deliver_beacon(sensor, 1004, AlertAcknowledgement(3, 400))
+    assert not collect_alerts(sensor, 1002, [9.99] * 600)
+
+
+def test_acknowledgement_of_its_reading_ends_an_alert(sensor):
+    deliver_command(sensor, 398, 1, limits=(-50, None))
+    collect_alerts(sensor, 400, [-9.99, 0])
+    deliver_beacon(sensor, 402, Acknowledgement(400, ALL_ADDRESSES))
+    assert sensor.has_alert
+    deliver_beacon(sensor, 404, Acknowledgement(401, ALL_ADDRESSES))
+    assert not sensor.has_alert
+
+
+def test_second_crossing_after_17_seconds_is_sent(sensor):
+    deliver_command(sensor, 398, 1, limits=(None, 50))
+    assert collect_alerts(sensor, 400, [9.99, 0])
+    deliver_beacon(sensor, 402, AlertAcknowledgement(3, 400))
+    assert collect_alerts(sensor, 402, [0] * 15 + [9.99]) == {417: Reading(417, 100)}
+
+
+def test_oscillating_signal_stops_raising_alerts(sensor):
+    deliver_command(sensor, 398, 1, limits=(None, 50))
+    alerts = collect_alerts(sensor, 400, ([9.99] + [0] * 9) * 30)
+    assert {reading.second for reading in alerts.values()} == {400, 410, 420, 430}
+
+
+@pytest.mark.parametrize("reboot_period", [10**6, 600, 12])
+def test_duty_cycle_holds_in_any_hour_also_across_reboots(flash, reboot_period):
+    airtime, durations = Airtime(RADIO_PROFILES["fsk"]), np.zeros(6000)
+    sensor = boot_sensor(flash, 98, airtime)
+    sensor.record_samples(0, np.zeros(10))
+    terms = Terms(GrantKind.INCREMENT, parameter=1)
+    grants = tuple(Grant(3, terms, 180, 0, 10, delay=delay) for delay in (0, 1))
+    # The sensor is idle until its credit is full.
+    for second in range(1000, len(durations), 2):
+        if second % reboot_period == 2:
+            sensor = Sensor(replace(PROVISIONING, budget=airtime.budget), flash)
+        deliver_beacon(sensor, second, airtime=airtime, is_sync=True, grants=grants)
+        for each in (second, second + 1):
+            for packet in sensor.get_granted_packets(each):
+                durations[each] += airtime.get_duration(len(packet.payload)) / MICROSECONDS
+    # An hour that starts within a second overlaps 3,601 of them.
+    assert 200 < np.convolve(durations, np.ones(3601)).max() <= 360
+
+
+def test_settings_of_radio_format_2_keep_their_acknowledged_time(flash):
+    # Written by a51c5a4: an admitted sensor with a rate and a limit.
+    flash.write_settings(bytes.fromhex("96929292076405960100280d06f79392076400090192c0cd0384323c"))
+    sensor = boot_sensor(flash)
+    assert sensor.settings == Settings(session=SESSION, acknowledged_until=50, beacon_second=60)
+    sensor.record_samples(0, np.zeros(100))
+    deliver_command(sensor, 100, 1, token=create_token(flash.series_id))
+    assert Sensor(PROVISIONING, flash).settings.acknowledged_until == 50
+    assert deliver_beacon(sensor, 102, Acknowledgement(70, ALL_ADDRESSES)).acknowledged == (50, 70)
+
+
+def test_acknowledgement_of_every_sample_is_stored_at_once(sensor, flash):
+    for second, until, expected in ((402, 399, None), (404, 400, 400)):
+        assert deliver_beacon(sensor, second, Acknowledgement(until, ALL_ADDRESSES)).acknowledged
+        assert Sensor(PROVISIONING, flash).settings.acknowledged_until == expected
+
+
+def test_flash_lasts_ten_years_at_a_max_age_of_10():
+    device, second_count = FaultyDevice(random.Random(1), DEFAULT_CAPACITY), 20_000
+    flash = Flash(device)
+    sensor = boot_sensor(flash, -4)
+    deliver_command(sensor, -2, 0, token=create_token(flash.series_id))
+    for second in range(second_count):
+        sensor.record_samples(second, np.zeros(1))
+        if second % get_block_length(10) == 4:
+            assert deliver_beacon(
+                sensor, second, Acknowledgement(second, ALL_ADDRESSES)
+            ).acknowledged
+        elif second % 64 == 2:
+            assert deliver_command(sensor, second, second) == sensor.settings.rate
+    assert max(device.erase_counts.values()) * 3653 * DAY / second_count < 100_000
+    assert Sensor(PROVISIONING, flash).settings.acknowledged_until > second_count - 600
 
 
 def test_grant_of_an_impossible_size_is_refused(sensor):
-    grant = Grant(3, 100, Terms(GrantKind.INCREMENT, 1, parameter=1), 2**38)
+    grant = Grant(3, Terms(GrantKind.INCREMENT, parameter=1), 2**38, 90, 100)
     assert deliver_beacon(sensor, 102, grants=(grant,)) is None
+    assert deliver_beacon(sensor, 102, grants=(replace(grant, size=9),)).turns
 
 
 def test_largest_settings_fit_the_flash(flash):
     sensor, epoch, second = Sensor(PROVISIONING, flash), Epoch(2**32 - 1, 2**32 - 1), 2**34
     sensor.record_samples(second - 9, np.zeros(9))
-    session, limits = Session(epoch, 2**39, 4096), (-(2**63), 2**63 - 1)
-    token = compute_token(Identity(b"sensor", flash.series_id), session)
-    rate = Rate(RateVersion(epoch, 2**39), Coding(Mode.SYNDROME, 0, 62, 31, 7, -100_000))
+    session, limits = Session(epoch, 2**39, 4096), (1 - 2**63, 2**63 - 1)
+    coding, grant = Coding(Mode.SYNDROME, 0, 62, 31, 7, -100_000), StandingGrant(999, 100_000, 3)
+    fields = RateVersion(epoch, 2**39), coding, grant, limits
+    command = RateCommand(3, *fields, create_token(flash.series_id, session))
     for each in (second, second + 2):
-        beacon = Beacon(
-            each, session, True, acknowledgement=Acknowledgement(second, ((3, 4),)),
-            commands=(RateCommand(3, rate),),
-            grants=(Grant(3, second - 4, Terms(GrantKind.SETUP), 1, 0, token, limits),),
-        )  # fmt: skip
-        deliver_payload(sensor, each, encode_beacon(beacon, KEY, ROTATION))
-    settings = Sensor(PROVISIONING, flash).settings
-    assert (settings.rate, settings.limits, settings.acknowledged_until) == (rate, limits, second)
+        items = command, Acknowledgement(second, ((3, 4),))
+        deliver_beacon(sensor, each, *items, session=session, is_sync=True)
+    admission_id = compute_admission_id(epoch, 2**39)
+    rate = Rate(command.version, coding, grant=grant, limits=limits, admission_id=admission_id)
+    expected = Settings(rate, session, Admission.ADMITTED, second, second + 2)
+    assert Sensor(PROVISIONING, flash).settings == expected
 
 
-def test_authentic_random_beacons_raise_no_exception(sensor):
-    rng, answer_count = random.Random(1), 0
-    for second in range(110, 60_000, 10):
-        sensor.record_samples(second - 9, np.zeros(10))
-        # The prefixes announce one to three grants, or one command.
-        prefix = rng.choice([b"", b"\x05\xe9", b"\x05\xa1", b"\x35\xa9", b"\x34\x8e"])
-        body = prefix + rng.randbytes(rng.randrange(20))
-        mac = compute_tag(KEY, b"beacon/2", pack_context(second, SESSION) + body, 32)
+def test_authentic_random_beacons_raise_no_exception(sensor, flash):
+    rng, answer_count, standing_count = random.Random(1), 0, 0
+    for second in range(110, 200_000, 10):
+        sensor.record_samples(second, np.zeros(10))
+        if sensor.settings.admission != Admission.ADMITTED or not sensor.settings.rate.grant:
+            counter = sensor.settings.rate.version.counter + 1
+            deliver_command(sensor, second - 2, counter, token=create_token(flash.series_id))
+        # The prefixes start a grant or a command for the sensor's address.
+        prefix = rng.choice(
+            [
+                b"",
+                b"\x33",
+                b"\x33\x72",
+                b"\x33\x7c",
+                b"\x33\x6b",
+                b"\x33\x6f",
+                b"\x69\x80",
+                b"\x69\x82",
+            ]
+        )
+        body = prefix + rng.randbytes(rng.randrange(rng.choice([5, 20])))
+        mac = compute_tag(KEY, b"beacon/3", pack_context(second, SESSION) + body, 32)
         if reception := deliver_payload(sensor, second, body + mac.to_bytes(4)):
-            answer_count += sum(len(sensor.get_granted_packets(each)) for each in reception[1])
-            sensor.get_slot_packet(second + 9)
-    assert answer_count > 100
+            seconds = {start_us // MICROSECONDS for _, start_us in reception.turns}
+            answer_count += sum(len(sensor.get_granted_packets(each)) for each in sorted(seconds))
+            standing_count += bool(sensor.get_slot_packet(second + 9))
+            sensor.get_alert_packet(second + 9)
+    assert answer_count > 100 and standing_count > 100

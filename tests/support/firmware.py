@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import random
 import subprocess
+import zlib
 from ctypes import c_double, c_int32, c_int64, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
@@ -20,6 +21,7 @@ ROOT = Path(__file__).parents[2]
 FIRMWARE = ROOT / "examples" / "firmware"
 CORE_SOURCES = sorted(FIRMWARE.glob("core/*.c"))
 SERIES_ID = create_memory_flash(random.Random(1)).series_id
+BOOT_ID = 0xB016
 _WARNINGS = "-Wall", "-Wextra", "-Wconversion", "-pedantic", "-Werror"
 
 
@@ -39,7 +41,7 @@ def load_library(directory):
 
 
 class _Provisioning(ctypes.Structure):
-    _fields_ = (("keys", ctypes.c_uint8 * 64), ("error_bound", c_double), ("fields", c_int32 * 11))
+    _fields_ = (("keys", ctypes.c_uint8 * 64), ("error_bound", c_double), ("fields", c_int32 * 12))
 
 
 class CSensor:
@@ -52,6 +54,7 @@ class CSensor:
             own.address, own.interval_seconds, *own.rotation,
             budget.bytes_per_second, budget.packet_overhead_bytes,
             *(round(1000 * time_ms) for time_ms in times_ms), budget.max_packet_bytes,
+            round(budget.downlink_duty_cycle * MICROSECONDS),
         )  # fmt: skip
         self._own = _Provisioning(tuple(own.sensor_key + own.beacon_key), own.error_bound, fields)
         self._sensor = ctypes.byref(ctypes.c_char.in_dll(library, "sensor"))
@@ -64,7 +67,9 @@ class CSensor:
         self.reboot_sensor()
 
     def reboot_sensor(self):
-        self.library.boot_sensor(self._sensor, ctypes.byref(self._own), c_uint32(SERIES_ID))
+        self.library.boot_sensor(
+            self._sensor, ctypes.byref(self._own), c_uint32(SERIES_ID), BOOT_ID
+        )
 
     def record_sample(self, second, value):
         self.library.record_sample(self._sensor, c_uint64(0), c_int64(second), c_double(value))
@@ -76,23 +81,31 @@ class CSensor:
     def stamp_samples(self, *arguments):
         self.library.stamp_samples(self._flash, *map(c_int64, arguments))
 
+    def write_settings(self, content):
+        self.library.write_settings(self._flash, content, ctypes.c_size_t(len(content)))
+
     def read_symbols(self, start, end):
         return [self.library.read_second(c_int64(second)) for second in range(start, end)]
 
-    def encode_body(self, start, count):
+    def encode_body(self, start, count, is_continuation=False):
         body = ctypes.create_string_buffer(1 << 16)
-        size = self.library.encode_stored_body(c_int64(start), count, body, len(body))
+        size = self.library.encode_stored_body(
+            c_int64(start), count, is_continuation, body, len(body)
+        )
         return body.raw[:size]
 
     def receive_beacon(self, payload, local_us):
         return self.library.receive_beacon(self._sensor, payload, len(payload), c_int64(local_us))
 
-    def get_packets(self, second):
-        self._packets, start_us = [], second * MICROSECONDS
-        self.library.transmit_due_packets(
-            self._sensor, c_int64(start_us), c_int64(start_us + MICROSECONDS)
-        )
-        return sorted(self._packets, key=lambda packet: packet.time_us)
+    def get_ungranted_packets(self, second):
+        self._packets = []
+        self.library.transmit_ungranted_packets(self._sensor, c_int64(second))
+        return self._packets
+
+    def get_answers(self, second):
+        self._packets = []
+        self.library.transmit_answers(self._sensor, c_int64(second))
+        return self._packets
 
     def get_acknowledged_until(self):
         until = self.library.get_acknowledged_until()
@@ -109,7 +122,7 @@ class PythonSensor:
 
     def reboot_sensor(self):
         self._flash = Flash(self._flash.device)
-        self._sensor = Sensor(self._own, self._flash)
+        self._sensor = Sensor(self._own, self._flash, BOOT_ID)
 
     def record_sample(self, second, value):
         self._sensor.record_samples(second, np.array([value], float))
@@ -117,18 +130,21 @@ class PythonSensor:
     def receive_beacon(self, payload, local_us):
         return self._sensor.receive_beacon(payload, local_us=local_us) is not None
 
-    def get_packets(self, second):
-        ungranted = self._sensor.get_slot_packet(second), self._sensor.get_alert_packet(second)
-        packets = [*self._sensor.get_granted_packets(second), *filter(None, ungranted)]
-        return sorted(packets, key=lambda packet: packet.time_us)
+    def get_ungranted_packets(self, second):
+        packets = self._sensor.get_slot_packet(second), self._sensor.get_alert_packet(second)
+        return list(filter(None, packets))
+
+    def get_answers(self, second):
+        return self._sensor.get_granted_packets(second)
 
     def get_acknowledged_until(self):
         return self._sensor.settings.acknowledged_until
 
 
 def compute_token(own, session):
-    message = SERIES_ID.to_bytes(4) + pack_context(0, session)
-    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/2")
+    admission_id = zlib.crc32(pack_context(0, session._replace(sensor_count=0))) | 1
+    message = SERIES_ID.to_bytes(4) + admission_id.to_bytes(4)
+    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/3")
     return int.from_bytes(mac.digest()[:4])
 
 

@@ -10,7 +10,7 @@ from rokstad.codec.quantizer import reconstruct_values
 from rokstad.collector.link import LinkCollector
 from rokstad.formats.scenario import RadioSettings
 from rokstad.prediction.neighbourhood import Neighbourhood
-from rokstad.protocol.beacon import decode_beacon
+from rokstad.protocol.beacon import RateCommand, decode_beacon
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.ranges import find_gaps
@@ -48,7 +48,7 @@ def assert_within_bound(actual, expected):
 
 
 class LinkRun:
-    """Fails on a wrong or repeated reading, an exceeded budget, or an early ack or rate command.
+    """Fails on a wrong or repeated reading, a broken radio rule, or an early ack or rate command.
 
     `transform_arrivals` edits each second's uplink. Records wait while `is_replicating` is false.
     """
@@ -67,7 +67,7 @@ class LinkRun:
         self.summary, self.is_replicating = LinkSummary(), True
         self.ages = np.full(values.shape, -1)
         self.packets, self.acknowledgements, self.blocks = [], [], []
-        self.byte_counts = Counter()
+        self.byte_counts, self.beacons = Counter(), []
         self.transform_arrivals = list
         self._unconfirmed = []
         self.start_collector(epoch)
@@ -144,6 +144,7 @@ class LinkRun:
             second = time_us // MICROSECONDS - self.start
             self.byte_counts[second] += len(payload) + self.config.budget.packet_overhead_bytes
             assert self.byte_counts[second] <= self.config.budget.bytes_per_second
+        assert not self.field.radio.violations
         for address, start, end, _ in log.acknowledgements:
             assert not find_gaps(self.summary.covered.get(address, []), start, end)
 
@@ -153,8 +154,11 @@ class LinkRun:
         beacon = decode_beacon(
             payload, key, self.grid.rotation, self.field.second + 1, scheduler.session
         )
-        for command in beacon.commands:
-            assert self.summary.rates[command.address].pending == command.rate
+        self.beacons += [beacon] * (not beacon.copy_index)
+        for item in beacon.announcements:
+            if isinstance(item, RateCommand):
+                record = self.summary.rates[item.address]
+                assert record.pending == item.apply_to(record.active)
 
     def _check_block(self, block):
         rows = slice(block.start - self.start, block.end - self.start)

@@ -3,12 +3,22 @@
 import numpy as np
 
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
-from rokstad.protocol.beacon import Acknowledgement, Beacon, RateCommand, encode_beacon
+from rokstad.protocol.beacon import (
+    Acknowledgement,
+    AlertAcknowledgement,
+    Beacon,
+    Bias,
+    RateCommand,
+    Renewal,
+    Token,
+    compute_admission_id,
+    encode_beacon,
+)
 from rokstad.protocol.bodies import encode_body
 from rokstad.protocol.grants import Grant, GrantKind, Terms
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
-from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion, Session
+from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion, Session, StandingGrant
 from rokstad.protocol.schedule import Airtime, Rotation
 from rokstad.sensor.provisioning import Provisioning
 from tests.support.firmware import ROOT, PythonSensor, compute_beacon_end, compute_token
@@ -20,106 +30,131 @@ OWN = Provisioning(3, Rotation(16, 5, 3), 0.05, 1, RADIO_PROFILES["fsk"], *KEYS)
 SESSION = Session(Epoch(5, 0xDEADBEEF), 2, 20)
 
 _ESCAPES = [200, 201, MISSING, MISSING, -5000, 0x7FF0 << 48, OVERWRITTEN, 198, ABSENT]
-# The description, the interval and the symbols of each body.
+# The description, the interval and the symbols of each body, and a continuation's previous symbol.
 _BODIES = (
     ("Difference model: `i // 5` for `i < 24`", 1, [i // 5 for i in range(24)]),
     ("Linear model 0: `i² % 37` for `i < 24`", 1, [i * i % 37 for i in range(24)]),
     ("Linear model 1: `(-2)ⁱ // 9` for `i < 20`", 1, [(-2) ** i // 9 for i in range(20)]),
     ("A long block: `i² % 11 // 4` for `i < 224`", 1, [i * i % 11 // 4 for i in range(224)]),
+    ("Continuation from -1: `i // 5` for `i < 24`", 1, [i // 5 for i in range(24)], -1),
+    ("Continuation from 9: `i² % 37` for `i < 24`", 1, [i * i % 37 for i in range(24)], 9),
     ("Escapes: `E`", 1, _ESCAPES),
     ("List: `E`, with `interval_seconds` 2", 2, _ESCAPES),
 )
 
 
-def _command_rate(counter, coding):
-    return {
-        "slot_level": 1,
-        "commands": (RateCommand(3, Rate(RateVersion(SESSION.epoch, counter), coding)),),
-    }
+_NEXT_SESSION = Session(Epoch(6, 7), 0, 20)
+_ADMISSION_ID = compute_admission_id(SESSION.epoch, SESSION.generation)
+_TOKEN = Token(SESSION.generation, compute_token(OWN, SESSION))
+_CALL = Terms(GrantKind.CALL)
 
 
-def _grant_cells(*grants):
-    return {"grants": tuple(Grant(3, START + 16, *fields) for fields in grants)}
+def _command_rate(counter, *fields):
+    return RateCommand(3, RateVersion(SESSION.epoch, counter), *fields)
 
 
-# The description and the fields of the beacon of each second.
-_BEACONS = {
-    0: ("sync", {"is_sync": True}),
-    2: ("sync; roll call `[2, 5)`", {"is_sync": True, "roll_call": ((2, 5),)}),
-    16: (
-        "introduction of 40 bytes; series report",
-        _grant_cells(
-            (Terms(GrantKind.INTRODUCTION, 1, 32), 40), (Terms(GrantKind.SERIES_REPORT, 0, 32), 20)
-        ),
+def _grant_block(terms, size, start=0, end=16, **fields):
+    return Grant(3, terms, size, START + start, START + end, **fields)
+
+
+def _describe_beacon(index, description, *items, session=SESSION, **fields):
+    grants = tuple(item for item in items if isinstance(item, Grant))
+    announcements = tuple(item for item in items if not isinstance(item, Grant))
+    beacon = Beacon(START + index, session, announcements=announcements, grants=grants, **fields)
+    return index, (description, beacon)
+
+
+# The description and the beacon of each second.
+BEACONS = dict((
+    _describe_beacon(0, "sync", is_sync=True),
+    _describe_beacon(
+        2, "sync; calls of 14, 3 and 19",
+        *(Grant(address, _CALL, 1) for address in (14, 3, 19)), is_sync=True,
     ),
-    18: (
-        "setup with the token and a high limit of 900; newest reading with 45 tag bits",
-        _grant_cells(
-            (Terms(GrantKind.SETUP), 1, 0, compute_token(OWN, SESSION), (None, 900)),
-            (Terms(GrantKind.NEWEST_REPORT, 0, 45), 12),
-        ),
+    _describe_beacon(
+        16, "introduction of 40 bytes; series report",
+        _grant_block(Terms(GrantKind.INTRODUCTION, 32), 40),
+        Grant(3, Terms(GrantKind.SERIES_REPORT, 32), 20),
     ),
-    20: (
-        "syndrome of 12 bytes, profile 22; increment, lane 2, profile 13; "
-        "adaptive syndrome of 30 bytes, offset 20",
-        _grant_cells(
-            (Terms(GrantKind.SYNDROME, 1, 40, 22), 12),
-            (Terms(GrantKind.INCREMENT, 1, 0, 13, 2), 3),
-            (Terms(GrantKind.ADAPTIVE_SYNDROME, 1, 40, 0, 5), 30),
-        ),
+    _describe_beacon(
+        18, "rate 2: token, `high` 900; newest reading with 45 tag bits",
+        _command_rate(2, None, None, (None, 900), _TOKEN),
+        Grant(3, Terms(GrantKind.NEWEST_REPORT, 45), 12),
     ),
-    22: (
-        "span 2: message of 10 bytes; fragments from bytes 3 and 8",
-        _grant_cells(
-            (Terms(GrantKind.MESSAGE, 2, 32), 10),
-            (Terms(GrantKind.FRAGMENT, 2), 5, 3),
-            (Terms(GrantKind.FRAGMENT, 2), 20, 8),
-        ),
+    _describe_beacon(
+        20, "syndrome, profile 22; increment, lane 2, profile 13; adaptive syndrome, offset 20",
+        _grant_block(Terms(GrantKind.SYNDROME, 40, 22), 12),
+        _grant_block(Terms(GrantKind.INCREMENT, 0, 13, 2), 3),
+        _grant_block(Terms(GrantKind.ADAPTIVE_SYNDROME, 40, 0, 5), 30, delay=1),
     ),
-    24: (
-        "level 1; rate 3: syndrome, profile 13, weight 6, offset -9",
-        _command_rate(3, Coding(Mode.SYNDROME, 0, 40, 13, 6, -9)),
+    _describe_beacon(
+        22, "span 2: message of 10 bytes; fragments from bytes 3 and 8",
+        _grant_block(Terms(GrantKind.MESSAGE, 32), 10, -16),
+        _grant_block(Terms(GrantKind.FRAGMENT), 5, -16, offset=3),
+        _grant_block(Terms(GrantKind.FRAGMENT), 20, -16, offset=8),
     ),
-    32: ("rate report", _grant_cells((Terms(GrantKind.RATE_REPORT, 0, 32), 20))),
-    34: ("level 1; rate 4: message", _command_rate(4, Coding(Mode.SELF_CONTAINED, 0, 32))),
-    48: (
-        "second of two copies; alerts; acknowledges `[1, 9)` until `S + 32`",
-        {
-            "copy_count": 2,
-            "copy_index": 1,
-            "has_alerts": True,
-            "acknowledgement": Acknowledgement(START + 32, ((1, 9),)),
-        },
+    _describe_beacon(
+        24, "lease; rate 3: profile 13, weight 6, offset -9, 24 bytes at 600 ms, group 2; bias 18",
+        _command_rate(3, Coding(Mode.SYNDROME, 0, 40, 13, 6, -9), StandingGrant(600, 24, 2)),
+        Bias(2, 18), renews_lease=True,
     ),
-}
+    _describe_beacon(
+        26, "lease; `[S + 3, S + 25)`: continuation of 9 bytes; its fragment from byte 2",
+        _grant_block(Terms(GrantKind.CONTINUATION, 32), 9, 3, 25),
+        _grant_block(Terms(GrantKind.FRAGMENT, parameter=1), 20, 3, 25, offset=2),
+        renews_lease=True,
+    ),
+    _describe_beacon(
+        32, "rate report; identity report",
+        Grant(3, Terms(GrantKind.RATE_REPORT, 32), 20),
+        Grant(3, Terms(GrantKind.IDENTITY_REPORT, 32), 20),
+    ),
+    _describe_beacon(34, "rate 4: message", _command_rate(4, Coding(Mode.SELF_CONTAINED, 0, 32))),
+    _describe_beacon(
+        48, "second of two copies; acknowledges `[1, 9)` until `S + 32`",
+        Acknowledgement(START + 32, ((1, 9),)), copy_count=2, copy_index=1,
+    ),
+    _describe_beacon(52, "alert acknowledgement", AlertAcknowledgement(3, START + 50)),
+    _describe_beacon(
+        54, "sync, session `((6, 7), 0, 20)`; renewal; call",
+        Renewal(_ADMISSION_ID, ((0, 20),)), Grant(3, _CALL, 1),
+        session=_NEXT_SESSION, is_sync=True,
+    ),
+    _describe_beacon(
+        56, "renewal of `admission_id` 1; call; claim",
+        Renewal(1, ((3, 4),)), Grant(3, _CALL, 1), Grant(19, Terms(GrantKind.CLAIM), 2),
+        session=_NEXT_SESSION,
+    ),
+))  # fmt: skip
 
 
 def format_exchange(sensor):
     """Return the table rows of the beacons, and of the packets with which `sensor` answers."""
     rows = []
-    for index in range(51):
+    for index in range(58):
         sensor.record_sample(START + index, 100 if index == 50 else 20 + index * index % 7 / 4)
-        if index in _BEACONS:
-            description, fields = _BEACONS[index]
-            beacon = Beacon(START + index, SESSION, **fields)
+        packets = sensor.get_ungranted_packets(START + index)
+        if index in BEACONS:
+            description, beacon = BEACONS[index]
             payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
             sensor.receive_beacon(payload, end_us := compute_beacon_end(OWN, beacon, payload))
             start_us = end_us - Airtime(OWN.budget).get_duration(len(payload))
             rows.append((start_us, f"Beacon: {description}", payload))
         rows += [
-            (each.time_us, "Sensor", each.payload) for each in sensor.get_packets(START + index)
+            (each.time_us, "Sensor", each.payload)
+            for each in packets + sensor.get_answers(START + index)
         ]
     return "".join(
         f"| {(time_us - START * MICROSECONDS) / MICROSECONDS:.6f} | {text} | `{payload.hex()}` |\n"
-        for time_us, text, payload in rows
+        for time_us, text, payload in sorted(rows)
     )
 
 
 def format_bodies(encode_symbols=encode_body):
     """Return the table rows of the self-contained bodies."""
     return "".join(
-        f"| {description} | `{encode_symbols(np.array(symbols), interval).hex()}` |\n"
-        for description, interval, symbols in _BODIES
+        f"| {description} | `{encode_symbols(np.array(symbols), interval, *previous).hex()}` |\n"
+        for description, interval, symbols, *previous in _BODIES
     )
 
 

@@ -14,7 +14,7 @@ from rokstad.collector.events import BlockId
 from rokstad.collector.reception import Reception
 from rokstad.collector.risk import RiskBudget
 from rokstad.protocol import uplink
-from rokstad.protocol.rates import Coding, Mode
+from rokstad.protocol.rates import INITIAL_RATE, Coding, Mode, Rate
 from tests.support.link import LINK, LinkRun, create_values
 
 
@@ -26,9 +26,10 @@ def count_undetected_errors(mode, effective_bits, trial_count, seed=1):
     block = BlockId(start + 18, 0, start)
     group, index = run.neighbourhood.find_group(LINK, 0, start, block.end)
     estimate = group.predict_block(index, start, block.end)
-    version, tree_seed = uplink.GRANTED_VERSION, uplink.derive_seed(key, start)
+    version, tree_seed = INITIAL_RATE.version, uplink.derive_seed(key, start)
     # The syndrome has far fewer bits than the block's entropy, so most candidates are wrong.
     coding = Coding(mode, 10 if mode == Mode.SYNDROME else 100, 62)
+    rate = Rate(version, coding)
     original = quantize_values(run.values[150:168, 0].copy())
     header = encode_block(original)[:6]
     undetected_count = 0
@@ -39,7 +40,7 @@ def count_undetected_errors(mode, effective_bits, trial_count, seed=1):
     with patch.object(uplink, "compute_tag", compute_short_tag):
         for _ in range(trial_count):
             symbols = original + rng.choices((-1, 0, 1), k=18)
-            tag = uplink.compute_block_tag(identity, start, symbols, version, coding)
+            tag = uplink.compute_block_tag(identity, start, symbols, rate)
             if mode == Mode.SYNDROME:
                 payload = uplink.encode_syndrome(
                     version, coding, tag, symbols, tree_seed, coding.size
@@ -47,7 +48,7 @@ def count_undetected_errors(mode, effective_bits, trial_count, seed=1):
             else:
                 body = header + rng.randbytes(10)
                 payload = uplink.encode_message(version, coding, tag, body, coding.size)
-            reception = Reception(block, identity, version, coding, payload, coding.size)
+            reception = Reception(block, identity, rate, payload)
             if mode == Mode.SYNDROME:
                 actual = decoder.search_block(
                     block, reception, reception.lanes, group, estimate, is_thorough=True

@@ -2,8 +2,8 @@
 
 #include "symbols.h"
 
-/* The longest Golomb code, which keeps sums of fields within 64 bits. */
-#define MAX_GOLOMB_BITS 48
+/* The limit of a Golomb code's zeros, which keeps sums of fields within 64 bits. */
+#define MAX_GOLOMB_ZEROS 40
 /* The width that announces a 64-bit symbol. */
 #define RAW_WIDTH 31
 
@@ -11,6 +11,10 @@ int32_t validate_field(BitReader *reader, int64_t value, int32_t minimum, int32_
     if (minimum <= value && value <= maximum) return (int32_t)value;
     reader->is_malformed = true;
     return minimum;
+}
+
+int32_t validate_magnitude(BitReader *reader, int64_t value) {
+    return validate_field(reader, value, -MAX_FIELD_VALUE, MAX_FIELD_VALUE);
 }
 
 uint64_t read_unsigned(BitReader *reader, int bit_count) {
@@ -23,6 +27,13 @@ uint64_t read_unsigned(BitReader *reader, int bit_count) {
     return value;
 }
 
+bool has_set_bits(BitReader reader) {
+    while (!reader.is_malformed) {
+        if (read_unsigned(&reader, 1)) return true;
+    }
+    return false;
+}
+
 int read_unary(BitReader *reader, int maximum) {
     int value = 0;
     while (value < maximum && !read_unsigned(reader, 1)) value++;
@@ -30,14 +41,19 @@ int read_unary(BitReader *reader, int maximum) {
 }
 
 int64_t read_golomb(BitReader *reader, int order) {
-    int width = order + read_unary(reader, MAX_GOLOMB_BITS);
-    width = (int)validate_field(reader, width, order, MAX_GOLOMB_BITS - 1);
+    int zero_count = read_unary(reader, MAX_GOLOMB_ZEROS + 1);
+    int width = order + (int)validate_field(reader, zero_count, 0, MAX_GOLOMB_ZEROS);
     return (INT64_C(1) << width) + (int64_t)read_unsigned(reader, width) - (INT64_C(1) << order);
 }
 
+int64_t decode_signed(int64_t index) { return index % 2 ? (index + 1) / 2 : -index / 2; }
+
 int64_t read_signed(BitReader *reader, int order) {
-    int64_t index = read_golomb(reader, order);
-    return index % 2 ? (index + 1) / 2 : -index / 2;
+    return decode_signed(read_golomb(reader, order));
+}
+
+uint8_t read_tag_bits(BitReader *reader, int default_bits) {
+    return (uint8_t)validate_field(reader, default_bits + read_signed(reader, 0), 32, 62);
 }
 
 int64_t read_symbol_field(BitReader *reader) {

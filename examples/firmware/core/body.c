@@ -15,6 +15,11 @@ static const int16_t MASSES[2][17] = {
      31860, 31935, 32000},
 };
 
+/* The symbol from which a continuation starts. Any other body has MISSING. */
+static int64_t read_predecessor(const Block *block) {
+    return block->is_continuation ? read_symbol(block, -1) : MISSING;
+}
+
 /* Codes the symbol at `index`, and returns how many further symbols that consumed. */
 static int32_t encode_escape(RangeCoder *coder, const Block *block, int32_t index, int64_t last) {
     int64_t symbol = read_symbol(block, index);
@@ -87,8 +92,8 @@ static bool encode_difference(RangeCoder *coder, DifferenceModel *model, int64_t
 
 static void encode_differences(RangeCoder *coder, const Block *block) {
     DifferenceModel model = {.rate = 64};
-    int64_t last = 0;
-    bool has_index = false;
+    bool has_index = is_index(read_predecessor(block));
+    int64_t last = has_index ? read_predecessor(block) : 0;
     for (int32_t index = 0; index < block->count; index++) {
         int64_t symbol = read_symbol(block, index);
         int64_t difference = is_index(symbol) ? symbol - last : INT32_MAX;
@@ -121,6 +126,13 @@ static void update_history(History *history, int64_t symbol) {
     history->last = 256 * symbol;
 }
 
+static History start_history(const Block *block) {
+    History history = {0};
+    int64_t symbol = read_predecessor(block);
+    if (is_index(symbol)) update_history(&history, symbol);
+    return history;
+}
+
 static int64_t get_initial_scale(int code) {
     return (int64_t)(10 + 4 * (code & 1)) << ((code >> 1) + 1);
 }
@@ -131,7 +143,7 @@ typedef struct {
 
 static LinearFit fit_linear_model(const Block *block) {
     int64_t errors[PREDICTOR_COUNT] = {0};
-    History history = {0};
+    History history = start_history(block);
     LinearFit fit = {0};
     for (int32_t index = 0; index < block->count; index++) {
         int64_t symbol = read_symbol(block, index);
@@ -186,7 +198,7 @@ static bool encode_residual(RangeCoder *coder, int model, int64_t location, int6
 }
 
 static void encode_residuals(RangeCoder *coder, const Block *block, LinearFit fit, int model) {
-    History history = {0};
+    History history = start_history(block);
     int64_t scale = get_initial_scale(fit.scale_code);
     encode_bits(coder, fit.predictor << 6 | fit.scale_code << 1 | model, 12);
     for (int32_t index = 0; index < block->count; index++) {

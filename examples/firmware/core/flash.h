@@ -37,6 +37,8 @@ typedef struct {
     Flash *flash;
     int64_t start;
     int32_t count;
+    /* Whether its self-contained body starts from the symbol before `start`. */
+    bool is_continuation;
 } Block;
 
 /* Reads the link settings and returns their size. An erased chip gets the `new_series_id`. */

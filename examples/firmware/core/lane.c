@@ -61,21 +61,21 @@ static int64_t count_leading_bits(const Layout *layout, int64_t i, int64_t parti
     return spread_count * weight / (64 * n * tail_sum);
 }
 
-void encode_lane(const Block *block, const Rate *rate, uint64_t seed, int lane, int32_t bit_count,
-                 uint8_t *end) {
+void encode_lane(const Block *block, const Coding *coding, uint64_t seed, int lane,
+                 int32_t bit_count, uint8_t *end) {
     static const uint8_t SHARES[8] = {0, 6, 11, 16, 22, 30, 42, 58};
     int32_t n = block->count, emitted_count = 0;
-    Layout layout = {n, bit_count, SHARES[rate->profile / 4], 0};
-    for (int32_t j = 1; j <= n; j++) layout.tail_sum += compute_tail_term(rate->profile, n, j);
-    int64_t sum_before_last = layout.tail_sum - compute_tail_term(rate->profile, n, n);
+    Layout layout = {n, bit_count, SHARES[coding->profile / 4], 0};
+    for (int32_t j = 1; j <= n; j++) layout.tail_sum += compute_tail_term(coding->profile, n, j);
+    int64_t sum_before_last = layout.tail_sum - compute_tail_term(coding->profile, n, n);
     int64_t max_target = count_leading_bits(&layout, n - 1, sum_before_last), partial_sum = 0;
-    int64_t weight = lane == 0 && rate->activity_weight >= 5 ? rate->activity_weight : 0;
-    int64_t paced_bits = weight ? select_max(bit_count - rate->activity_offset, 0) : 0;
+    int64_t weight = lane == 0 && coding->activity_weight >= 5 ? coding->activity_weight : 0;
+    int64_t paced_bits = weight ? select_max(bit_count - coding->activity_offset, 0) : 0;
     Activity activity = {0};
     uint64_t hash = seed;
     for (int32_t i = 0; i < n; i++) {
         int64_t symbol = read_symbol(block, i), target = bit_count;
-        partial_sum += compute_tail_term(rate->profile, n, i + 1);
+        partial_sum += compute_tail_term(coding->profile, n, i + 1);
         if (i < n - 1) {
             int64_t pacing = weight * activity.quarter_bits / 28 - paced_bits * i / (n - 1);
             target = count_leading_bits(&layout, i + 1, partial_sum);

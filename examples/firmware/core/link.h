@@ -12,13 +12,15 @@
 #define MESSAGE_TAG_BITS 32
 /* The `tag_bits` that a syndrome codes as 0. */
 #define SYNDROME_TAG_BITS 40
+/* The size of `context(second)`. */
+#define CONTEXT_BYTES 32
 
 /* It is constant, so it can stay in program memory. */
 typedef struct {
     uint8_t sensor_key[KEY_BYTES], beacon_key[KEY_BYTES];
     double error_bound;
     int32_t address, interval_seconds, block_length, stride, offset;
-    int32_t bytes_per_second, overhead, guard_us, delay_us, jitter_us, max_packet_bytes;
+    int32_t bytes_per_second, overhead, guard_us, delay_us, jitter_us, max_packet_bytes, duty_us;
 } Provisioning;
 
 /* An epoch is `number << 32 | nonce`, which preserves its order. */
@@ -28,29 +30,9 @@ typedef struct {
     int32_t address_count;
 } Session;
 
-/* In the order of the codes of the field `rate`. */
-typedef enum { MODE_SYNDROME, MODE_MESSAGE, MODE_NONE } Mode;
-
-typedef struct {
-    uint64_t epoch;
-    int64_t counter;
-    int32_t activity_offset;
-    uint8_t mode, tag_bits, profile, activity_weight;
-} Rate;
-
-/* Each array has the low limit and then the high one. */
-typedef struct {
-    int64_t symbols[2];
-    bool is_set[2];
-} Limits;
-
 static inline bool are_equal_sessions(const Session *a, const Session *b) {
     return a->epoch == b->epoch && a->generation == b->generation &&
            a->address_count == b->address_count;
-}
-
-static inline int get_default_tag_bits(int mode) {
-    return mode == MODE_SYNDROME ? SYNDROME_TAG_BITS : MESSAGE_TAG_BITS;
 }
 
 /* `tag_bits` is 0 for a packet without a tag. */
@@ -62,12 +44,18 @@ static inline int64_t compute_address(const Provisioning *own, int64_t end, int6
     return compute_modulo(end % length * own->stride + own->offset, length) + rank * length;
 }
 
-/* Hashes `context(second)`. */
+/* Writes the CONTEXT_BYTES of `context(second)`. */
+static inline void pack_context(uint8_t *bytes, const Session *session, int64_t second) {
+    bytes = store_big_endian(bytes, (uint64_t)second, 8);
+    bytes = store_big_endian(bytes, session->epoch, 8);
+    bytes = store_big_endian(bytes, (uint64_t)session->generation, 8);
+    store_big_endian(bytes, (uint64_t)session->address_count, 8);
+}
+
 static inline void hash_context(Blake2s *hash, const Session *session, int64_t second) {
-    hash_integer(hash, (uint64_t)second, 8);
-    hash_integer(hash, session->epoch, 8);
-    hash_integer(hash, (uint64_t)session->generation, 8);
-    hash_integer(hash, (uint64_t)session->address_count, 8);
+    uint8_t context[CONTEXT_BYTES];
+    pack_context(context, session, second);
+    hash_bytes(hash, context, sizeof context);
 }
 
 #endif

@@ -19,84 +19,56 @@ static int64_t compute_cell(const Provisioning *own, int32_t size) {
     return compute_duration(own, size) + 2 * compute_margin(own);
 }
 
-/* The length of the alert cell of `second`, or 0 if it has none. */
-static int64_t compute_alert_cell(const Provisioning *own, const Beacon *beacon, int64_t second) {
-    int64_t cell_us = compute_cell(own, ALERT_BYTES), period = divide_ceiling(cell_us, 125000);
-    if (period > 1) period += period % 2;
-    return beacon->has_alerts && (second + 1) % period == 0 ? cell_us : 0;
-}
-
-static int64_t compute_pitch(const Provisioning *own, const Beacon *beacon) {
-    int64_t length = own->block_length, count = select_max(beacon->session.address_count, length);
-    return beacon->level ? (beacon->level + 2) * INT64_C(100000) * length / count : 0;
-}
-
-/* The start of the periodic cells of the first `rank_count` ranks in `second`. */
-static int64_t compute_periodic_start(const Provisioning *own, const Beacon *beacon,
-                                      int64_t second, int64_t rank_count) {
-    int64_t end_us = (second + 1) * MICROSECONDS - compute_alert_cell(own, beacon, second);
-    return end_us - rank_count * compute_pitch(own, beacon);
-}
-
-static bool is_in_force(const Provisioning *own, const Beacon *beacon, int64_t second) {
-    int64_t timeout = 200 * own->block_length / beacon->session.address_count;
-    return second - beacon->second <= select_min(select_max(timeout, 40), 120);
-}
-
 int64_t compute_beacon_end(const Provisioning *own, const Beacon *beacon) {
     int64_t cells_us = (beacon->copy_index + 1) * compute_cell(own, beacon->size);
     return beacon->second * MICROSECONDS + cells_us - compute_margin(own);
 }
 
-Slot find_periodic_slot(const Provisioning *own, const Beacon *beacon, int64_t second) {
+Slot find_standing_slot(const Provisioning *own, const StandingGrant *standing, int64_t second) {
     int32_t rank = own->address / own->block_length;
-    if (!beacon->level || !is_in_force(own, beacon, second) ||
-        compute_address(own, second + 1, rank) != own->address ||
-        own->address >= beacon->session.address_count) {
-        return (Slot){NO_SLOT, 0};
-    }
-    int64_t duration_us = compute_pitch(own, beacon) - 2 * compute_margin(own);
-    int64_t size = duration_us * own->bytes_per_second / MICROSECONDS - own->overhead;
-    int64_t start_us = compute_periodic_start(own, beacon, second, rank + 1) + compute_margin(own);
-    return (Slot){start_us, (int32_t)select_min(size, own->max_packet_bytes)};
+    if (compute_address(own, second + 1, rank) != own->address) return (Slot){NO_SLOT, 0};
+    int64_t start_us = second * MICROSECONDS + standing->start_ms * INT64_C(1000);
+    return (Slot){start_us + compute_margin(own), standing->size};
 }
 
-Slot find_alert_slot(const Provisioning *own, const Beacon *beacon, int64_t second) {
-    if (!compute_alert_cell(own, beacon, second) || !is_in_force(own, beacon, second)) {
-        return (Slot){NO_SLOT, 0};
-    }
-    int64_t start_us = compute_periodic_start(own, beacon, second, 0) + compute_margin(own);
-    return (Slot){start_us, ALERT_BYTES};
+int64_t compute_alert_period(const Provisioning *own) {
+    int64_t period = divide_ceiling(compute_cell(own, ALERT_BYTES), 125000);
+    return period > 1 ? period + period % 2 : 1;
 }
 
-Slot allocate_slot(const Provisioning *own, const Beacon *beacon, Cursors *cursors, int64_t end,
-                   int32_t size) {
-    int64_t origin_us = beacon->second * MICROSECONDS;
-    int64_t copies_end_us = origin_us + beacon->copy_count * compute_cell(own, beacon->size);
-    int64_t earliest_us = select_max(copies_end_us, (end - 1) * MICROSECONDS) + own->delay_us;
-    for (int index = 0; index < GRANT_SECONDS; index++) {
-        int64_t second = beacon->second + index;
-        int64_t cursor_us = select_max(cursors->offsets_us[index], index * MICROSECONDS);
-        int64_t start_us = select_max(origin_us + cursor_us, earliest_us);
-        int64_t end_us = start_us + compute_cell(own, size);
-        int64_t address_count = beacon->session.address_count - compute_address(own, second + 1, 0);
-        int64_t rank_count = divide_ceiling(address_count, own->block_length);
-        if (end_us <= compute_periodic_start(own, beacon, second, rank_count)) {
-            cursors->offsets_us[index] = (int32_t)(end_us - origin_us);
-            return (Slot){start_us + compute_margin(own), size};
-        }
-    }
-    return (Slot){NO_SLOT, 0};
+int count_alert_cells(const Provisioning *own, int32_t address_count, int64_t second) {
+    int64_t period = compute_alert_period(own);
+    if (period > 1) return (second + 1) % period == 0;
+    int64_t standing_us = address_count * compute_cell(own, 32) / own->block_length;
+    return standing_us + 2 * compute_cell(own, ALERT_BYTES) <= MICROSECONDS ? 2 : 1;
 }
 
-Slot allocate_roll_call(const Provisioning *own, const Beacon *beacon, Cursors *cursors) {
-    Slot own_slot = {NO_SLOT, 0};
-    for (RangeReader ranges = beacon->roll_call; read_range(&ranges);) {
-        for (int64_t address = ranges.start; address < ranges.end; address++) {
-            Slot slot = allocate_slot(own, beacon, cursors, beacon->second, 1);
-            if (slot.start_us == NO_SLOT) return own_slot;
-            if (address == own->address) own_slot = slot;
-        }
-    }
-    return own_slot;
+Slot locate_alert_slot(const Provisioning *own, int64_t second, int64_t cell_count) {
+    int64_t start_us = (second + 1) * MICROSECONDS - cell_count * compute_cell(own, ALERT_BYTES);
+    return (Slot){start_us + compute_margin(own), ALERT_BYTES};
+}
+
+Slot allocate_slot(const Provisioning *own, const Beacon *beacon, Cursors *cursors,
+                   const Grant *grant) {
+    int32_t *offset_us = &cursors->offsets_us[grant->second - beacon->second];
+    int64_t origin_us = grant->second * MICROSECONDS;
+    int64_t ready_us =
+        beacon->second * MICROSECONDS + beacon->copy_count * compute_cell(own, beacon->size);
+    if (has_block(&grant->terms)) ready_us = select_max(ready_us, (grant->end - 1) * MICROSECONDS);
+    int64_t start_us = select_max(origin_us + *offset_us, ready_us + own->delay_us);
+    int64_t end_us = start_us + compute_cell(own, grant->terms.size);
+    if (end_us > origin_us + MICROSECONDS) return (Slot){NO_SLOT, 0};
+    *offset_us = (int32_t)(end_us - origin_us);
+    return (Slot){start_us + compute_margin(own), grant->terms.size};
+}
+
+bool consume_credit(const Provisioning *own, DutyCredit *credit, int64_t second, int32_t size) {
+    int64_t duty_us = own->duty_us, refill_us = duty_us < MICROSECONDS ? duty_us * 9 / 10 : duty_us;
+    int64_t gain_us = select_max(second + 1 - credit->since, 0) * refill_us;
+    int64_t capacity_us = select_max(360 * duty_us - MICROSECONDS, 1);
+    int64_t available_us = select_min(credit->airtime_us + gain_us, capacity_us);
+    int64_t duration_us = compute_duration(own, size);
+    if (available_us < select_min(duration_us, capacity_us)) return false;
+    *credit = (DutyCredit){available_us - duration_us, second + 1};
+    return true;
 }

@@ -3,6 +3,7 @@
 #define ROKSTAD_SENSOR_H
 
 #include "clock.h"
+#include "crossing.h"
 #include "schedule.h"
 #include "settings.h"
 
@@ -13,24 +14,28 @@ typedef struct {
     Clock clock;
     /* The last accepted beacon. It exists if `clock.is_set`. */
     Beacon beacon;
-    /* The first beacon of the session that was accepted since the boot. */
-    int64_t session_second;
-    /* The last sample that was beyond a limit, and the last crossing. */
-    int64_t beyond_second, crossing_second, crossing_symbol;
+    Crossing crossing;
+    DutyCredit credit;
+    /* The seconds in which the standing grant is valid. */
+    int64_t lease_start, lease_end;
+    int32_t biases[4];
+    uint16_t boot_id;
     uint8_t downlink[MAX_PACKET_BYTES], uplink[MAX_PACKET_BYTES];
 } Sensor;
 
 /* The platform supplies this. It copies `packet`, and starts to transmit it at `local_us`. */
 void transmit_packet(int64_t local_us, const uint8_t *packet, int32_t size);
 
-/* `new_series_id` is random and not 0. It is used only if the flash is erased. */
-void boot_sensor(Sensor *sensor, const Provisioning *own, uint32_t new_series_id);
+/* Both ids are random. `new_series_id` is not 0, and is used only if the flash is erased. */
+void boot_sensor(Sensor *sensor, const Provisioning *own, uint32_t new_series_id, uint16_t boot_id);
 /* Stores the sample of `second` on the clock `clock_id`. NaN means no sample. */
 void record_sample(Sensor *sensor, uint64_t clock_id, int64_t second, double value);
 /* Handles a downlink packet that ended at `local_us`, and returns whether it was accepted. */
 bool receive_beacon(Sensor *sensor, const uint8_t *packet, int32_t size, int64_t local_us);
-/* Transmits the packets that start within `[start_us, end_us)` of link time. The interval is part
- * of one second, whose sample has been recorded. */
-void transmit_due_packets(Sensor *sensor, int64_t start_us, int64_t end_us);
+/* Transmits the standing packet and the alert of `second`, after its sample and before its beacon.
+ * Call it once per second. */
+void transmit_ungranted_packets(Sensor *sensor, int64_t second);
+/* Transmits the answers to the last beacon's grants in `second`, after its sample and beacon. */
+void transmit_answers(Sensor *sensor, int64_t second);
 
 #endif

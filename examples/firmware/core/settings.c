@@ -2,72 +2,79 @@
 
 #include <string.h>
 
-#include "schedule.h"
 #include "uplink.h"
 
-_Static_assert(sizeof(Settings) <= MAX_SETTINGS_BYTES, "the settings exceed their record");
+/* The first stored byte. The settings of radio format 2 had no version, and at most 88 bytes. */
+#define SETTINGS_VERSION 3
+
+_Static_assert(SETTINGS_BYTES <= MAX_SETTINGS_BYTES, "the settings exceed their record");
 
 void load_settings(Settings *settings, Flash *flash, uint32_t new_series_id) {
     uint8_t stored[MAX_SETTINGS_BYTES];
     *settings = (Settings){
-        .rate.mode = MODE_NONE,
+        .rate = INITIAL_RATE,
         .session.address_count = 1,
         .acknowledged_until = NO_SECOND,
-        .beacon_second = NO_SECOND,
+        .stored_second = NO_SECOND,
     };
-    if (mount_flash(flash, new_series_id, stored) == sizeof *settings) {
-        memcpy(settings, stored, sizeof *settings);
-    }
+    if (mount_flash(flash, new_series_id, stored) != SETTINGS_BYTES) return;
+    BitReader bits = {.bytes = stored, .size = SETTINGS_BYTES};
+    if (read_unsigned(&bits, 8) != SETTINGS_VERSION) return;
+    read_rate(&bits, &settings->rate);
+    settings->session.epoch = read_unsigned(&bits, 64);
+    settings->session.generation = (int64_t)read_unsigned(&bits, 64);
+    settings->session.address_count = (int32_t)read_unsigned(&bits, 16);
+    settings->acknowledged_until = (int64_t)read_unsigned(&bits, 64);
+    settings->stored_second = (int64_t)read_unsigned(&bits, 64);
+    settings->admission = (uint8_t)read_unsigned(&bits, 8);
 }
 
-static uint64_t compute_token(const Provisioning *own, const Flash *flash, const Session *session) {
+void pack_settings(const Settings *settings, uint8_t *bytes) {
+    BitWriter bits = {memset(bytes, 0, SETTINGS_BYTES), SETTINGS_BYTES, 0};
+    write_unsigned(&bits, SETTINGS_VERSION, 8);
+    write_rate(&bits, &settings->rate);
+    write_unsigned(&bits, settings->session.epoch, 64);
+    write_unsigned(&bits, (uint64_t)settings->session.generation, 64);
+    write_unsigned(&bits, (uint64_t)settings->session.address_count, 16);
+    write_unsigned(&bits, (uint64_t)settings->acknowledged_until, 64);
+    write_unsigned(&bits, (uint64_t)settings->stored_second, 64);
+    write_unsigned(&bits, settings->admission, 8);
+}
+
+static uint32_t compute_admission_id(uint64_t epoch, int64_t generation) {
+    uint8_t context[CONTEXT_BYTES];
+    pack_context(context, &(Session){epoch, generation, 0}, 0);
+    return update_crc(0, context, sizeof context) | 1;
+}
+
+static uint64_t compute_token(const Provisioning *own, const Flash *flash, uint32_t admission_id) {
     Blake2s hash;
-    start_tag(&hash, own, flash, "admit/2");
-    hash_context(&hash, session, 0);
+    start_tag(&hash, own, flash, "admit/3");
+    hash_integer(&hash, admission_id, 4);
     return finish_mac(&hash, 32);
 }
 
-static void apply_setups(Settings *settings, const Provisioning *own, const Flash *flash,
-                         const Beacon *beacon) {
-    GrantReader reader;
-    const Grant *grant = &reader.grant;
-    Cursors cursors = {{0}};
-    allocate_roll_call(own, beacon, &cursors);
-    for (start_grants(&reader, own, beacon); read_grant(&reader);) {
-        Slot slot = allocate_slot(own, beacon, &cursors, grant->end, grant->terms.size);
-        if (slot.start_us == NO_SLOT || grant->terms.kind != GRANT_SETUP) continue;
-        if (compute_address(own, grant->end, grant->rank) != own->address) continue;
-        memcpy(settings->limits, grant->limits.symbols, sizeof settings->limits);
-        memcpy(settings->has_limit, grant->limits.is_set, sizeof settings->has_limit);
-        if (grant->has_token) {
-            bool is_own = grant->token == compute_token(own, flash, &beacon->session);
-            settings->admission = is_own ? ADMISSION_ADMITTED : ADMISSION_DISPLACED;
-        }
-    }
+void set_admission(Settings *settings, bool is_admitted) {
+    settings->admission = is_admitted ? ADMISSION_ADMITTED : ADMISSION_DISPLACED;
+    if (!is_admitted) settings->rate = INITIAL_RATE;
 }
 
-void update_settings(Settings *settings, const Provisioning *own, Flash *flash,
-                     const Beacon *beacon) {
-    uint8_t previous[sizeof *settings];
-    settings->beacon_second = beacon->second;
-    memcpy(previous, settings, sizeof previous);
-    if (!are_equal_sessions(&settings->session, &beacon->session)) {
-        settings->session = beacon->session;
-        settings->admission = ADMISSION_UNKNOWN;
+void apply_command(Settings *settings, const Provisioning *own, const Flash *flash,
+                   const Command *command) {
+    Rate *rate = &settings->rate;
+    uint64_t epoch = settings->session.epoch;
+    if (epoch < rate->epoch || (epoch == rate->epoch && command->counter <= rate->counter)) return;
+    if (command->has_token) {
+        rate->admission_id = compute_admission_id(epoch, command->generation);
+        set_admission(settings, command->token == compute_token(own, flash, rate->admission_id));
     }
-    const Rate *command = &beacon->command;
-    if (command->epoch > settings->rate.epoch ||
-        (command->epoch == settings->rate.epoch && command->counter > settings->rate.counter)) {
-        settings->rate = *command;
-    }
-    apply_setups(settings, own, flash, beacon);
-    if (settings->admission == ADMISSION_ADMITTED && beacon->is_acknowledged) {
-        int64_t until = select_min(beacon->acknowledged_until, get_next_second(flash));
-        if (until > settings->acknowledged_until && until > find_oldest_second(flash)) {
-            settings->acknowledged_until = until;
-        }
-    }
-    if (memcmp(previous, settings, sizeof previous)) {
-        write_settings(flash, (const uint8_t *)settings, sizeof *settings);
+    if (!rate->admission_id) return;
+    rate->epoch = epoch;
+    rate->counter = command->counter;
+    if (!command->keeps_standing) rate->standing = command->standing;
+    rate->coding = rate->standing.size ? command->coding : (Coding){0};
+    if (command->has_limits) {
+        rate->low = command->low;
+        rate->high = command->high;
     }
 }

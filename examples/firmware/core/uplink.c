@@ -15,30 +15,24 @@ void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const
 
 static uint64_t derive_seed(const Provisioning *own, int64_t start) {
     Blake2s hash;
-    start_mac(&hash, own->sensor_key, "seed/2");
+    start_mac(&hash, own->sensor_key, "seed/3");
     hash_integer(&hash, (uint64_t)start, 8);
     return finish_mac(&hash, 63);
 }
 
-static uint64_t compute_block_tag(const Provisioning *own, const Block *block, const Rate *rate,
-                                  int32_t tagged_size) {
+static uint64_t compute_block_tag(const Provisioning *own, const Block *block, const Rate *rate) {
+    uint8_t rate_bytes[RATE_BYTES] = {0};
+    write_rate(&(BitWriter){rate_bytes, RATE_BYTES, 0}, rate);
     Blake2s hash;
-    start_tag(&hash, own, block->flash, "block/2");
+    start_tag(&hash, own, block->flash, "block/3");
     hash_integer(&hash, (uint64_t)block->start, 8);
-    hash_integer(&hash, rate->epoch, 8);
-    hash_integer(&hash, (uint64_t)rate->counter, 8);
-    hash_integer(&hash, rate->mode == MODE_SYNDROME, 1);
-    hash_integer(&hash, (uint64_t)tagged_size, 4);
-    hash_integer(&hash, rate->tag_bits, 1);
-    hash_integer(&hash, rate->profile, 1);
-    hash_integer(&hash, rate->activity_weight, 1);
-    hash_integer(&hash, (uint64_t)rate->activity_offset, 4);
+    hash_bytes(&hash, rate_bytes, RATE_BYTES);
     for (int32_t index = 0; index < block->count; index++) {
         uint8_t bytes[8];
         store_little_endian(bytes, (uint64_t)read_symbol(block, index), 8);
         hash_bytes(&hash, bytes, 8);
     }
-    return finish_mac(&hash, rate->tag_bits);
+    return finish_mac(&hash, rate->coding.tag_bits);
 }
 
 /* The number of bits of a body of `body_size` bytes, without trailing zeros. */
@@ -70,27 +64,32 @@ static int32_t encode_message(const Provisioning *own, const Block *block, int t
 }
 
 int32_t encode_block_packet(const Provisioning *own, const Block *block, const Rate *rate,
-                            int32_t tagged_size, BitWriter packet) {
-    uint64_t tag = compute_block_tag(own, block, rate, tagged_size);
+                            int32_t bias, BitWriter packet) {
+    const Coding *coding = &rate->coding;
+    uint64_t tag = compute_block_tag(own, block, rate);
     write_unsigned(&packet, (uint64_t)rate->counter, 1);
-    if (rate->mode == MODE_MESSAGE) return encode_message(own, block, rate->tag_bits, tag, packet);
+    if (!coding->is_syndrome) return encode_message(own, block, coding->tag_bits, tag, packet);
     int32_t size = packet.size;
-    if (rate->activity_weight) {
-        int32_t bit_count = rate->activity_weight * (measure_activity(block) / 4) / 7;
-        bit_count = (int32_t)select_max(bit_count + rate->activity_offset, 8);
-        size = (int32_t)select_min(size, (5 + rate->tag_bits + bit_count) / 8);
+    if (coding->activity_weight) {
+        int32_t bit_count = coding->activity_weight * (measure_activity(block) / 4) / 7;
+        bit_count = (int32_t)select_max(bit_count + coding->activity_offset + bias, 8);
+        size = (int32_t)select_min(size, (5 + coding->tag_bits + bit_count) / 8);
     }
-    write_unsigned(&packet, tag, rate->tag_bits);
+    write_unsigned(&packet, tag, coding->tag_bits);
     uint64_t seed = derive_seed(own, block->start);
-    encode_lane(block, rate, seed, 0, 8 * size - packet.position, packet.bytes + size);
+    encode_lane(block, coding, seed, 0, 8 * size - packet.position, packet.bytes + size);
     return size;
 }
 
-int32_t encode_granted_block(const Provisioning *own, const Block *block, const Grant *grant,
-                             BitWriter packet) {
+int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant *grant,
+                             int64_t counter, BitWriter packet) {
     const Terms *terms = &grant->terms;
-    Rate rate = {
-        .mode = terms->kind <= GRANT_ADAPTIVE_SYNDROME ? MODE_SYNDROME : MODE_MESSAGE,
+    const Block *block =
+        &(Block){flash, grant->start, (int32_t)(grant->end - grant->start), terms->is_continuation};
+    Rate rate = INITIAL_RATE;
+    rate.counter = counter & 1;
+    rate.coding = (Coding){
+        .is_syndrome = terms->kind <= GRANT_ADAPTIVE_SYNDROME,
         .tag_bits = terms->tag_bits,
         .profile = terms->profile,
         .activity_weight = terms->kind == GRANT_ADAPTIVE_SYNDROME ? 7 : 0,
@@ -103,19 +102,21 @@ int32_t encode_granted_block(const Provisioning *own, const Block *block, const 
     }
     if (terms->kind == GRANT_INCREMENT) {
         uint64_t seed = derive_seed(own, block->start);
-        encode_lane(block, &rate, seed, terms->lane, 8 * packet.size, packet.bytes + packet.size);
+        uint8_t *end = packet.bytes + packet.size;
+        encode_lane(block, &rate.coding, seed, terms->lane, 8 * packet.size, end);
         return packet.size;
     }
     if (terms->kind == GRANT_INTRODUCTION) write_unsigned(&packet, block->flash->series_id, 32);
     int32_t prefix_size = pad_writer(&packet);
     BitWriter rest = {packet.bytes + prefix_size, packet.size - prefix_size, 0};
-    return prefix_size + encode_block_packet(own, block, &rate, rest.size, rest);
+    rate.coding.granted_size = rest.size;
+    return prefix_size + encode_block_packet(own, block, &rate, 0, rest);
 }
 
 static void write_newest_reading(BitWriter *body, const Provisioning *own, Flash *flash,
                                  int64_t beacon_second) {
     int64_t end = select_min(get_next_second(flash), beacon_second);
-    Block block = {flash, end - own->interval_seconds, own->interval_seconds};
+    Block block = {flash, end - own->interval_seconds, own->interval_seconds, false};
     for (int32_t index = block.count; index--;) {
         int64_t symbol = read_symbol(&block, index);
         if (MISSING <= symbol && symbol <= OVERWRITTEN) continue;
@@ -125,46 +126,49 @@ static void write_newest_reading(BitWriter *body, const Provisioning *own, Flash
     }
 }
 
-static void write_series(BitWriter *body, const Flash *flash, int64_t beacon_second) {
-    int64_t oldest_second = find_oldest_second(flash);
-    if (oldest_second > beacon_second) return;
-    write_unsigned(body, flash->series_id, 32);
-    write_symbol_field(body, beacon_second - oldest_second);
-    write_symbol_field(body, oldest_second - flash->first_second);
+static void write_series(BitWriter *body, const Status *status, int64_t oldest_second) {
+    write_unsigned(body, status->flash->series_id, 32);
+    write_symbol_field(body, status->beacon->second - oldest_second);
+    write_symbol_field(body, oldest_second - status->flash->first_second);
+    write_unsigned(body, status->boot_id, 16);
+    write_unsigned(body, status->is_displaced, 1);
 }
 
-static void write_rate(BitWriter *body, const Rate *rate) {
+static void write_rate_digest(BitWriter *body, const Rate *rate) {
+    uint8_t rate_bytes[RATE_BYTES] = {0};
+    write_rate(&(BitWriter){rate_bytes, RATE_BYTES, 0}, rate);
     int width = (int)select_max(count_bits(rate->epoch >> 32), 1);
     write_unsigned(body, (uint64_t)width - 1, 5);
     write_unsigned(body, rate->epoch, width + 32);
     write_golomb(body, rate->counter, 2);
-    write_unary(body, rate->mode, MODE_NONE);
-    if (rate->mode == MODE_NONE) return;
-    write_signed(body, rate->tag_bits - get_default_tag_bits(rate->mode), 0);
-    if (rate->mode == MODE_MESSAGE) return;
-    write_unsigned(body, rate->profile, 5);
-    write_unsigned(body, rate->activity_weight, 3);
-    write_signed(body, rate->activity_offset, 6);
+    write_unsigned(body, update_crc(0, rate_bytes, RATE_BYTES), 16);
 }
 
-int32_t encode_report(const Provisioning *own, Flash *flash, const Beacon *beacon,
-                      const Rate *rate, const Terms *terms, BitWriter packet) {
+static void write_report_body(BitWriter *body, const Provisioning *own, const Status *status,
+                              int kind) {
+    if (kind == GRANT_RATE) {
+        write_rate_digest(body, status->rate);
+        return;
+    }
+    int64_t oldest_second = find_oldest_second(status->flash);
+    if (status->flash->first_second == NO_SECOND || oldest_second > status->beacon->second) return;
+    if (kind == GRANT_NEWEST) {
+        write_newest_reading(body, own, status->flash, status->beacon->second);
+    } else {
+        write_series(body, status, oldest_second);
+    }
+}
+
+int32_t encode_report(const Provisioning *own, const Status *status, const Terms *terms,
+                      BitWriter packet) {
     uint8_t bytes[MAX_REPORT_BYTES] = {0};
     BitWriter body = {bytes, sizeof bytes, 0};
-    if (terms->kind == GRANT_RATE) {
-        write_rate(&body, rate);
-    } else if (flash->first_second == NO_SECOND) {
-        return 0;
-    } else if (terms->kind == GRANT_SERIES) {
-        write_series(&body, flash, beacon->second);
-    } else {
-        write_newest_reading(&body, own, flash, beacon->second);
-    }
+    write_report_body(&body, own, status, terms->kind);
     int32_t size = (terms->tag_bits + body.position + 7) / 8, body_size = pad_writer(&body);
     Blake2s hash;
-    start_tag(&hash, own, flash, "report/2");
-    hash_context(&hash, &beacon->session, beacon->second);
-    hash_integer(&hash, terms->kind - 1u, 1);
+    start_tag(&hash, own, status->flash, "report/3");
+    hash_context(&hash, &status->beacon->session, status->beacon->second);
+    hash_integer(&hash, terms->kind, 1);
     hash_bytes(&hash, bytes, (size_t)body_size);
     write_unsigned(&packet, finish_mac(&hash, terms->tag_bits), terms->tag_bits);
     for (int32_t index = 0; index < body_size; index++) write_unsigned(&packet, bytes[index], 8);
@@ -174,22 +178,22 @@ int32_t encode_report(const Provisioning *own, Flash *flash, const Beacon *beaco
 int32_t encode_alert(const Provisioning *own, const Flash *flash, int64_t second, int64_t symbol,
                      int64_t age, BitWriter packet) {
     Blake2s hash;
-    start_tag(&hash, own, flash, "alert/2");
+    start_tag(&hash, own, flash, "alert/3");
     hash_integer(&hash, (uint64_t)second, 8);
     hash_integer(&hash, (uint64_t)symbol, 8);
     write_unsigned(&packet, (uint64_t)own->address, 12);
-    write_unsigned(&packet, (uint64_t)age, 4);
+    write_golomb(&packet, age, 2);
     write_unsigned(&packet, finish_mac(&hash, 40), 40);
     write_symbol_field(&packet, symbol);
     return pad_writer(&packet) <= packet.size ? pad_writer(&packet) : 0;
 }
 
-uint8_t compute_presence(const Provisioning *own, const Flash *flash, int64_t beacon_second,
-                         bool is_admitted) {
-    int64_t next_second = select_max(get_next_second(flash), -(INT64_C(1) << 35));
+uint8_t compute_presence(const Provisioning *own, const Status *status) {
+    int64_t beacon_second = status->beacon->second;
+    int64_t next_second = select_max(get_next_second(status->flash), -(INT64_C(1) << 35));
     Blake2s hash;
-    start_mac(&hash, own->sensor_key, "next/2");
+    start_mac(&hash, own->sensor_key, "next/3");
     hash_integer(&hash, (uint64_t)beacon_second, 8);
     hash_integer(&hash, (uint64_t)select_min(next_second, beacon_second), 8);
-    return (uint8_t)(finish_mac(&hash, 7) << 1 | is_admitted);
+    return (uint8_t)(finish_mac(&hash, 7) << 1 | status->is_displaced);
 }

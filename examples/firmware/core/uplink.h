@@ -2,25 +2,33 @@
 #ifndef ROKSTAD_UPLINK_H
 #define ROKSTAD_UPLINK_H
 
-#include "beacon.h"
 #include "flash.h"
+#include "grants.h"
+
+/* The state of a sensor that its reports and its presence byte describe. */
+typedef struct {
+    Flash *flash;
+    const Beacon *beacon;
+    const Rate *rate;
+    uint16_t boot_id;
+    bool is_displaced;
+} Status;
 
 /* Starts `TAG(purpose, ...)`. */
 void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const char *purpose);
 
-/* A syndrome or a message. `tagged_size` is the value of `size` that the tag covers. */
+/* A syndrome or a message. `bias` is added to the bit count of an adaptive syndrome. */
 int32_t encode_block_packet(const Provisioning *own, const Block *block, const Rate *rate,
-                            int32_t tagged_size, BitWriter packet);
-/* The answer to a grant with a span. */
-int32_t encode_granted_block(const Provisioning *own, const Block *block, const Grant *grant,
-                             BitWriter packet);
+                            int32_t bias, BitWriter packet);
+/* The answer to a grant with a block. `counter` is that of the stored rate. */
+int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant *grant,
+                             int64_t counter, BitWriter packet);
 /* Returns 0 if the report does not exist or does not fit. */
-int32_t encode_report(const Provisioning *own, Flash *flash, const Beacon *beacon,
-                      const Rate *rate, const Terms *terms, BitWriter packet);
+int32_t encode_report(const Provisioning *own, const Status *status, const Terms *terms,
+                      BitWriter packet);
 /* Returns 0 if the alert does not fit. */
 int32_t encode_alert(const Provisioning *own, const Flash *flash, int64_t second, int64_t symbol,
                      int64_t age, BitWriter packet);
-uint8_t compute_presence(const Provisioning *own, const Flash *flash, int64_t beacon_second,
-                         bool is_admitted);
+uint8_t compute_presence(const Provisioning *own, const Status *status);
 
 #endif

@@ -15,8 +15,8 @@ typedef struct {
     uint64_t clock_id;
     /* The monotonic time of the next sample, and its second on the clock `clock_id`. */
     int64_t sample_us, local_second;
-    /* The link time up to which packets have been transmitted. */
-    int64_t transmitted_us;
+    /* The second of link time before which packets have been transmitted. */
+    int64_t transmitted_until;
     bool has_input;
 } Timer;
 
@@ -38,12 +38,17 @@ static void advance_link_time(Sensor *sensor, Timer *timer, int64_t now_us, int6
     stamp_samples(&sensor->flash, timer->clock_id, timer->local_second, second);
     timer->sample_us = second * MICROSECONDS - offset_us;
     for (; timer->sample_us <= now_us; second++) take_sample(sensor, timer, LINK_CLOCK_ID, second);
-    /* A second's packets leave at its start, and again after a beacon, with their times on air. */
-    int64_t beacon_second = sensor->beacon.second, end_us = second * MICROSECONDS;
+    /* A second's packets leave at its start or after its beacon, with their times on air. */
+    int64_t beacon_second = sensor->beacon.second;
+    bool is_new_second = timer->transmitted_until != second;
+    timer->transmitted_until = second;
+    if (is_new_second) {
+        deliver_beacons(sensor, (second - 1) * MICROSECONDS);
+        transmit_ungranted_packets(sensor, second - 1);
+    }
     deliver_beacons(sensor, link_us);
-    if (timer->transmitted_us != end_us || sensor->beacon.second != beacon_second) {
-        transmit_due_packets(sensor, end_us - MICROSECONDS, end_us);
-        timer->transmitted_us = end_us;
+    if (is_new_second || sensor->beacon.second != beacon_second) {
+        transmit_answers(sensor, second - 1);
     }
 }
 
@@ -59,7 +64,8 @@ int main(int argument_count, char **arguments) {
     read_provisioning(arguments[1], &own);
     bool was_replaced = open_nor_file(arguments[2]);
     open_radio(&own, arguments[3], arguments[4]);
-    boot_sensor(&sensor, &own, (uint32_t)(draw_random_bits() % UINT32_MAX + 1));
+    uint32_t new_series_id = (uint32_t)(draw_random_bits() % UINT32_MAX + 1);
+    boot_sensor(&sensor, &own, new_series_id, (uint16_t)draw_random_bits());
     /* A sample of a clock that never gets link time makes the surrounding gap OVERWRITTEN. */
     if (was_replaced && sensor.flash.next_index) {
         append_symbol(&sensor.flash, draw_random_bits() | 1, 0, MISSING);

@@ -76,6 +76,7 @@ void read_provisioning(const char *path, Provisioning *own) {
     own->delay_us = read_microseconds(&document, "sensor_delay_ms");
     own->jitter_us = read_microseconds(&document, "timestamp_jitter_ms");
     own->max_packet_bytes = read_integer(&document, "max_packet_bytes", 1);
+    own->duty_us = (int32_t)lrint(1e6 * read_number(&document, "downlink_duty_cycle", 0, 1));
     if (select_min(own->max_packet_bytes, own->bytes_per_second) > MAX_PACKET_BYTES) {
         errx(2, "%s: max_packet_bytes must be at most %d", path, MAX_PACKET_BYTES);
     }

@@ -22,8 +22,8 @@ from rokstad.alarms.rules import (
     Severity,
 )
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, quantize_values, reconstruct_values
-from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.rates import Limits
 
 # The conditions that compare values with a limit.
 VALUE_CONDITIONS: tuple[Condition, ...] = (

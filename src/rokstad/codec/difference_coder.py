@@ -55,11 +55,12 @@ def _code_decision(coder: IntArray, data: ByteArray, context: IntArray, is_true:
 
 
 @kernel
-def code_differences(coder: IntArray, data: ByteArray, symbols: IntArray) -> None:
+def code_differences(coder: IntArray, data: ByteArray, symbols: IntArray, previous: int) -> None:
     """Code `symbols`. `rate` and `mean_width` are running means with eight fractional bits."""
     contexts = _PRIORS.copy()
-    index = last = run = mean_width = 0
-    rate, sign, has_index = 64, 1, False
+    index = run = mean_width = 0
+    rate, sign, has_index = 64, 1, is_index(previous)
+    last = previous if has_index else 0
     while index < symbols.size:
         change, count, level = symbols[index] - last, 1, 0
         for limit in _RATE_LIMITS:

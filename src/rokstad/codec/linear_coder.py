@@ -97,12 +97,15 @@ def _code_index(
 
 
 @kernel
-def code_linear_block(coder: IntArray, data: ByteArray, symbols: IntArray, header: int) -> None:
+def code_linear_block(
+    coder: IntArray, data: ByteArray, symbols: IntArray, previous: int, header: int
+) -> None:
     """Code `header` and `symbols`."""
     header = code_bits(coder, data, header, np.int64(_PREDICTOR_BITS + _SCALE_BITS + 1).item())
     predictor, model = header >> (_SCALE_BITS + 1), header & 1
     scale = _get_initial_scale((header >> 1) % (1 << _SCALE_BITS))
-    index = count = level = last = second_last = 0
+    index, count = 0, int(is_index(previous))
+    level = last = second_last = count * previous << 8
     while index < symbols.size:
         location = _predict_index(predictor, level, last, second_last)
         is_coded = False

@@ -108,14 +108,22 @@ def _push_entry(
 
 @inline_kernel
 def _locate_on_path(
-    side: FloatArray, state: path.PathState, node: int, nodes: FloatArray, links: IntArray
-) -> float:
-    """Return the location after `node`, for a `side` that weights every earlier symbol."""
-    location, value = float(side[path.MEAN]), state[regression_path.LAGS]
-    for depth in range(links[node, _DEPTH] - 1, -1, -1):
-        location += side[regression_path.SIDE_COLUMNS + depth] * value
-        node = links[node, _PARENT]
-        value = nodes[node, regression_path.LAGS]
+    side: FloatArray, node: int, nodes: FloatArray, links: IntArray, ancestors: IntArray,
+    ancestor_count: int,
+) -> float:  # fmt: skip
+    """Return the location after `node`, for a `side` that weights every earlier symbol.
+
+    `ancestors` starts with the `ancestor_count` nodes of the previous call's path. Consecutive
+    paths share most of them, so only the others are updated by following the parent links.
+    """
+    location, count = float(side[path.MEAN]), links[node, _DEPTH]
+    for depth in range(count - 1, -1, -1):
+        if depth < ancestor_count and ancestors[depth] == node:
+            break
+        ancestors[depth], node = node, links[node, _PARENT]
+    weights = side[regression_path.SIDE_COLUMNS :]
+    for depth in range(count):
+        location += weights[depth] * nodes[np.uint64(ancestors[depth]), regression_path.LAGS]
     return location if abs(location) < INDEX_LIMIT else 0.0
 
 
@@ -156,6 +164,7 @@ def _search(
     state, hash_state, metric = path.load_state(initial_state), seed, float(initial_metric)
     node = depth = position = activity = run = symbol = rank = row = stride = residue = work = 0
     location, is_new, is_found = 0.0, not is_resumed, False
+    ancestors, ancestor_count = symbols, 0  # `symbols` is free until a candidate is found.
 
     while work < node_limit:
         has_best_child = False
@@ -168,18 +177,18 @@ def _search(
             position += count
             for lane in range(len(increments)):
                 count += increments[lane, depth, BIT_COUNT]
-            metric -= count
+            metric, values = metric - count, nodes[np.uint64(node)]
+            path.store_state(values, state)
             if is_regression:
                 location, row = regression_path.predict_symbol(side, parameters, state)
                 if side.size > regression_path.SIDE_COLUMNS:
-                    location = _locate_on_path(side, state, node, nodes, links)
+                    location = _locate_on_path(side, node, nodes, links, ancestors, ancestor_count)
+                    ancestor_count = depth
             else:
                 location, row = factor_path.predict_symbol(side, parameters, state)
             link[_HASH], link[_ROW], link[_POSITION] = hash_state, row, position
             link[_ACTIVITY], link[_RUN] = activity, run
             link[_STRIDE], link[_RESIDUE] = stride, residue
-            values = nodes[np.uint64(node)]
-            path.store_state(values, state)
             values[_METRIC], values[_LOCATION] = metric, location
             for marker in (MISSING, ABSENT):
                 cost = path.get_transition_cost(side, parameters, state, marker)

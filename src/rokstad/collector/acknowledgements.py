@@ -1,10 +1,24 @@
-"""Cumulative acknowledgements: one time for all the sensors whose durable series reach it."""
+"""Cumulative acknowledgements, and the renewals that tell each device whether they are its own."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
-from rokstad.collector.coverage import Series
-from rokstad.protocol.beacon import Acknowledgement
+from rokstad.collector.frames import FrameBuilder
+from rokstad.collector.rate_table import RateState
+from rokstad.collector.sensor_table import SensorRow
+from rokstad.protocol.beacon import Acknowledgement, Renewal
+from rokstad.protocol.grants import CLAIM_BYTES, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import Range, add_range
+
+# The longest time between two acknowledgements, unless no beacon is sent.
+_MAX_PERIOD_SECONDS = 38
+# An announcement lists at most this many ranges.
+_MAX_RANGES = 16
+# This many first acknowledgements of a session follow a renewal.
+_INITIAL_RENEWALS = 4
+# After those, one acknowledgement in this many does.
+_RENEWAL_PERIOD = 7
+_CLAIM = Grant(0, Terms(GrantKind.CLAIM), CLAIM_BYTES)
 
 
 class Acknowledger:
@@ -14,23 +28,62 @@ class Acknowledger:
     serves the sensor that has waited longest, and with it all that are about as far or further.
     """
 
-    def __init__(self, series: Sequence[Series], block_length: int) -> None:
-        self._series, self._tolerance = series, 2 * block_length
-        self._served_rounds = [0] * len(series)
-        self._served_ends: list[int | None] = [None] * len(series)
-        self._round = 0
+    def __init__(self, rows: Sequence[SensorRow], block_length: int, second: int) -> None:
+        self._rows, self._tolerance = rows, 2 * block_length
+        self._period, self._due_second = min(block_length, _MAX_PERIOD_SECONDS), second
+        self._served_rounds = [0] * len(rows)
+        self._served_ends: list[int | None] = [None] * len(rows)
+        self._round, self._renewal_count = 0, _INITIAL_RENEWALS
+        self._renewals: list[Renewal] = []
 
-    def create_acknowledgement(self, second: int, max_ranges: int) -> Acknowledgement | None:
+    def repeat_renewals(self) -> None:
+        """Renew the admissions with the next acknowledgements."""
+        self._renewal_count = _INITIAL_RENEWALS
+
+    def add_announcements(self, builder: FrameBuilder) -> None:
+        """Add the renewals and the acknowledgement that are due."""
+        second = builder.beacon.second
+        max_ranges = min(max(builder.max_beacon_size // 4 - 4, 1), _MAX_RANGES)
+        is_due = second >= self._due_second
+        if (
+            is_due
+            and not self._renewals
+            and (self._renewal_count or not self._round % _RENEWAL_PERIOD)
+        ):
+            self._renewals = self._list_renewals(max_ranges)
+            self._renewal_count = max(self._renewal_count - 1, 0)
+        if self._renewals and builder.add_announcement(self._renewals[-1]):
+            self._renewals.pop()
+            builder.add_grant(_CLAIM)
+        if is_due:
+            acknowledgement = self._create_acknowledgement(second - 1, max_ranges)
+            if acknowledgement is None or builder.add_announcement(acknowledgement):
+                # A sensor that has stopped sampling may be waiting for it.
+                is_awaited = any(row.sampled_until is not None for row in self._rows)
+                self._due_second = second + self._period // (1 + 3 * is_awaited)
+
+    def _list_renewals(self, max_ranges: int) -> list[Renewal]:
+        addresses: dict[int, list[Range]] = defaultdict(list)
+        for row in self._rows:
+            if row.rate.active.admission_id and row.rate.state is not RateState.UNKNOWN:
+                add_range(addresses[row.rate.active.admission_id], row.address, row.address + 1)
+        return [
+            Renewal(admission_id, tuple(ranges[index : index + max_ranges]))
+            for admission_id, ranges in addresses.items()
+            for index in range(0, len(ranges), max_ranges)
+        ]
+
+    def _create_acknowledgement(self, second: int, max_ranges: int) -> Acknowledgement | None:
         """Return the next acknowledgement, or None if nothing is durable."""
         ends = {
-            address: min(end, second)
-            for address, series in enumerate(self._series)
-            if (end := series.get_durable_end()) is not None
+            row.address: min(end, second)
+            for row in self._rows
+            if (end := row.series.get_durable_end()) is not None
         }
         if not ends:
             return None
         self._round += 1
-        count, until = len(self._series), min(ends.values())
+        count, until = len(self._rows), min(ends.values())
         if len(ends) == count and second - until <= self._tolerance:
             self._served_rounds = [self._round] * count
             return Acknowledgement(until, ((0, count),))

@@ -1,12 +1,19 @@
 """What past blocks cost in each mode, per sensor and per kind of sensor."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from rokstad.collector import tuning
+from rokstad.protocol.beacon import BIAS_GROUP_BITS
 from rokstad.protocol.inventory import SensorInfo
 
-_BODY_HEADER_BITS = 20
+# The bits of a body that do not grow with its length.
+_BODY_HEADER_BITS = 8
+# The magnitude of a symbol that is assumed before a sensor has delivered one.
+_INITIAL_MAGNITUDE = 4000
+# The size of a body that is assumed before any is known.
 _INITIAL_BITS_PER_SYMBOL = 6.0
 # The mean absolute deviation of a block's code length under a correct model, over the square
 # root of its number of symbols.
@@ -16,7 +23,7 @@ _CLIP_DEVIATIONS = 4.0
 _MEAN_GAIN = 0.06
 # The gain per block of a sensor's second moments.
 _MOMENT_GAIN = 0.03
-# The gain per block of the bias and deviation that a kind's sensors share.
+# The gain per block of the deviation that a kind's sensors share.
 _KIND_GAIN = 0.01
 # More failed syndromes than this share are not coincidences.
 _MODEL_FAILURE_SHARE = 0.3
@@ -68,8 +75,10 @@ def _clip_error(error: float, deviation: float) -> float:
 class KindCosts:
     """What the sensors of one kind share. Together they show a change long before each one does."""
 
-    def __init__(self, block_length: int) -> None:
-        self.block_length, self.sensor_count = block_length, 0
+    def __init__(self, block_length: int, bias_group: int = 0) -> None:
+        self.block_length, self.sensor_count, self.bias_group = block_length, 0, bias_group
+        # The `bias` that the sensors of `bias_group` were last told. Group 0 is told none.
+        self.announced_bias, self.bias_variance = 0, 0.0
         self.deviation = NATURAL_DEVIATION * math.sqrt(block_length)
         self.body = Average(_INITIAL_BITS_PER_SYMBOL, 0.4, 0.0, 0.2)
         # A granted block's code length minus the entropy from which it was sized, and minus its
@@ -98,7 +107,9 @@ class SensorCosts:
     `body` is in bits per symbol of the self-contained code.
     """
 
-    def __init__(self, kind: KindCosts) -> None:
+    def __init__(self, kind: KindCosts, interval_seconds: int = 1) -> None:
+        # A slow sensor's body lists its samples, whose last `magnitude` decides its size.
+        self.interval_seconds, self.magnitude = interval_seconds, _INITIAL_MAGNITUDE
         self.kind, self.body = kind, Average(0.0, 0.25, 0.0, 0.3)
         self.block_count, self.mean_cost, self.mean_activity, self.last_activity = 0, 0.0, 0.0, 0
         # By how much the sensor's blocks cost more than their entropy under the model.
@@ -143,12 +154,14 @@ class SensorCosts:
         product, square = change * (explained + clipped), change * change
         self._covariance += _MOMENT_GAIN * (product - self._covariance)
         self._activity_variance += _MOMENT_GAIN * (square - self._activity_variance)
-        self._deviation += _MEAN_GAIN * (abs(clipped) - self._deviation)
+        residual = clipped - kind.bias
+        self._deviation += _MEAN_GAIN * (abs(residual) - self._deviation)
         if not self._was_outlier:
             kind.covariance += _KIND_GAIN / 8 * (product - kind.covariance)
             kind.activity_variance += _KIND_GAIN / 8 * (square - kind.activity_variance)
-        kind.deviation += _KIND_GAIN * (abs(clipped) - kind.deviation)
-        kind.bias += _KIND_GAIN * (clipped - kind.bias)
+        kind.deviation += _KIND_GAIN * (abs(residual) - kind.deviation)
+        kind.bias += tuning.BIAS_GAIN * residual
+        kind.bias_variance += _KIND_GAIN / 8 * (kind.bias**2 - kind.bias_variance)
 
     def record_grant(
         self, cost_bits: float, forecast: Forecast, activity: int, count: float
@@ -219,5 +232,9 @@ class SensorCosts:
 
 def create_costs(sensors: Sequence[SensorInfo], block_length: int) -> list[SensorCosts]:
     """Return an empty history for each of a link's sensors, by address."""
-    kinds = {sensor.kind: KindCosts(block_length) for sensor in sensors}
-    return [SensorCosts(kinds[sensor.kind]) for sensor in sensors]
+    counts = Counter(sensor.kind for sensor in sensors).most_common()
+    kinds = {
+        kind: KindCosts(block_length, group * (group < 1 << BIAS_GROUP_BITS))
+        for group, (kind, _) in enumerate(counts, 1)
+    }
+    return [SensorCosts(kinds[sensor.kind], sensor.interval_seconds) for sensor in sensors]

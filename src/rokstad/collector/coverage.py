@@ -7,12 +7,12 @@ from operator import itemgetter
 
 import numpy as np
 
-from rokstad.arrays import IntArray
+from rokstad.arrays import IntArray, allocation_free_kernel
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
-from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
+from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import (
     Block,
     LinkSummary,
@@ -26,9 +26,13 @@ from rokstad.protocol.records import (
 UNBOUNDED = 1 << 62
 
 
+@allocation_free_kernel
 def has_markers(symbols: IntArray) -> bool:
     """Return whether a block has an ABSENT or OVERWRITTEN symbol."""
-    return not {ABSENT, OVERWRITTEN}.isdisjoint(symbols.tolist())
+    is_found = False
+    for symbol in symbols:
+        is_found |= (symbol == ABSENT) | (symbol == OVERWRITTEN)
+    return is_found
 
 
 def _is_critical(symbol: int, limits: Limits) -> bool:
@@ -88,6 +92,11 @@ class Series:
         if index := bisect_right(self.known, second, key=itemgetter(0)):
             second = max(second, self.known[index - 1][1])
         return second if second < self.valid_until else UNBOUNDED
+
+    def is_durable(self, second: int) -> bool:
+        """Return whether `second` is on a majority of replicas, or will never be stored."""
+        is_installed = self.valid_from <= second < self.valid_until
+        return not (is_installed and find_gaps(self.durable, second, second + 1))
 
     def count_outstanding(self, end: int) -> int:
         """Return the number of unknown seconds of the series before `end`."""

@@ -50,7 +50,8 @@ class Decoder(msgspec.Struct):
         self, block: BlockId, reception: Reception, interval_seconds: int
     ) -> IntArray | None:
         """Return the symbols of a complete body, if they match its tag."""
-        symbols = decode_body(bytes(reception.body), block.end - block.start, interval_seconds)
+        body, length = bytes(reception.body), block.end - block.start
+        symbols = decode_body(body, length, interval_seconds, reception.previous)
         return symbols if self._verify_symbols(block, reception, symbols) else None
 
     def search_block(
@@ -90,7 +91,5 @@ class Decoder(msgspec.Struct):
 
     def _verify_symbols(self, block: BlockId, reception: Reception, symbols: IntArray) -> bool:
         coding = reception.coding
-        tag = uplink.compute_block_tag(
-            reception.identity, block.start, symbols, reception.version, coding
-        )
+        tag = uplink.compute_block_tag(reception.identity, block.start, symbols, reception.rate)
         return self.check_tag(coding.mode, coding.tag_bits, tag, reception.tag)

@@ -1,15 +1,16 @@
 """What the receiver, the rate controller and the scheduler of a link tell each other."""
 
 import enum
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from rokstad.arrays import IntArray
-from rokstad.protocol.grants import Grant, GrantKind
+from rokstad.protocol.grants import Grant
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import Rate
-from rokstad.protocol.reports import Report
+from rokstad.protocol.rates import NO_SESSION, Rate, Session
+from rokstad.protocol.reports import Reading, Report
 
 
 class BlockId(NamedTuple):
@@ -27,16 +28,18 @@ class _Event(msgspec.Struct, frozen=True, gc=False):
 class Slot(_Event, frozen=True):
     """From the scheduler: airtime in which a sensor may send `size` bytes.
 
-    A periodic slot has no `beacon_second`, and a roll call has no `grant`. A syndrome that fails
-    waits for neighbours until `search_second`. `sampled_until` is where the series last ended.
+    That of a standing grant has no `grant`, and two `starts_us` while it moves. A syndrome that
+    fails waits for neighbours until `search_second`. `sampled_until` is where the series ended.
     """
 
     address: int
-    start_us: int
+    starts_us: Sequence[int]
     size: int
     block: BlockId | None = None
     search_second: int = 0
     beacon_second: int | None = None
+    copy_count: int = 0
+    session: Session = NO_SESSION
     grant: Grant | None = None
     sampled_until: int | None = None
 
@@ -54,6 +57,7 @@ class MessageProgress(_Event, frozen=True):
     """The byte ranges of a body that have not arrived."""
 
     missing: list[Range]
+    is_continuation: bool
 
 
 Progress = SyndromeProgress | MessageProgress | None
@@ -62,7 +66,7 @@ Progress = SyndromeProgress | MessageProgress | None
 class Transfer(msgspec.Struct, gc=False):
     """What a block took on air. Retries are its increments and the packets of its fallback.
 
-    `rate` is that of its periodic packet, and `abandoned_bits` the size of a discarded syndrome.
+    `rate` is that of its standing grant, and `abandoned_bits` the size of a discarded syndrome.
     """
 
     rate: Rate | None = None
@@ -83,12 +87,12 @@ class ModelFit(_Event, frozen=True):
 
 
 class BlockDecoded(_Event, frozen=True):
-    """From the receiver. `body_size` is None if a syndrome gave the symbols."""
+    """From the receiver. `body_size` is that of a continuation, or None after a syndrome."""
 
     block: BlockId
     symbols: IntArray
     series_id: int
-    # The rate whose version the verified tag covers.
+    # The sensor's rate, whose version or version bit the verified tag covers.
     verified_rate: Rate | None
     body_size: int | None
     transfer: Transfer
@@ -103,25 +107,30 @@ class BlockIncomplete(_Event, frozen=True):
 
 
 class ReportVerified(_Event, frozen=True):
-    """From the receiver: an authentic report or alert."""
+    """From the receiver: an authentic report."""
 
     address: int
     report: Report
+
+
+class AlertVerified(_Event, frozen=True):
+    """From the receiver: an authentic reading that crossed a limit."""
+
+    address: int
+    reading: Reading
 
 
 class PresenceReceived(_Event, frozen=True):
     """From the receiver: a sensor answered `slot` with its presence byte."""
 
     slot: Slot
-    is_admitted: bool
     has_new_samples: bool
 
 
-class PeriodicSlotEnded(_Event, frozen=True):
-    """From the receiver. `rate` is the one whose version bit a packet had."""
+class CommandMissed(_Event, frozen=True):
+    """From the receiver: a packet shows that its sensor still has the rate before the pending."""
 
     address: int
-    rate: Rate | None
 
 
 class Refusal(enum.Enum):
@@ -129,8 +138,10 @@ class Refusal(enum.Enum):
 
     STALE_VERSION = enum.auto()
     WRONG_TAG = enum.auto()
-    SHARED_SLOT = enum.auto()
-    NOT_ADMITTED = enum.auto()
+    # A standing grant was empty, or its block did not decode at once.
+    UNVERIFIED_RATE = enum.auto()
+    # Two devices have answered, or a displaced one.
+    SECOND_DEVICE = enum.auto()
 
 
 class PacketRefused(_Event, frozen=True):
@@ -140,45 +151,12 @@ class PacketRefused(_Event, frozen=True):
     reason: Refusal
 
 
-class RateUpdated(_Event, frozen=True):
-    """From the rate controller: the durable rate to command, if any, and whether one is in use."""
-
-    address: int
-    command: Rate | None
-    has_coding: bool
-
-
-class SizeEstimated(_Event, frozen=True):
-    """From the rate controller: the bytes of one block."""
-
-    address: int
-    header_size: int
-    body_size: float
-
-    def get_packet_size(self, span: int) -> float:
-        """Return the bytes of a packet that covers `span` blocks."""
-        return self.header_size + span * self.body_size
-
-
-class ReportNeeded(_Event, frozen=True):
-    """To the scheduler: a sensor is to be asked for a report of `kind`."""
-
-    address: int
-    kind: GrantKind
-
-
-class SeriesBound(_Event, frozen=True):
-    """From the rate controller: the sensor's series id is on a majority, so it can be admitted."""
-
-    address: int
-
-
 ReceiverEvent = (
     BlockDecoded
     | BlockIncomplete
     | ReportVerified
+    | AlertVerified
     | PresenceReceived
-    | PeriodicSlotEnded
+    | CommandMissed
     | PacketRefused
 )
-RateEvent = RateUpdated | SizeEstimated | ReportNeeded | SeriesBound

@@ -5,30 +5,36 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rokstad.protocol.beacon import MAC_BYTES, Beacon, get_beacon_size, write_beacon
-from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, Terms
+from rokstad.protocol.beacon import (
+    MAC_BYTES,
+    Announcement,
+    Beacon,
+    get_beacon_size,
+    write_announcement,
+    write_beacon,
+)
+from rokstad.protocol.grants import BLOCK_KINDS, Grant, GrantKind, Terms
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.protocol.ranges import Range, add_range
-from rokstad.protocol.schedule import Frame, Rotation, SlotPlan
+from rokstad.protocol.schedule import Airtime, Rotation
 
-# The layout is made again whenever the beacon has grown by this many bytes.
-_GROWTH_BYTES = 3
-# The longest cell of a short answer.
-_MAX_FILLER_US = 250_000
+# The usual bits of a grant in its beacon.
+GRANT_BITS = 14
+# Few grants take more bits than this. The beacon is measured once it may be too long.
+_MAX_GRANT_BITS = 96
+# A grant can cheaply repeat about this many earlier terms.
+_KNOWN_TERMS_COUNT = 4
 
 
 class PlannedFrame(NamedTuple):
-    """A beacon, its size, and the address, grant and start of each answer."""
+    """A beacon, its size, and each grant with the start of its answer."""
 
     beacon: Beacon
     size: int
-    answers: list[tuple[int, Grant | None, int]]
+    answers: list[tuple[Grant, int]]
 
 
-def get_max_beacon_size(plan: SlotPlan, second: int, copy_count: int) -> int:
-    """Return the size of the largest beacon whose copies end before the slots of `second`."""
-    airtime = plan.airtime
-    available_us = plan.get_grants_end(second) - second * MICROSECONDS
+def get_max_beacon_size(airtime: Airtime, available_us: int, copy_count: int) -> int:
+    """Return the size of the largest beacon whose copies fit the start of a second."""
     if available_us < MICROSECONDS:
         available_us -= airtime.delay_us
     elif copy_count == 1:
@@ -36,120 +42,121 @@ def get_max_beacon_size(plan: SlotPlan, second: int, copy_count: int) -> int:
     return airtime.get_capacity(available_us // copy_count)
 
 
-def _allocate_grants(frame: Frame, grants: Sequence[Grant]) -> bool:
-    """Return whether all `grants` fit `frame`."""
-    return all(frame.allocate_packet(grant.size, grant.end) is not None for grant in grants)
-
-
 class FrameBuilder:
-    """Builds a beacon of at most `max_size` bytes. Its other contents precede the first grant.
+    """Packs grants by first fit into seconds whose first `limits_us` are free.
 
-    Short answers are admitted in order of priority, but laid out last, so that they fill the
-    airtime that the first packets of blocks leave at the end of each second.
+    The beacon is expected to take `size` bytes. If it takes more, they are packed again.
     """
 
     def __init__(
-        self, beacon: Beacon, rotation: Rotation, plan: SlotPlan, second_count: int, max_size: int
-    ) -> None:
-        self.beacon, self.second_count = beacon, second_count
-        self.is_beacon_full = False
-        self._rotation, self._plan = rotation, plan
-        self._max_size = max_size
+        self, beacon: Beacon, rotation: Rotation, airtime: Airtime, limits_us: Sequence[int],
+        size: int,
+    ) -> None:  # fmt: skip
+        self.beacon, self.is_beacon_full = beacon, False
+        self.known_terms: list[Terms] = []
+        self._rotation, self._airtime, self._limits_us = rotation, airtime, limits_us
+        self.max_beacon_size = get_max_beacon_size(airtime, limits_us[0], beacon.copy_count)
         self._grants: list[Grant] = []
-        self._fillers: list[Grant] = []
-        self._filler_us = 0
-        self._frame: Frame
-        self._coder = beacon.create_grant_coder(rotation)
-        self._writer = write_beacon(beacon, rotation)
-        self._lay_out_frame()
-
-    @property
-    def known_terms(self) -> Sequence[Terms]:
-        """The terms that the next grant can repeat."""
-        return self._coder.history
+        self._header = write_beacon(beacon, rotation)
+        self._grant_bits = 0
+        self._pack_grants(min(size, self.max_beacon_size))
+        # The largest cell that the empty frame holds.
+        self.max_cell_us = max(self._free_us)
 
     @property
     def spare_bytes(self) -> int:
-        """The bytes by which the beacon can grow."""
-        return self._max_size - self._estimate_size()
-
-    def get_free_airtime(self) -> int:
-        """Return the microseconds that are not allocated."""
-        return self._frame.get_free_airtime()
-
-    def replace_beacon(self, beacon: Beacon, max_share: float = 1.0) -> bool:
-        """Take `beacon`, which has more contents, if it fits `max_share` of the largest size."""
-        writer = write_beacon(beacon, self._rotation)
-        if (writer.bit_count + 7) // 8 + MAC_BYTES > max_share * self._max_size:
-            return False
-        self.beacon, self._writer = beacon, writer
-        self._lay_out_frame()
-        return True
-
-    def add_roll_call(self, addresses: Sequence[int], airtime_share: float) -> None:
-        """Call as many of the first `addresses` as fit `airtime_share` of the frame."""
-        count = int(airtime_share * self._frame.get_free_airtime() / self._plan.airtime.get_cell(1))
-        count = min(max(count, 1), len(addresses))
-        while count:
-            ranges: list[Range] = []
-            for address in sorted(addresses[:count]):
-                add_range(ranges, address, address + 1)
-            max_share = 1.0 if len(ranges) == 1 else max(airtime_share, 0.7)
-            if self.replace_beacon(replace(self.beacon, roll_call=tuple(ranges)), max_share):
-                return
-            count //= 2
+        """The bytes by which the beacon can certainly grow."""
+        bit_count = self._header.bit_count + self._grant_bits
+        return self.max_beacon_size - (bit_count + 7) // 8 - MAC_BYTES
 
     def get_max_size(self, end: int) -> int:
-        """Return the size of the largest grant for the block at `end` that still fits."""
-        frame = self._frame.copy_frame()
-        _allocate_grants(frame, self._fillers)
-        return frame.get_max_size(end)
+        """Return the size of the largest packet for the block at `end` that still fits."""
+        indices = range(len(self._free_us))
+        return self._airtime.get_capacity(max(self._get_room(index, end) for index in indices))
+
+    def find_second(self, size: int) -> int:
+        """Return the first second that has room for `size` bytes, or else the beacon's."""
+        cell_us = self._airtime.get_cell(size)
+        indices = (index for index, free_us in enumerate(self._free_us) if free_us >= cell_us)
+        return self.beacon.second + next(indices, 0)
+
+    def add_announcement(self, item: Announcement) -> bool:
+        """Add `item`, if the beacon has room."""
+        header, self._header = self._header, self._header.copy_writer()
+        write_announcement(self._header, item, self.beacon)
+        if not self._is_within_size():
+            self._header = header
+            return False
+        self.beacon = replace(self.beacon, announcements=(*self.beacon.announcements, item))
+        growth = self._header.bit_count // 8 - header.bit_count // 8
+        grants, size = self._grants, self._size
+        self._pack_grants(min(size + growth, self.max_beacon_size))
+        if len(self._grants) == len(grants):
+            return True
+        self.beacon = replace(self.beacon, announcements=self.beacon.announcements[:-1])
+        self._header, self._grants = header, grants
+        self._pack_grants(size)
+        return False
 
     def add_grant(self, grant: Grant) -> bool:
         """Add `grant`, if both the airtime and the beacon have room."""
-        frame, cell_us = self._frame.copy_frame(), self._plan.airtime.get_cell(grant.size)
-        is_filler = grant.terms.kind not in FIRST_PACKET_MODES and cell_us <= _MAX_FILLER_US
-        is_filler &= not self._plan.level
-        if self.is_beacon_full or not (is_filler or _allocate_grants(frame, [grant])):
+        if self.is_beacon_full or not self._place_grant(grant):
             return False
-        filler_us = self._filler_us + is_filler * cell_us
-        is_tight = frame.get_free_airtime() < filler_us + self.second_count * _MAX_FILLER_US
-        fillers = self._fillers + [grant] * is_filler
-        if is_tight and not _allocate_grants(frame.copy_frame(), fillers):
-            return False
-        self._coder.write_grant(self._writer, grant)
-        if self._estimate_size() > self._max_size:
+        self._grant_bits += GRANT_BITS if grant.terms.kind == GrantKind.CALL else _MAX_GRANT_BITS
+        if not self._is_within_size():
+            self._grants.pop()
             self.is_beacon_full = True
             return False
-        self._frame, self._fillers, self._filler_us = frame, fillers, filler_us
-        self._grants += [grant] * (not is_filler)
-        if self._estimate_size() > self._assumed_size:
-            self._lay_out_frame()
+        if grant.terms not in self.known_terms:
+            self.known_terms[:] = [grant.terms, *self.known_terms[: _KNOWN_TERMS_COUNT - 1]]
         return True
 
-    def finish_frame(self) -> tuple[PlannedFrame, list[Grant]]:
-        """Return the frame, and the grants that did not fit behind the beacon's final size."""
-        dropped: list[Grant] = []
-        while True:
-            beacon = replace(self.beacon, grants=(*self._grants, *self._fillers))
-            size = get_beacon_size(beacon, self._rotation)
-            answers = list(beacon.allocate_answers(self._create_frame(size)))
-            is_placed = all(start is not None for _, grant, start in answers if grant)
-            if (is_placed and size <= self._max_size) or not beacon.grants:
-                placed = [(address, grant, at) for address, grant, at in answers if at is not None]
-                return PlannedFrame(beacon, size, placed), dropped
-            dropped.append((self._grants or self._fillers).pop())
+    def finish_frame(self) -> PlannedFrame:
+        """Return the frame, without the last grants if the beacon's final size leaves no room."""
+        while (
+            size := get_beacon_size(beacon := self._build_beacon(), self._rotation)
+        ) > self._size:
+            if size > self.max_beacon_size:
+                self._grants.pop()
+            self._pack_grants(min(size, self.max_beacon_size))
+        return PlannedFrame(beacon, size, list(beacon.locate_answers(size, self._airtime)))
 
-    def _estimate_size(self) -> int:
-        count_bits = 2 * (len(self._grants) + len(self._fillers) + 3).bit_length() - 4
-        return (self._writer.bit_count + count_bits + 7) // 8 + MAC_BYTES
+    def _is_within_size(self) -> bool:
+        if self.spare_bytes < 0 and self._grants:
+            self._grant_bits = write_beacon(self._build_beacon(), self._rotation).bit_count
+            self._grant_bits -= write_beacon(self.beacon, self._rotation).bit_count
+        return self.spare_bytes >= 0
 
-    def _create_frame(self, beacon_size: int) -> Frame:
-        beacon = self.beacon
-        return Frame(self._plan, beacon.second, beacon_size, beacon.copy_count, self.second_count)
+    def _build_beacon(self) -> Beacon:
+        coder = self.beacon.create_grant_coder(self._rotation)
+        return replace(self.beacon, grants=tuple(sorted(self._grants, key=coder.locate_grant)))
 
-    def _lay_out_frame(self) -> None:
-        self._assumed_size = self._estimate_size() + _GROWTH_BYTES
-        self._frame = self._create_frame(self._assumed_size)
-        for _ in replace(self.beacon, grants=tuple(self._grants)).allocate_answers(self._frame):
-            pass
+    def _pack_grants(self, size: int) -> None:
+        starts = self.beacon.list_grantable_starts(size, self._airtime, len(self._limits_us))
+        second = self.beacon.second
+        offsets = [at - (second + index) * MICROSECONDS for index, at in enumerate(starts)]
+        self._free_us = [limit - at for limit, at in zip(self._limits_us, offsets, strict=True)]
+        # By second: the airtime that stays idle if a packet needs that second's own sample.
+        self._idle_us = [max(self._airtime.delay_us - at, 0) for at in offsets]
+        grants, self._grants, self._size = self._grants, [], size
+        for grant in grants:
+            self._place_grant(grant)
+
+    def _get_room(self, index: int, end: int) -> int:
+        newer_count = end - self.beacon.second - index
+        return (
+            0
+            if newer_count > 1
+            else self._free_us[index] - self._idle_us[index] * (newer_count > 0)
+        )
+
+    def _place_grant(self, grant: Grant) -> bool:
+        cell_us = self._airtime.get_cell(grant.size)
+        end = grant.end if grant.terms.kind in BLOCK_KINDS else self.beacon.second
+        for index, free_us in enumerate(self._free_us):
+            if free_us >= cell_us and (room_us := self._get_room(index, end)) >= cell_us:
+                self._idle_us[index] -= free_us - room_us
+                self._free_us[index] = room_us - cell_us
+                self._grants.append(grant if grant.delay == index else replace(grant, delay=index))
+                return True
+        return False

@@ -21,6 +21,8 @@ from rokstad.protocol.grants import OFFSET_UNIT_BITS, Grant, GrantKind, Terms
 from rokstad.protocol.rates import Mode
 from rokstad.protocol.uplink import SERIES_ID_BYTES, count_syndrome_bits
 
+# What a message saves if it continues from the symbol before it.
+LITERAL_BITS = 16
 # The step of first increments adapts so that this share of them fails.
 _INCREMENT_FAILURE_SHARE = 0.25
 # The largest such step, in bits per square root of the block's length.
@@ -51,7 +53,7 @@ class FrameContext(NamedTuple):
     """
 
     second: int
-    has_slots: bool
+    is_leased: bool
     airtime_price: float
     miss_probability: float
     known_terms: Sequence[Terms]
@@ -135,15 +137,18 @@ class GrantPlanner:
     ) -> Grant:
         """Return a grant of `kind` for a self-contained block, which is rarely too small."""
         tag_bits = self.choose_tag_bits(Mode.SELF_CONTAINED)
-        use = self._prices.get_message_use(self._costs[block.address], sample_count)
+        costs = self._costs[block.address]
+        use = self._prices.get_message_use(costs, sample_count)
+        if kind != GrantKind.CONTINUATION and costs.interval_seconds == 1:
+            use = Demand(use.median_bits + LITERAL_BITS, use.spread_bits)
         size = self._prices.choose_max_size(use, tag_bits, context.airtime_price)
         size += SERIES_ID_BYTES * (kind == GrantKind.INTRODUCTION)
-        return Grant(block.address, block.end, Terms(kind, self._get_span(block), tag_bits), size)
+        return Grant(block.address, Terms(kind, tag_bits), size, block.start, block.end)
 
     def plan_grant(
         self, block: BlockId, progress: SyndromeProgress | None, context: FrameContext
-    ) -> Grant:
-        """Return the next grant of a block that has no markers before its samples."""
+    ) -> Grant | None:
+        """Return the next syndrome or increment of `block`, unless a message is cheaper."""
         entropies, estimation_error = self._compute_entropies(block, context, progress)
         option = None
         if self._is_model_outdated(block.address):
@@ -156,9 +161,7 @@ class GrantPlanner:
                 option = self._plan_adaptive_syndrome(block, float(entropies.sum()), context)
             else:
                 option = self._plan_syndrome(block, entropies, estimation_error, context)
-        if option:
-            return Grant(block.address, block.end, *option)
-        return self.plan_message(block, block.end - block.start, context, GrantKind.MESSAGE)
+        return Grant(block.address, *option, block.start, block.end) if option else None
 
     def _is_model_outdated(self, address: int) -> bool:
         """Return whether the field has changed. Only decoded blocks can tell the model so."""
@@ -170,8 +173,8 @@ class GrantPlanner:
             + tuning.OUTDATED_MODEL_SECONDS * kind.sensor_count / self._length
         )
 
-    def _get_span(self, block: BlockId) -> int:
-        return (block.end - block.start) // self._length
+    def _get_span(self, block: BlockId) -> float:
+        return (block.end - block.start) / self._length
 
     def _compute_entropies(
         self, block: BlockId, context: FrameContext, progress: SyndromeProgress | None
@@ -181,7 +184,7 @@ class GrantPlanner:
         if group is None:
             return None, 1.0
         plans = self._plans.setdefault(group, {})
-        if context.has_slots and block.end >= context.second:
+        if context.is_leased and block.start + self._length == block.end >= context.second:
             entropies = group.forecast_entropies(index, block.start, block.end)
         else:
             expected = [
@@ -204,19 +207,19 @@ class GrantPlanner:
         return not progress.is_second_syndrome and self._corrupted_share > 0.6
 
     def _get_demand(
-        self, costs: SensorCosts, error: Average, forecast: Forecast, span: int
+        self, costs: SensorCosts, error: Average, forecast: Forecast, span: float
     ) -> Demand:
         estimation_bits = (
             span * forecast.estimation_error * NATURAL_DEVIATION * math.sqrt(self._length)
         )
         deviation = math.hypot(error.deviation * math.sqrt(span), estimation_bits)
         bits = forecast.bits + span * error.mean + estimation_bits
-        return create_demand(bits, deviation, span * self._length, costs.kind.grant_caution)
+        return create_demand(bits, deviation, round(span * self._length), costs.kind.grant_caution)
 
-    def _is_message_cheaper(self, costs: SensorCosts, syndrome_bits: float, span: int) -> bool:
+    def _is_message_cheaper(self, costs: SensorCosts, syndrome_bits: float, span: float) -> bool:
         syndrome_bits += costs.jump_probability * self._prices.jump_bits * span
         syndrome_bits += DEFAULT_TAG_BITS[Mode.SYNDROME] - DEFAULT_TAG_BITS[Mode.SELF_CONTAINED]
-        return syndrome_bits >= costs.estimate_body_bits(span * self._length)
+        return syndrome_bits >= costs.estimate_body_bits(round(span * self._length))
 
     def _plan_adaptive_syndrome(
         self, block: BlockId, entropy: float, context: FrameContext
@@ -234,7 +237,7 @@ class GrantPlanner:
         # An overflow costs increments, about three times the cost of a message's fragment.
         size = self._prices.choose_max_size(use, tag_bits, context.airtime_price / 3)
         parameter = round(offset / OFFSET_UNIT_BITS)
-        return Terms(GrantKind.ADAPTIVE_SYNDROME, span, tag_bits, 0, parameter), size
+        return Terms(GrantKind.ADAPTIVE_SYNDROME, tag_bits, 0, parameter), size
 
     def _plan_syndrome(
         self, block: BlockId, entropies: FloatArray, estimation_error: float, context: FrameContext
@@ -255,8 +258,8 @@ class GrantPlanner:
             return None
         size = get_packet_size(bit_count, tag_bits)
         penalties = compute_penalties(entropies, count_syndrome_bits(size, tag_bits))
-        best = Terms(GrantKind.SYNDROME, span, tag_bits, int(penalties.argmin()))
-        repeatable = [terms for terms in context.known_terms if terms[:3] == best[:3]]
+        best = Terms(GrantKind.SYNDROME, tag_bits, int(penalties.argmin()))
+        repeatable = [terms for terms in context.known_terms if terms[:2] == best[:2]]
         terms = min(
             [*repeatable, best],
             key=lambda each: (
@@ -279,7 +282,7 @@ class GrantPlanner:
         deficit_bits = max(0.0, float(np.cumsum(deficits[::-1]).max()))
         is_explained = deficit_bits >= _MIN_DEFICIT_BITS
         # A backlog's syndromes also fail in long runs, for lack of one another.
-        if context.has_slots and deficits.sum() < 0:
+        if context.is_leased and deficits.sum() < 0:
             self._unexplained.add(block)
         step_bits = costs.kind.increment_step + tuning.INCREMENT_STEP_BITS * count
         # Spare bits save a further grant, which a lossy link repeats and delays.
@@ -302,4 +305,4 @@ class GrantPlanner:
         if is_explained:
             needs = np.maximum(deficits, 0.0)
             profile = int(compute_penalties(needs * deficit_bits / needs.sum(), 8 * size).argmin())
-        return Terms(GrantKind.INCREMENT, self._get_span(block), 0, profile, count + 1), size
+        return Terms(GrantKind.INCREMENT, 0, profile, count + 1), size

@@ -1,5 +1,6 @@
 """Decides what a second device at one address is: a duplicate, or the first one's successor."""
 
+import enum
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -12,6 +13,24 @@ _UNBOUND_TIMEOUT_BLOCKS = 8
 _SUSPICION_BLOCKS = 4
 # An unbound device takes over after this many reports that the bound one did not contest.
 _TAKEOVER_REPORTS = 3
+# An absence is such a sign only while fewer addresses than this are being checked.
+_MAX_ABSENCE_SUSPICIONS = 4
+# One device never returns to an earlier boot id. This many returns show copies of one flash.
+_COPY_RETURNS = 2
+# This many changes of the boot id are remembered per address.
+_MAX_BOOT_IDS = 6
+
+
+class Verdict(enum.Enum):
+    """What the sender of a series report is."""
+
+    # The device whose readings are stored, or the first one at its address.
+    BOUND = enum.auto()
+    UNBOUND = enum.auto()
+    # An unbound device that takes over the address.
+    SUCCESSOR = enum.auto()
+    # One of several devices with the bound series id, whose readings cannot be told apart.
+    COPIED = enum.auto()
 
 
 @dataclass(slots=True)
@@ -25,7 +44,7 @@ class _UnboundDevice:
 
 
 class UnboundDevices:
-    """The devices that have a sensor's key, but not the series id whose readings are stored.
+    """The devices that have a sensor's key, but whose readings are not stored.
 
     `duplicates` are the addresses at which an earlier owner found one.
     """
@@ -37,6 +56,8 @@ class UnboundDevices:
         }
         # The addresses that may have a second device, and until when that is checked.
         self._suspicions: dict[int, int] = {}
+        # By address: the reported boot ids of the bound series, without consecutive repeats.
+        self._boot_ids: dict[int, list[int]] = {}
 
     def list_duplicates(self) -> list[int]:
         """Return the addresses that have a duplicate device."""
@@ -55,33 +76,54 @@ class UnboundDevices:
         """Ask for several reports, since a displaced device answers only some."""
         self._suspicions[address] = second + _SUSPICION_BLOCKS * self._block_length
 
-    def record_unbound_device(
-        self, address: int, report: SeriesReport, series: Series, second: int
-    ) -> bool:
-        """Note the report of another device, and return whether it takes over the address.
+    def record_absence(self, address: int, second: int) -> None:
+        """Note a sensor that has stopped answering, as two devices that collide would."""
+        if len(self._suspicions) < _MAX_ABSENCE_SUSPICIONS:
+            self.record_suspicion(address, second)
 
-        It never does if its series overlaps the stored one, since it would be told that those
-        readings are saved.
+    def judge_report(
+        self, address: int, report: SeriesReport, series_id: int, series: Series, second: int
+    ) -> Verdict:
+        """Return what the sender of `report` is, given the bound `series_id`, or 0.
+
+        A device of another series never takes over if that overlaps the stored one, since it would
+        be told that those readings are saved.
         """
+        is_bound_series, has_new_boot_id = series_id in (0, report.series_id), False
+        if is_bound_series:
+            boot_ids = self._boot_ids.setdefault(address, [report.boot_id])
+            if has_new_boot_id := report.boot_id != boot_ids[-1]:
+                boot_ids[:] = [*boot_ids, report.boot_id][-_MAX_BOOT_IDS:]
+                self.record_suspicion(address, second)
+            if len(boot_ids) - len(set(boot_ids)) >= _COPY_RETURNS:
+                del boot_ids[:-1]
+                self._unbound[address] = _UnboundDevice(second, second, is_duplicate=True)
+                return Verdict.UNBOUND if report.is_displaced else Verdict.COPIED
+            if not (series_id and report.is_displaced):
+                self.record_bound_device(address, second)
+                return Verdict.BOUND
         device = self._unbound.setdefault(address, _UnboundDevice(second, second))
         device.last_second, device.report_count = second, device.report_count + 1
-        if report.first_second < series.known_end:
+        if has_new_boot_id:
+            device.uncontested_since = second
+        if not is_bound_series and report.first_second < series.known_end:
             device.is_duplicate = True
-            return False
-        is_uncontested = second - device.uncontested_since >= self._block_length
-        if is_successor := is_uncontested and device.report_count >= _TAKEOVER_REPORTS:
-            del self._unbound[address]
-        return is_successor
+            return Verdict.UNBOUND
+        # Displaced copies answer rarely, so it takes long to know that only one is left.
+        block_count = _SUSPICION_BLOCKS if is_bound_series and device.is_duplicate else 1
+        is_uncontested = second - device.uncontested_since >= block_count * self._block_length
+        if not is_uncontested or device.report_count < _TAKEOVER_REPORTS:
+            return Verdict.UNBOUND
+        del self._unbound[address]
+        return Verdict.SUCCESSOR
 
     def list_due(self, second: int) -> list[int]:
         """Return the addresses whose devices are to report again in `second`."""
+        if second % max(self._block_length // 4, 2):
+            return []
         oldest = second - _UNBOUND_TIMEOUT_BLOCKS * self._block_length
         self._unbound = {
             key: each for key, each in self._unbound.items() if each.last_second > oldest
         }
         self._suspicions = {key: until for key, until in self._suspicions.items() if until > second}
-        return (
-            [*self._unbound, *self._suspicions]
-            if second % max(self._block_length // 4, 2) == 0
-            else []
-        )
+        return [*self._unbound, *self._suspicions]

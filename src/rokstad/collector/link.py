@@ -4,6 +4,7 @@ A receiver, a rate controller and a scheduler each own their state. This module 
 between them, and turns what is verified into records.
 """
 
+import dataclasses
 import itertools
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
@@ -13,27 +14,28 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.codec.quantizer import OVERWRITTEN
 from rokstad.collector import events, risk
 from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import Refusal
-from rokstad.collector.identity import UnboundDevices
+from rokstad.collector.identity import UnboundDevices, Verdict
+from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.receiver import Receiver
 from rokstad.collector.scheduler import Scheduler
+from rokstad.collector.sensor_table import SensorTable
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.slot_matching import SlotMatcher
+from rokstad.collector.standing_grants import StandingLayout
 from rokstad.collector.statistics import LinkStatistics
 from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol import reports
-from rokstad.protocol.beacon import Beacon, encode_beacon
-from rokstad.protocol.grants import NO_LIMITS, GrantKind, Limits
-from rokstad.protocol.link import LinkConfig, Packet
+from rokstad.protocol.beacon import Beacon, RateCommand, encode_beacon
+from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import Epoch, Mode, Session
+from rokstad.protocol.rates import Epoch, Limits, Mode, Session
 from rokstad.protocol.records import (
     Block,
     LinkSummary,
@@ -46,18 +48,18 @@ from rokstad.protocol.records import (
     SeriesStart,
     StateRecord,
 )
-from rokstad.protocol.schedule import MAX_LEASE_SECONDS, Airtime, get_block_length
-from rokstad.protocol.uplink import Identity
+from rokstad.protocol.schedule import MAX_LEASE_SECONDS, Airtime, BlockGrid, get_block_length
 
 # The key of the `_LinkMemory`.
-MEMORY_KEY = "collector/link/1"
+MEMORY_KEY = "collector/link/2"
+# The key of its version 1, which ends with the same field.
+_OLD_MEMORY_KEY = "collector/link/1"
 
 
 class _LinkMemory(NamedTuple):
-    """What a new owner needs to find the periodic packets, and to keep alarms raised."""
+    """What a new owner needs to avoid the standing grants, and to keep alarms raised."""
 
-    slot_level: int = 0
-    has_alerts: bool = False
+    is_leasing: bool = False
     duplicates: tuple[int, ...] = ()
 
 
@@ -73,7 +75,7 @@ class LinkCollector:
 
     `summary` holds what is on a majority of replicas. `repairing` holds ranges that are on fewer:
     they are neither requested nor acknowledged. Unless `is_rate_table_complete`, each sensor is
-    asked for its rate before its periodic packets are accepted.
+    asked for its rate before the packets of its standing grant are accepted.
     """
 
     def __init__(
@@ -90,7 +92,6 @@ class LinkCollector:
         self.second, self._config, self._epoch = second, config, epoch
         sensor_count, length = len(config.sensors), get_block_length(config.max_age)
         self._records: list[Record] = []
-        self._limits: Sequence[Limits] = [NO_LIMITS] * sensor_count
         self._sequence = itertools.count()
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
@@ -105,26 +106,29 @@ class LinkCollector:
         self._memory = _LinkMemory()
         if saved_memory:
             self._memory = msgspec.msgpack.decode(saved_memory.value, type=_LinkMemory)
+        elif old_memory := summary.states.get(_OLD_MEMORY_KEY):
+            self._memory = _LinkMemory(False, tuple(msgspec.msgpack.decode(old_memory.value)[-1]))
         duplicates = (address for address in self._memory.duplicates if address < sensor_count)
         self._unbound = UnboundDevices(length, duplicates, second)
 
         side_information = SideInformation(config, neighbourhood)
         table = RateTable(
-            sensor_count, epoch, summary,
+            config, epoch, summary,
             is_complete=is_rate_table_complete, get_revision=self._get_revision,
         )  # fmt: skip
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
+        self._sensors = SensorTable(self._series, table.entries, config.budget, length, second)
+        self._layout = StandingLayout(
+            BlockGrid.from_config(config), self._airtime, table.entries, self._is_gone
+        )
         self.rate_controller = RateController(
-            config, table, self._series, side_information, self._risk, second
+            config, table, self._layout, self._series, side_information, self._risk, second
         )
         self.scheduler = Scheduler(
-            config, Session(epoch, 0, sensor_count), self._series, self.rate_controller,
-            self._compute_token, slots=self._memory[:2],
-            window_seconds=neighbourhood.open_seconds if neighbourhood else UNBOUNDED,
-            second=second,
+            config, Session(epoch, 0, sensor_count), self._sensors, self._layout,
+            self.rate_controller, was_leasing=self._memory.is_leasing, second=second,
         )  # fmt: skip
-        self._forward_rate_outputs()
 
     def advance(
         self, second: int, arrivals: Sequence[Packet], *, can_transmit: bool = True
@@ -148,17 +152,18 @@ class LinkCollector:
             self._risk.accrue_allowance(self._count_installed())
             beacons = self._plan_beacons()
         self._save_state()
-        records, self._records = self._records, []
+        rates = self.rate_controller.drain_records()
+        self._statistics.counters["rate_changes"] += sum(each.pending is not None for each in rates)
+        records, self._records = rates + self._records, []
         return Step(records, beacons)
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Make each sensor report at once a symbol at or beyond its (low, high), by address."""
-        self._limits = limits
-        self.scheduler.set_limits(limits)
+        self.rate_controller.set_limits(limits)
 
     def set_urgent_starts(self, starts: Mapping[int, int]) -> None:
         """Request the readings of each address from its second on, ahead of any backlog."""
-        self.scheduler.set_urgent_starts(starts)
+        self.scheduler.urgent_starts = starts
 
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
@@ -171,8 +176,8 @@ class LinkCollector:
                 case SeriesStart():
                     self._series[record.address].confirm_start(record.start)
                 case RateRecord():
-                    self.rate_controller.confirm_record(record)
-        self._forward_rate_outputs()
+                    self.rate_controller.table.confirm_record(record)
+                    self._sensors.changed.add(record.address)
 
     def confirm_coverage(self, covered: Mapping[int, Sequence[Range]]) -> None:
         """Note that the ranges in `covered`, by address, are on a majority."""
@@ -184,15 +189,24 @@ class LinkCollector:
         """Return the link's health. The backlog counts readings older than `max_age`."""
         backlog = available_backlog = sample_rate = 0.0
         due_before = self.second - self._config.max_age
-        for address, interval in enumerate(self._statistics.intervals):
-            end = min(due_before, self.scheduler.get_series_end(address))
-            count = self._series[address].count_outstanding(end)
+        header_size = HEADER_BYTES + self._config.budget.packet_overhead_bytes
+        size = message_size = 0.0
+        for row, interval in zip(self._sensors.rows, self._statistics.intervals, strict=True):
+            end = due_before if row.sampled_until is None else min(due_before, row.sampled_until)
+            count = row.series.count_outstanding(end)
             backlog += count / interval
-            if address not in self.scheduler.roster.absences:
+            if row.is_reachable:
                 available_backlog += count / interval
-                sample_rate += (end == due_before < self._series[address].valid_until) / interval
-        return self._statistics.get_status(
-            self.second, int(backlog), available_backlog, sample_rate
+                sample_rate += (end == due_before < row.series.valid_until) / interval
+            if row.is_reachable and row.block_count > 1:
+                size += header_size + row.body_size
+                message_size += header_size + self.rate_controller.estimate_message_size(
+                    row.address
+                )
+        return dataclasses.replace(
+            self._statistics.get_status(self.second, int(backlog), available_backlog, sample_rate),
+            saving=1 - size / message_size if message_size else None,
+            spare_sensors=self.scheduler.count_spare_sensors(),
         )
 
     def get_sensor_statuses(self) -> list[SensorStatus]:
@@ -213,11 +227,18 @@ class LinkCollector:
             mode = "unknown"
         elif entry.active.coding:
             mode = "syndrome" if entry.active.coding.mode == Mode.SYNDROME else "self_contained"
+        row, block_us = (
+            self._sensors.rows[address],
+            MICROSECONDS * self.scheduler.rotation.block_length,
+        )
         return SensorStatus(
             mode=mode,
             rate_version=version_text,
             newest_second=end - 1 if end > -UNBOUNDED else None,
             has_duplicate_device=self._unbound.has_duplicate(address),
+            loss=row.loss if row.block_count or row.miss_count else None,
+            retries_per_block=row.retry_count if row.block_count else None,
+            airtime_share=row.airtime_us / block_us if row.block_count else None,
         )
 
     def _count_installed(self) -> int:
@@ -228,32 +249,33 @@ class LinkCollector:
         """Return a revision above that of every earlier record of this link."""
         return self._epoch.number, next(self._sequence)
 
-    def _compute_token(self, address: int, session: Session) -> int:
-        series_id = self.rate_controller.table.entries[address].series_id
-        identity = Identity(self._config.derive_sensor_key(address), series_id)
-        return reports.compute_token(identity, session)
+    def _is_gone(self, address: int) -> bool:
+        row = self._sensors.rows[address]
+        return row.series.valid_until <= self.second and not row.is_reachable
 
     def _receive_second(self, second: int, *, is_last: bool) -> None:
         """Process the slots of `second`. Older blocks go first, since they predict newer ones."""
         scheduler, statistics = self.scheduler, self._statistics
-        slots, alert_start = scheduler.list_slots(second), scheduler.get_alert_start(second)
-        starts = [slot.start_us for slot, _ in slots]
-        starts += [] if alert_start is None else [alert_start]
+        slots, alert_starts = scheduler.list_slots(second), self._layout.list_alert_starts(second)
+        starts = [start_us for slot in slots for start_us in slot.starts_us] + list(alert_starts)
         matched, unmatched = self._matcher.match_slots(starts)
         if matched:
             statistics.record_arrival(self.second)
-        for payload in () if alert_start is None else matched.get(alert_start, ()):
-            if alert := self.receiver.receive_alert(second, payload):
-                self._record_alert(alert)
-                self._dispatch_events([alert])
-            else:
-                statistics.record_packet("malformed", payload)
-        for slot, copy_count in sorted(slots, key=lambda item: item[0].block or ()):
-            payloads = matched.get(slot.start_us, ())
-            if scheduler.record_slot(slot, copy_count, is_answered=bool(payloads)):
+        for start_us in alert_starts:
+            for payload in matched.get(start_us, ()):
+                if alert := self.receiver.receive_alert(second, payload):
+                    self._dispatch_events([alert])
+                else:
+                    statistics.record_packet("malformed", payload)
+        for slot in sorted(slots, key=lambda each: each.block or ()):
+            payloads = [each for at in set(slot.starts_us) for each in matched.get(at, ())]
+            if scheduler.record_slot(slot, is_answered=bool(payloads)):
                 if slot.block:
-                    statistics.record_slot(copy_count, is_empty=not payloads)
-                self._dispatch_events(self.receiver.receive_slot(slot, payloads, scheduler.session))
+                    statistics.record_slot(slot.copy_count, is_empty=not payloads)
+                self._dispatch_events(self.receiver.receive_slot(slot, payloads))
+        # Two devices with one address collide, which looks like the absence of both.
+        for address in self._sensors.drain_departures():
+            self._unbound.record_absence(address, self.second)
         can_request = scheduler.can_plan(self.second)
         self._dispatch_events(self.receiver.search_waiting(self.second, can_request=can_request))
         for payload in unmatched + (self._matcher.drain_arrivals(starts) if is_last else []):
@@ -263,21 +285,14 @@ class LinkCollector:
         for event in receiver_events:
             if isinstance(event, events.BlockDecoded):
                 self._record_block(event)
-            elif isinstance(event, events.PacketRefused) and event.reason is Refusal.SHARED_SLOT:
+            elif isinstance(event, events.AlertVerified):
+                self._record_alert(event)
+            elif isinstance(event, events.PacketRefused) and event.reason is Refusal.SECOND_DEVICE:
                 self._unbound.record_suspicion(event.address, self.second)
             self.rate_controller.handle_event(event)
             self.scheduler.handle_event(event)
             if isinstance(event, events.ReportVerified):
                 self._record_report(event.address, event.report)
-            self._forward_rate_outputs()
-
-    def _forward_rate_outputs(self) -> None:
-        for output in self.rate_controller.drain_outputs():
-            if isinstance(output, RateRecord):
-                self._records.append(output)
-                self._statistics.counters["rate_changes"] += output.pending is not None
-            else:
-                self.scheduler.handle_event(output)
 
     def _record_block(self, event: events.BlockDecoded) -> None:
         address, start = event.block.address, event.block.start
@@ -285,15 +300,13 @@ class LinkCollector:
             self.rate_controller.bind_series(address, event.series_id)
         self._unbound.record_bound_device(address, self.second)
         self._add_records(self._series[address].record_symbols(address, start, event.symbols))
-        if event.symbols.item(-1) == OVERWRITTEN:
-            self.scheduler.handle_event(events.ReportNeeded(address, GrantKind.SERIES_REPORT))
 
-    def _record_alert(self, alert: events.ReportVerified) -> None:
+    def _record_alert(self, alert: events.AlertVerified) -> None:
         """A critical sample is a block, so that it outlasts newer readings and its sensor."""
-        address, reading = alert.address, alert.report
-        assert isinstance(reading, reports.Reading)
+        address, reading = alert.address, alert.reading
         symbols = np.array([reading.symbol], np.int64)
         self._add_records(self._series[address].record_symbols(address, reading.second, symbols))
+        self._record_report(address, reading)
 
     def _record_report(self, address: int, report: reports.Report) -> None:
         if isinstance(report, reports.SeriesReport):
@@ -302,22 +315,27 @@ class LinkCollector:
         self._unbound.record_bound_device(address, self.second)
         if isinstance(report, reports.Reading):
             reading = NewestReading(address, report.second, report.symbol)
-            self._add_records(self._series[address].record_newest(reading, self._limits[address]))
+            self._add_records(
+                self._series[address].record_newest(
+                    reading, self.rate_controller.get_limits(address)
+                )
+            )
         else:
             self._dispatch_events(self.receiver.release_packets(address))
 
     def _record_series(self, address: int, report: reports.SeriesReport) -> None:
         series = self._series[address]
         series_id = self.rate_controller.table.entries[address].series_id
-        if series_id == report.series_id:
-            self._unbound.record_bound_device(address, self.second)
-        elif not series_id:
-            self.rate_controller.bind_series(address, report.series_id)
-        elif self._unbound.record_unbound_device(address, report, series, self.second):
-            self.scheduler.replace_device(address)
-            self.rate_controller.bind_series(address, report.series_id)
-        else:
+        verdict = self._unbound.judge_report(address, report, series_id, series, self.second)
+        if verdict is Verdict.COPIED:
+            self.rate_controller.revoke_admission(address)
+        if verdict in (Verdict.COPIED, Verdict.UNBOUND):
             return
+        if verdict is Verdict.SUCCESSOR:
+            self.scheduler.start_generation()
+            self.scheduler.resume_sensor(address)
+        if verdict is Verdict.SUCCESSOR or not series_id:
+            self.rate_controller.bind_series(address, report.series_id, is_admission_due=True)
         self._add_records(series.record_bounds(address, report.first_second, report.oldest_second))
 
     def _add_records(self, records: list[Record]) -> None:
@@ -328,16 +346,17 @@ class LinkCollector:
 
     def _plan_beacons(self) -> list[Packet]:
         scheduler = self.scheduler
-        self.rate_controller.review_rates(self.second, are_slots_useful=scheduler.are_slots_useful)
-        self._forward_rate_outputs()
+        loads = scheduler.estimate_load(), scheduler.estimate_load(is_usual=True)
+        self.rate_controller.review_rates(self.second, *loads)
         for address in self._unbound.list_due(self.second):
-            scheduler.handle_event(events.ReportNeeded(address, GrantKind.SERIES_REPORT))
-        beacon = scheduler.plan_frame()
+            scheduler.request_identity(address)
+        beacon = scheduler.plan_frame(self.rate_controller.list_biases())
         return self._encode_copies(beacon) if beacon else []
 
     def _encode_copies(self, beacon: Beacon) -> list[Packet]:
         counters, packets = self._statistics.counters, []
-        counters["rate_commands"] += len(beacon.commands)
+        self.rate_controller.record_announcements(beacon.announcements)
+        counters["rate_commands"] += sum(type(item) is RateCommand for item in beacon.announcements)
         counters["grants"] += len(beacon.grants)
         for index in range(beacon.copy_count):
             copy = replace(beacon, copy_index=index)
@@ -350,7 +369,7 @@ class LinkCollector:
     def _save_state(self) -> None:
         if (saved_risk := self._risk.save_if_changed()) is not None:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
-        plan, duplicates = self.scheduler.plan, tuple(self._unbound.list_duplicates())
-        if (memory := _LinkMemory(plan.level, plan.has_alerts, duplicates)) != self._memory:
+        duplicates = tuple(self._unbound.list_duplicates())
+        if (memory := _LinkMemory(self.scheduler.is_leasing, duplicates)) != self._memory:
             self._memory, value = memory, msgspec.msgpack.encode(memory)
             self._records.append(StateRecord(MEMORY_KEY, self._get_revision(), value))

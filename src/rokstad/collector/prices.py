@@ -5,6 +5,7 @@ import math
 from rokstad.collector import tuning
 from rokstad.collector.cost_history import SensorCosts
 from rokstad.collector.sizing import Demand, get_packet_size
+from rokstad.protocol.bodies import count_list_bits
 from rokstad.protocol.link import RadioBudget
 
 # The size of a beacon that carries nothing.
@@ -26,18 +27,24 @@ class Prices:
         self.retry_framing_bits = self.retry_bits - tuning.RETRY_BITS / 2
         self.jump_bits = _JUMP_RETRIES * self.retry_bits
         self.command_bits = tuning.COMMAND_BITS + beacon_bits
+        share = min(tuning.MAX_AIRTIME_SHARES * block_length / sensor_count, 0.5)
+        self.max_standing_size = round(share * budget.bytes_per_second)
         self._ample_bits = (
             _AMPLE_SHARE * 8 * budget.bytes_per_second * block_length / sensor_count
             - 8 * budget.packet_overhead_bytes
         )
 
-    def choose_max_size(self, use: Demand, tag_bits: int, airtime_price: float) -> int:
+    def choose_max_size(
+        self, use: Demand, tag_bits: int, airtime_price: float, overflow_bits: float | None = None
+    ) -> int:
         """Return the size to reserve for a packet whose bits after the tag follow `use`."""
-        bit_count = use.get_best_bits(self.retry_framing_bits / airtime_price)
+        bit_count = use.get_best_bits((overflow_bits or self.retry_framing_bits) / airtime_price)
         ample_bits = min(2 * bit_count + 2 * self._block_length, self._ample_bits)
         return get_packet_size(max(bit_count, ample_bits * (1 - airtime_price)), tag_bits)
 
     def get_message_use(self, costs: SensorCosts, length: int) -> Demand:
         """Return the law of the bits after the tag that a self-contained block needs."""
+        if length <= costs.interval_seconds > 1:
+            return Demand(count_list_bits(length, costs.magnitude) + 4, 0.25)
         deviation_bits = costs.get_body().deviation * math.sqrt(length * self._block_length)
         return Demand(costs.estimate_body_bits(length) + 4, 0.7 * deviation_bits + 1)

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from rokstad.codec.activity import measure_activity
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
@@ -13,111 +12,158 @@ from rokstad.collector.cost_history import create_costs
 from rokstad.collector.coverage import Series, has_markers
 from rokstad.collector.events import BlockId
 from rokstad.collector.grants import FrameContext, GrantPlanner
+from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.prices import Prices
-from rokstad.collector.rate_review import RateReviewer
+from rokstad.collector.rate_review import Choice, RateReviewer
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.risk import RiskBudget
 from rokstad.collector.side_information import SideInformation
-from rokstad.collector.slow_sensors import ListSizer
-from rokstad.protocol.grants import Grant, GrantKind, get_min_size
+from rokstad.collector.standing_grants import StandingLayout
+from rokstad.protocol.beacon import BIAS_UNIT_BITS, Announcement, Bias
+from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.link import LinkConfig
-from rokstad.protocol.rates import Mode, Rate
+from rokstad.protocol.rates import NO_LIMITS, Limits, Mode, StandingGrant
 from rokstad.protocol.records import RateRecord
+from rokstad.protocol.reports import RateReport
 from rokstad.protocol.schedule import BlockGrid
 
 # One syndrome block in this many is also coded self-contained, to compare the modes.
 _COMPARISON_PERIOD = 16
 # A syndrome clearly wins below this share of the self-contained body.
 _MISSED_SAVING_SHARE = 0.5
-# After this many periodic slots without a verified block, the sensor's rate is in doubt. A slot
-# with a packet counts double.
-_MAX_UNVERIFIED_SLOTS = 8
-# The bytes of a first packet that do not grow with its span.
-_HEADER_BYTES = 5
+# After this many standing grants without a verified block, the sensor's rate is in doubt.
+_MAX_UNVERIFIED_SLOTS = 4
+# A device that has no standing grant after this many reviews is admitted without one.
+_ADMISSION_REVIEWS = 3
+# A shorter block is always a message.
+_MIN_SYNDROME_SECONDS = 4
+# Sensors get limits only if a beacon of this size fits a second.
+_MIN_LIMITS_BYTES = 28
+# The lowest price of a standing grant's unused airtime.
+_MIN_STANDING_PRICE = 0.01
 # A sensor that has no model after this many blocks is not waiting for one.
 _WARM_UP_BLOCKS = 4
 
 
 class RateController:
-    """Its outputs are events for the scheduler and records to replicate. It only reads `series`."""
+    """It keeps each sensor's rate at what is desired. It only reads `series`."""
 
     def __init__(
-        self,
-        config: LinkConfig,
-        table: RateTable,
-        series: Sequence[Series],
-        side_information: SideInformation,
-        risk: RiskBudget,
-        second: int,
-    ) -> None:
+        self, config: LinkConfig, table: RateTable, layout: StandingLayout,
+        series: Sequence[Series], side_information: SideInformation, risk: RiskBudget, second: int,
+    ) -> None:  # fmt: skip
         self.table, self._series, self._side_information = table, series, side_information
-        self._grid, self._first_second = BlockGrid.from_config(config), second
+        self._grid, self._layout, self._first_second = BlockGrid.from_config(config), layout, second
         self._costs = create_costs(config.sensors, self._grid.block_length)
+        self._kinds = {
+            each.kind.bias_group: each.kind for each in self._costs if each.kind.bias_group
+        }
         prices = Prices(config.budget, len(series), self._grid.block_length)
         is_inherited = [entry.active.coding is not None for entry in table.entries]
-        self._reviewer = RateReviewer(risk, self._costs, prices, is_inherited)
+        self._reviewer = RateReviewer(risk, self._costs, prices, layout, is_inherited)
         self._planner = GrantPlanner(self._costs, side_information, risk, prices)
-        self._list_sizer = ListSizer(config.sensors)
         self._unverified_counts = [0] * len(series)
         self._block_counts = [0] * len(series)
+        self._review_counts = [0] * len(series)
         self._learned_ends = [second - (1 << 40)] * len(series)
-        self._outputs: list[events.RateEvent | RateRecord] = []
-        for address, entry in enumerate(table.entries):
-            self._announce_rate(address)
-            if entry.series_id:
-                self._outputs.append(events.SeriesBound(address))
+        # None until the alarms have stated them. Until then, every sensor keeps its own.
+        self._limits: Sequence[Limits] | None = None
+        self._records: list[RateRecord] = []
+        self._reserve_alert_cells()
 
-    def drain_outputs(self) -> list[events.RateEvent | RateRecord]:
-        """Return the events and records since the previous call."""
-        outputs, self._outputs = self._outputs, []
-        return outputs
+    def drain_records(self) -> list[RateRecord]:
+        """Return the records to replicate since the previous call."""
+        records, self._records = self._records, []
+        return records
+
+    def get_limits(self, address: int) -> Limits:
+        """Return the limits that the sensor is to have."""
+        return self._limits[address] if self._limits else self.table.entries[address].active.limits
+
+    def set_limits(self, limits: Sequence[Limits]) -> None:
+        """Give the sensors their critical limits, by address."""
+        if self._layout.airtime.max_size >= _MIN_LIMITS_BYTES and limits != self._limits:
+            self._limits = [(low, high) for low, high in limits]
+            self._reserve_alert_cells()
+            for address in range(len(self._series)):
+                self._update_setup(address)
 
     def handle_event(self, event: events.ReceiverEvent) -> None:
         """Learn from what the receiver has observed."""
+        table = self.table
         match event:
             case events.BlockDecoded(block=block, verified_rate=rate):
-                if rate and rate in self.table.entries[block.address].list_accepted_rates():
-                    self._adopt_rate(block.address, rate)
+                if rate is event.transfer.rate and not event.transfer.abandoned_bits:
+                    self._unverified_counts[block.address] = 0
+                if rate and rate is table.entries[block.address].pending:
+                    self._publish_record(table.adopt_rate(block.address, rate))
                 self._learn_block(event)
-            case events.PeriodicSlotEnded():
-                self._check_rate(event.address, event.rate)
-            case events.ReportVerified(report=Rate() as reported):
-                self._adopt_rate(event.address, reported)
+            case events.ReportVerified(report=RateReport() as report):
+                self._unverified_counts[event.address] = 0
+                self._publish_record(table.adopt_report(event.address, report))
+                self._update_setup(event.address, is_admission_due=report.version.epoch.number > 0)
+            case events.CommandMissed(address=address):
+                entry = table.entries[address]
+                entry.is_doubted |= entry.state is RateState.INHERITED
             case events.PacketRefused(reason=events.Refusal.STALE_VERSION):
-                self._request_rate(event.address)
+                table.entries[event.address].is_doubted = True
+            case events.PacketRefused(address=address, reason=events.Refusal.UNVERIFIED_RATE):
+                self._unverified_counts[address] += 1
+                entry = table.entries[address]
+                entry.is_doubted |= self._unverified_counts[address] > _MAX_UNVERIFIED_SLOTS
+                entry.is_doubted |= entry.state is RateState.UNKNOWN
 
-    def bind_series(self, address: int, series_id: int) -> None:
+    def bind_series(self, address: int, series_id: int, *, is_admission_due: bool = False) -> None:
         """Store the readings of the device with `series_id` from now on."""
         self._publish_record(self.table.bind_series(address, series_id))
-        if self.table.entries[address].state is RateState.UNKNOWN:
-            self._request_rate(address)
+        self._update_setup(address, is_admission_due=is_admission_due)
 
-    def confirm_record(self, record: RateRecord) -> None:
-        """Note that `record` is on a majority of replicas."""
-        self.table.confirm_record(record)
-        self._announce_rate(record.address)
-        if record.series_id == self.table.entries[record.address].series_id:
-            self._outputs.append(events.SeriesBound(record.address))
+    def revoke_admission(self, address: int) -> None:
+        """Store the readings of no device at `address`, until one is bound again."""
+        self._publish_record(self.table.revoke_admission(address))
 
-    def review_rates(self, second: int, *, are_slots_useful: bool) -> None:
+    def review_rates(self, second: int, load: float, usual_load: float) -> None:
         """Review the rates of the blocks that end soon, now that most neighbours are known."""
         self._planner.expire_plans(second)
         length = self._grid.block_length
         end = second + min(tuning.REVIEW_SECONDS, length - 1)
+        price = min(max(usual_load**tuning.STANDING_PRICE_EXPONENT, _MIN_STANDING_PRICE), 1.0)
+        if self._layout.has_alerts and second % length == 0:
+            self._reserve_alert_cells()
         for address in self._grid.get_addresses(end):
-            entry, series = self.table.entries[address], self._series[address]
-            is_installed = end - length < series.valid_until
-            if entry.state is RateState.UNKNOWN and is_installed:
-                self._request_rate(address)
-            elif entry.state is not RateState.STABLE:
+            entry = self.table.entries[address]
+            is_installed = end - length < self._series[address].valid_until
+            entry.is_doubted |= entry.state is RateState.UNKNOWN
+            if not entry.can_change:
                 continue
-            elif not is_installed and entry.active.coding:
-                self._publish_record(self.table.propose_rate(address, None))
+            self._review_counts[address] += 1
+            if not is_installed and entry.active.coding:
+                self._propose_rate(address, (None, None))
             elif is_installed and self._block_counts[address]:
                 # A rate that needs no forecast can be chosen however far behind the sensor is.
-                is_current = are_slots_useful and self._learned_ends[address] >= end - 2 * length
-                if is_current or not self._side_information.has_model(address):
-                    self._review_rate(BlockId(end, address, end - length))
+                is_current = self._learned_ends[address] >= end - 2 * length
+                is_useful = is_current and load <= tuning.MAX_LEASED_LOAD
+                if is_useful or not self._side_information.has_model(address):
+                    self._review_rate(BlockId(end, address, end - length), price)
+            self._update_setup(address)
+
+    def list_biases(self) -> list[Bias]:
+        """Return the biases that have moved far from what the sensors were told."""
+        return [
+            Bias(group, BIAS_UNIT_BITS * round(kind.bias / BIAS_UNIT_BITS))
+            for group, kind in self._kinds.items()
+            if abs(kind.bias - kind.announced_bias) >= tuning.BIAS_STEP_BITS
+        ]
+
+    def record_announcements(self, items: Sequence[Announcement]) -> None:
+        """Note what a beacon carries."""
+        for item in items:
+            if isinstance(item, Bias):
+                self._kinds[item.group].announced_bias = item.bit_count
+
+    def estimate_message_size(self, address: int) -> float:
+        """Return the bytes after the tag that one block of the sensor would take as a message."""
+        return self._costs[address].estimate_body_bits(self._grid.block_length) / 8
 
     def allows_long_blocks(self, address: int) -> bool:
         """Long blocks would delay the complete seconds from which a young model learns."""
@@ -129,85 +175,84 @@ class RateController:
         return self._planner.choose_tag_bits(Mode.SELF_CONTAINED)
 
     def plan_grant(
-        self, block: BlockId, progress: events.SyndromeProgress | None, context: FrameContext
-    ) -> Grant:
-        """Return the grant that continues `block` most cheaply, at its preferred size."""
-        start = self._series[block.address].start
-        is_bound = self.table.entries[block.address].series_id != 0
+        self, block: BlockId, progress: events.SyndromeProgress | None, context: FrameContext,
+        *, is_urgent: bool,
+    ) -> Grant:  # fmt: skip
+        """Return the grant that continues `block` most cheaply, or soonest if it `is_urgent`."""
+        address, start = block.address, self._series[block.address].start
+        is_bound = self.table.entries[address].series_id != 0
         # The search cannot find the markers that precede a series.
-        is_searchable = is_bound and not self._costs[block.address].has_raw_symbols
-        if is_searchable and start is not None and start <= block.start:
-            grant = self._planner.plan_grant(block, progress, context)
-            length, tag_bits = block.end - block.start, grant.terms.tag_bits
-            size = self._list_sizer.get_max_size(block.address, length, tag_bits)
-            return replace(grant, size=max(size, get_min_size(grant.terms))) if size else grant
+        is_searchable = is_bound and start is not None and start <= block.start
+        is_searchable &= not (is_urgent or self._costs[address].has_raw_symbols)
+        is_searchable &= block.end - block.start >= _MIN_SYNDROME_SECONDS
+        if is_searchable and (grant := self._planner.plan_grant(block, progress, context)):
+            return grant
+        kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION
+        if (
+            is_bound
+            and self._side_information.anchors.get_previous(address, block.start) is not None
+        ):
+            kind = GrantKind.CONTINUATION
         # A series whose start is unknown has probably begun with this collector.
         first = max(block.start, self._first_second if start is None else start)
-        kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION
         return self._planner.plan_message(block, max(block.end - first, 1), context, kind)
 
     def _publish_record(self, record: RateRecord | None) -> None:
         if record:
-            self._outputs.append(record)
-            self._announce_rate(record.address)
+            self._records.append(record)
+            self._update_setup(record.address)
 
-    def _announce_rate(self, address: int) -> None:
+    def _propose_rate(self, address: int, choice: Choice) -> None:
+        self._records.append(self.table.propose_rate(address, *choice, self.get_limits(address)))
+
+    def _reserve_alert_cells(self) -> None:
+        rates = (rate for entry in self.table.entries for rate in (entry.active, entry.pending))
+        limits = {rate.limits for rate in rates if rate}.union(self._limits or ())
+        self._layout.has_alerts = limits != {NO_LIMITS}
+
+    def _update_setup(self, address: int, *, is_admission_due: bool = False) -> None:
+        """Propose a change that does not wait until it pays: of the admission or for alerts."""
         entry = self.table.entries[address]
-        command = entry.pending if entry.state is RateState.COMMANDED else None
-        self._outputs.append(events.RateUpdated(address, command, entry.active.coding is not None))
-
-    def _request_rate(self, address: int) -> None:
-        is_bound = self.table.entries[address].series_id != 0
-        kind = GrantKind.RATE_REPORT if is_bound else GrantKind.SERIES_REPORT
-        self._outputs.append(events.ReportNeeded(address, kind))
-
-    def _adopt_rate(self, address: int, rate: Rate) -> None:
-        self._unverified_counts[address] = 0
-        self._publish_record(self.table.adopt_rate(address, rate))
-
-    def _check_rate(self, address: int, used_rate: Rate | None) -> None:
-        """Repeat a command that the sensor missed, or ask for its rate when that is in doubt."""
-        entry = self.table.entries[address]
-        self._unverified_counts[address] += bool(entry.active.coding or entry.pending) + bool(
-            used_rate
-        )
-        is_unconfirmed = entry.pending is not None and used_rate != entry.pending
-        # A sensor that gave up its slot sends no packet that could confirm the change.
-        is_released = entry.pending and entry.pending.coding is None and used_rate is None
-        if (
-            entry.state is RateState.UNKNOWN
-            or (entry.state is RateState.INHERITED and is_unconfirmed)
-            or (entry.state is RateState.COMMANDED and is_released)
-            or self._unverified_counts[address] > _MAX_UNVERIFIED_SLOTS
+        active, grant = entry.active, entry.active.grant
+        is_admission_due |= self._review_counts[address] >= _ADMISSION_REVIEWS
+        if not entry.can_change:
+            return
+        if grant and self._layout.is_obstructing(grant):
+            cell = self._layout.find_cell(address, grant.size, grant.size)
+            grant = StandingGrant(*cell, grant.bias_group) if cell else None
+        if (grant, self.get_limits(address)) != (active.grant, active.limits) or (
+            is_admission_due and not active.admission_id
         ):
-            self._request_rate(address)
-        if is_unconfirmed:
-            self._announce_rate(address)
+            self._propose_rate(address, (active.coding if grant else None, grant))
 
-    def _review_rate(self, block: BlockId) -> None:
+    def _review_rate(self, block: BlockId, airtime_price: float) -> None:
         if not self._reviewer.is_review_due(block.address):
             return
-        current = self.table.entries[block.address].active.coding
+        rate = self.table.entries[block.address].active
         group, index = self._side_information.find_group(block)
         # Grants follow a young model's falling code lengths more cheaply.
-        if current is None and group and group.row_count < tuning.MIN_RATE_ROWS:
+        if rate.coding is None and group and group.row_count < tuning.MIN_RATE_ROWS:
             return
         entropies = None
         if group and not self._costs[block.address].has_raw_symbols:
             entropies = group.forecast_entropies(index, block.start, block.end, is_typical=True)
-        if coding := self._reviewer.review_coding(block.address, current, entropies):
-            self._publish_record(self.table.propose_rate(block.address, coding))
+        if choice := self._reviewer.review_rate(block.address, rate, entropies, airtime_price):
+            self._propose_rate(block.address, choice)
 
     def _learn_block(self, event: events.BlockDecoded) -> None:
         block, fit, samples = event.block, event.fit, event.symbols
         address, length = block.address, self._grid.block_length
         costs, forecast = self._costs[address], self._planner.take_forecast(block)
         if has_markers(samples):
+            # A device that has stopped sampling waits for its acknowledgement.
+            self._update_setup(address, is_admission_due=samples.item(-1) == ABSENT)
             samples = samples[~np.isin(samples, (ABSENT, OVERWRITTEN))]
         if not len(samples):
             return
         activity, count = measure_activity(samples), len(samples) / length
         self._block_counts[address] += 1
+        if costs.interval_seconds > 1 and len(values := samples[samples != MISSING]):
+            costs.magnitude = int(np.abs(values).max())
         if event.body_size is not None:
             costs.has_raw_symbols = bool(samples.min() < -MISSING or samples.max() > MISSING)
             costs.record_body_size(event.body_size, len(samples), activity)
@@ -224,18 +269,19 @@ class RateController:
             was_erratic, costs.is_erratic = costs.is_erratic, event.transfer.retry_count > 1
             if not (fit and fit.is_settled) or (was_erratic and costs.is_erratic):
                 costs.restart_line(round(activity / count))
-            elif is_whole:
+            elif is_whole and count > 0.5:
                 costs.record_cost(fit.cost_bits / count, round(activity / count))
         if fit:
             costs.jump_probability = min(fit.jump_probability * length, 1.0)
             if event.transfer.abandoned_bits:
                 self._planner.record_abandonment(event.transfer.abandoned_bits, fit.cost_bits)
-            if fit.cost_bits < _MISSED_SAVING_SHARE * 8 * ((event.body_size or 0) - _HEADER_BYTES):
+            if fit.cost_bits < _MISSED_SAVING_SHARE * 8 * ((event.body_size or 0) - HEADER_BYTES):
                 costs.fade_retries(0.3)  # The model predicted this self-contained block well.
             if forecast is not None and is_whole:
                 costs.record_grant(fit.cost_bits, forecast, activity, count)
         if is_whole:
-            self._estimate_size(event, count)
+            is_settled = fit.is_settled if fit else self._block_counts[address] > _WARM_UP_BLOCKS
+            costs.kind.settled_share += (is_settled - costs.kind.settled_share) / 4
 
     def _record_transfer(self, address: int, transfer: events.Transfer) -> None:
         costs, has_failed = self._costs[address], transfer.retry_count > 0
@@ -244,6 +290,8 @@ class RateController:
         if has_failed and not transfer.abandoned_bits:
             self._planner.record_increment(address, transfer.retry_count, has_failed=False)
         if not transfer.is_syndrome:
+            if transfer.rate and transfer.is_truncated:
+                self._reviewer.hasten_review(address)
             costs.fade_retries(0.01)
             costs.kind.failure_share *= 1 - 1 / (20 + costs.kind.sensor_count)
             return
@@ -252,13 +300,3 @@ class RateController:
             self._reviewer.record_outcome(address, transfer.retry_count, transfer.retry_bits)
         elif not transfer.is_truncated:
             self._planner.record_outcome(address, has_failed=has_failed)
-
-    def _estimate_size(self, event: events.BlockDecoded, span: float) -> None:
-        address, transfer = event.block.address, event.transfer
-        size = transfer.first_size + transfer.retry_bits / 8 - _HEADER_BYTES
-        size = size if event.body_size is None else event.body_size
-        kind, is_settled = self._costs[address].kind, self._block_counts[address] > _WARM_UP_BLOCKS
-        kind.settled_share += (
-            (event.fit.is_settled if event.fit else is_settled) - kind.settled_share
-        ) / 4
-        self._outputs.append(events.SizeEstimated(address, _HEADER_BYTES, size / span))

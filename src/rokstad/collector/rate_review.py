@@ -1,4 +1,4 @@
-"""Chooses the coding of a sensor's periodic slot from forecasts and from what its blocks cost."""
+"""Chooses a sensor's coding and standing grant from forecasts and from what its blocks cost."""
 
 import math
 from dataclasses import dataclass
@@ -11,8 +11,9 @@ from rokstad.collector import tuning
 from rokstad.collector.cost_history import SensorCosts
 from rokstad.collector.prices import Prices
 from rokstad.collector.risk import RiskBudget
-from rokstad.collector.sizing import Demand, compute_penalties, create_demand
-from rokstad.protocol.rates import Coding, Mode
+from rokstad.collector.sizing import Demand, compute_penalties, create_demand, get_packet_size
+from rokstad.collector.standing_grants import StandingLayout
+from rokstad.protocol.rates import Coding, Mode, Rate, StandingGrant
 
 # A rate is next reviewed when its loss, plus this many bits per block, has paid for a command.
 _LOSS_MARGIN_BITS = 0.5
@@ -36,6 +37,13 @@ _MODELLED_FAILURE_SHARE = 0.1
 _MAX_CAUTION = 1.5
 # The margin of a sensor whose last block took several retries, in spreads.
 _ERRATIC_CAUTION = 1.5
+# A standing grant moves only if that saves this many bits per block.
+_MOVE_BITS = 1.5
+# A packet that exceeds its standing grant costs this share of a retry, since some still decode.
+_OVERFLOW_RETRY_SHARE = 0.5
+
+# What a sensor sends in its standing grant, and that grant. A polled sensor has neither.
+Choice = tuple[Coding | None, StandingGrant | None]
 
 
 class _CostModel(msgspec.Struct, frozen=True, gc=False):
@@ -61,14 +69,19 @@ class RateReviewer:
     """The rate decisions of one link. `is_inherited` marks the rates of an earlier owner."""
 
     def __init__(
-        self, risk: RiskBudget, costs: list[SensorCosts], prices: Prices, is_inherited: list[bool]
+        self,
+        risk: RiskBudget,
+        costs: list[SensorCosts],
+        prices: Prices,
+        layout: StandingLayout,
+        is_inherited: list[bool],
     ) -> None:
-        self._risk, self._costs, self._prices = risk, costs, prices
+        self._risk, self._costs, self._prices, self._layout = risk, costs, prices, layout
         self._length = costs[0].kind.block_length
         self._reviews = [_Review(_TRUSTED_BLOCKS * each) for each in is_inherited]
 
     def record_outcome(self, address: int, retry_count: int, retry_bits: int) -> None:
-        """Note the increments and fallback packets that a periodic syndrome needed."""
+        """Note the increments and fallback packets that the syndrome of a standing grant needed."""
         costs, has_failed = self._costs[address], retry_count > 0
         kind = costs.kind
         step = (has_failed - tuning.PERIODIC_FAILURE_SHARE) / (kind.sensor_count + 20)
@@ -89,19 +102,25 @@ class RateReviewer:
             return costs.kind.is_failing
         return costs.body.weight > 0
 
-    def review_coding(
-        self, address: int, current: Coding | None, entropies: FloatArray | None
-    ) -> Coding | None:
-        """Return a better coding if the `current` one has cost more than a command would."""
-        costs, review = self._costs[address], self._reviews[address]
+    def hasten_review(self, address: int) -> None:
+        """Note a message that exceeded its standing grant."""
+        self._reviews[address].skipped_blocks -= _BLOCKS_PER_FAILURE
+
+    def review_rate(
+        self, address: int, rate: Rate, entropies: FloatArray | None, airtime_price: float
+    ) -> Choice | None:
+        """Return a better choice if that of `rate` has cost more than a command would."""
+        costs, review, current = self._costs[address], self._reviews[address], rate.coding
         cost_model = None if entropies is None else self._create_cost_model(costs, entropies)
         best, best_cost = self._find_best_coding(costs, cost_model)
+        grant, grant_cost = self._find_best_grant(address, best, rate.grant, airtime_price)
         earlier_blocks, review.unreviewed_blocks = review.unreviewed_blocks - 1, 0
         if current is None:
-            return best
+            return (best, grant) if grant else None
         # A short tag spends risk that longer tags elsewhere must save.
         shortfall_bits = self._risk.get_required_bits(current.mode) - current.tag_bits
         loss_bits = self._estimate_cost(costs, current, cost_model) - best_cost
+        loss_bits += self._estimate_grant_cost(costs, best, rate.grant, airtime_price) - grant_cost
         loss_bits += max(2**shortfall_bits - 1, 0.0) - tuning.IGNORED_LOSS * costs.get_deviation()
         earlier_bits = earlier_blocks * min(loss_bits, max(review.loss_bits, _ADEQUATE_LOSS_BITS))
         review.regret_bits = max(review.regret_bits + earlier_bits + loss_bits, 0.0)
@@ -109,10 +128,58 @@ class RateReviewer:
         remaining_bits = self._prices.command_bits - review.regret_bits
         due_blocks = remaining_bits / (max(loss_bits, 0.0) + _LOSS_MARGIN_BITS)
         review.skipped_blocks = min(int(due_blocks), _MAX_SKIPPED_BLOCKS)
-        if best == current or loss_bits < remaining_bits:
+        if (best, grant) == (current, rate.grant) or loss_bits < remaining_bits:
             return None
         review.regret_bits = 0.0
-        return best
+        return best if grant else None, grant
+
+    def _get_use(self, costs: SensorCosts, coding: Coding) -> Demand:
+        """Return the law of the bits after the tag that a standing grant must hold."""
+        if coding.mode == Mode.SELF_CONTAINED:
+            return self._prices.get_message_use(costs, self._length)
+        slope, kind = coding.activity_weight / WEIGHT_UNIT, costs.kind
+        variance = slope**2 * costs.get_activity_variance() + kind.bias_variance
+        spread = math.hypot(0.55 * math.sqrt(variance), tuning.MIN_STANDING_SPREAD_BITS)
+        bit_count = slope * costs.mean_activity + coding.activity_offset
+        return Demand(bit_count - tuning.TOLERATED_CUT_BITS, spread)
+
+    def _estimate_grant_cost(
+        self, costs: SensorCosts, coding: Coding, grant: StandingGrant | None, airtime_price: float
+    ) -> float:
+        """Return the bits per block that unused airtime and overflows cost, or single grants."""
+        if grant is None:
+            return self._prices.retry_framing_bits
+        use, bit_count = self._get_use(costs, coding), 8 * grant.size - coding.tag_bits - 1
+        retry_bits = _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
+        unused_bits = max(bit_count - use.median_bits, 0.0)
+        return airtime_price * unused_bits + use.estimate_retry_cost(bit_count, retry_bits)
+
+    def _find_best_grant(
+        self, address: int, coding: Coding, current: StandingGrant | None, airtime_price: float
+    ) -> tuple[StandingGrant | None, float]:
+        costs, layout, tag_bits = self._costs[address], self._layout, coding.tag_bits
+        use, retry_bits = (
+            self._get_use(costs, coding),
+            _OVERFLOW_RETRY_SHARE * self._prices.retry_bits,
+        )
+        size = self._prices.choose_max_size(use, tag_bits, airtime_price, retry_bits)
+        min_size = get_packet_size(use.median_bits, tag_bits)
+        extra_bits: dict[StandingGrant | None, float] = {None: 0.0}
+        if current and current.size >= get_packet_size(0, tag_bits):
+            extra_bits[current] = 0.0
+        if cell := layout.find_cell(address, min(size, self._prices.max_standing_size), min_size):
+            grant, move_bits = StandingGrant(*cell, costs.kind.bias_group), 0.0
+            if current:
+                # Moving towards the end of the second closes a gap that nothing else could use.
+                shift_ms = layout.get_end_ms(grant) - layout.get_end_ms(current)
+                shift_size = shift_ms * layout.airtime.budget.bytes_per_second / 1000
+                move_bits = _MOVE_BITS - 8 * airtime_price * min(max(shift_size, -size / 4), size)
+            extra_bits.setdefault(grant, move_bits)
+        options = (
+            (each, bit_count + self._estimate_grant_cost(costs, coding, each, airtime_price))
+            for each, bit_count in extra_bits.items()
+        )
+        return min(options, key=lambda option: option[1])
 
     def _create_cost_model(self, costs: SensorCosts, entropies: FloatArray) -> _CostModel:
         forecast = float(entropies.sum())
@@ -148,6 +215,7 @@ class RateReviewer:
             demand = self._get_demand(costs, cost_model, weight)
             bit_count = demand.get_best_bits(self._prices.retry_bits)
             bit_count += cost_model.penalties.item(profile)
+            bit_count -= costs.kind.announced_bias
             offset = round(bit_count - weight / WEIGHT_UNIT * costs.mean_activity)
             codings.append(Coding(Mode.SYNDROME, 0, tag_bits, profile, weight, offset))
         options = ((coding, self._estimate_cost(costs, coding, cost_model)) for coding in codings)
@@ -156,12 +224,13 @@ class RateReviewer:
     def _estimate_cost(
         self, costs: SensorCosts, coding: Coding, cost_model: _CostModel | None
     ) -> float:
-        """Return the expected bits of a block in a periodic slot, with its retries."""
+        """Return the expected bits of a block in a standing grant, with its retries."""
         prices, weight = self._prices, coding.activity_weight
         message_bits = 2 + coding.tag_bits + costs.estimate_mean_body_bits()
         if coding.mode == Mode.SELF_CONTAINED:
             return message_bits
-        bit_count = max(weight / WEIGHT_UNIT * costs.mean_activity + coding.activity_offset, 0.0)
+        offset = coding.activity_offset + costs.kind.announced_bias
+        bit_count = max(weight / WEIGHT_UNIT * costs.mean_activity + offset, 0.0)
         if cost_model is None:
             return coding.tag_bits + bit_count + prices.retry_bits + message_bits
         demand = self._get_demand(costs, cost_model, weight)

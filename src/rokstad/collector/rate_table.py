@@ -5,7 +5,7 @@
 | STABLE       | `propose_rate`                     | REPLICATING                  |
 | REPLICATING  | the record is on a majority        | COMMANDED                    |
 | COMMANDED    | a block of the new version verifies| STABLE                       |
-| any          | a report shows another rate        | STABLE, with that rate       |
+| any          | a report shows another rate        | STABLE, to be admitted again |
 | UNKNOWN      | a report verifies                  | STABLE, with its rate        |
 | INHERITED    | a report verifies                  | STABLE, with its rate        |
 | INHERITED    | a block of the new version verifies| STABLE                       |
@@ -18,8 +18,23 @@ import enum
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from rokstad.protocol.rates import INITIAL_RATE, Coding, Epoch, Rate, RateVersion
+from rokstad.protocol import reports
+from rokstad.protocol.beacon import RateCommand, Token, compute_admission_id
+from rokstad.protocol.link import LinkConfig
+from rokstad.protocol.rates import (
+    INITIAL_RATE,
+    Coding,
+    Epoch,
+    Limits,
+    Rate,
+    RateVersion,
+    StandingGrant,
+)
 from rokstad.protocol.records import LinkSummary, RateRecord, Revision
+from rokstad.protocol.uplink import Identity
+
+# No session has an even id, so renewing this one displaces every device at an address.
+_REVOKED_RATE = Rate(INITIAL_RATE.version, admission_id=2)
 
 
 class RateState(enum.Enum):
@@ -41,8 +56,23 @@ class RateEntry:
     active: Rate = INITIAL_RATE
     pending: Rate | None = None
     next_counter: int = 0
+    # The command of `pending`, if this owner has proposed it.
+    proposal: RateCommand | None = None
+    # Whether the sensor is to report its rate.
+    is_doubted: bool = False
     # The active version that is on a majority. Unlike `active`, no failover can revert it.
     durable_version: RateVersion | None = None
+
+    @property
+    def command(self) -> RateCommand | None:
+        """The command that is durable, and not yet confirmed."""
+        return self.proposal if self.state is RateState.COMMANDED else None
+
+    @property
+    def can_change(self) -> bool:
+        """Whether the sensor has one known device, whose rate is certain."""
+        is_certain = self.state is RateState.STABLE and not self.is_doubted
+        return is_certain and self.series_id != 0 and self.active != _REVOKED_RATE
 
     def list_accepted_rates(self) -> list[Rate]:
         """Return the rates that the sensor may be using."""
@@ -55,23 +85,27 @@ class RateTable:
 
     def __init__(
         self,
-        sensor_count: int,
+        config: LinkConfig,
         epoch: Epoch,
         summary: LinkSummary,
         *,
         is_complete: bool,
         get_revision: Callable[[], Revision],
     ) -> None:
-        self._epoch, self._get_revision = epoch, get_revision
+        self._config, self._epoch, self._get_revision = config, epoch, get_revision
+        # The number of devices that have taken over an address in this epoch.
+        self._generation = 0
         state = RateState.STABLE if is_complete else RateState.UNKNOWN
-        self.entries = [RateEntry(state) for _ in range(sensor_count)]
+        self.entries = [RateEntry(state) for _ in config.sensors]
         for address, entry in enumerate(self.entries):
-            # A record without a series id is of radio format 1, whose rates no device has kept.
-            if (record := summary.rates.get(address)) and record.series_id:
-                entry.series_id = record.series_id
-                entry.active, entry.pending = record.active, record.pending
-                if is_complete and record.pending:
-                    entry.state = RateState.INHERITED
+            if record := summary.rates.get(address):
+                entry.series_id, entry.active = record.series_id, record.active
+                # No device has kept a rate of an earlier radio format.
+                if record.active.coding and not record.active.admission_id:
+                    entry.active = INITIAL_RATE
+                if record.pending and record.pending.admission_id:
+                    entry.pending = record.pending
+                    entry.state = RateState.INHERITED if is_complete else state
             if is_complete:
                 entry.durable_version = entry.active.version
 
@@ -79,19 +113,35 @@ class RateTable:
         """Make `series_id` the sensor's device. An unknown rate is recorded once it is reported."""
         entry = self.entries[address]
         is_first, entry.series_id = not entry.series_id, series_id
+        self._generation += not is_first
         if is_first and entry.state is RateState.UNKNOWN:
             return None
-        entry.state, entry.active, entry.pending = RateState.STABLE, INITIAL_RATE, None
-        return self._record_change(address)
+        return self._set_active(address, INITIAL_RATE)
 
-    def propose_rate(self, address: int, coding: Coding | None) -> RateRecord:
-        """Start a change of a STABLE sensor. The command is sent once the record is durable."""
-        entry = self.entries[address]
-        counter = entry.next_counter
-        counter += counter % 2 == entry.active.version.counter % 2
+    def revoke_admission(self, address: int) -> RateRecord:
+        """Displace every device at `address`."""
+        return self._set_active(address, _REVOKED_RATE)
+
+    def propose_rate(
+        self, address: int, coding: Coding | None, grant: StandingGrant | None, limits: Limits
+    ) -> RateRecord:
+        """Start a change, which admits a new device. It is sent once the record is durable."""
+        entry, token = self.entries[address], None
+        active, counter = entry.active, entry.next_counter
+        counter += counter % 2 == active.version.counter % 2
         entry.next_counter = counter + 1
-        entry.pending = Rate(RateVersion(self._epoch, counter), coding)
-        entry.state = RateState.REPLICATING
+        if not active.admission_id:
+            identity = Identity(self._config.derive_sensor_key(address), entry.series_id)
+            admission_id = compute_admission_id(self._epoch, self._generation)
+            token = Token(self._generation, reports.compute_token(identity, admission_id))
+        # A device whose rate is not in this table may have any limits.
+        knows_limits = active.admission_id or active == INITIAL_RATE
+        entry.proposal = RateCommand(
+            address, RateVersion(self._epoch, counter), coding,
+            None if grant == active.grant else grant,
+            None if knows_limits and limits == active.limits else limits, token,
+        )  # fmt: skip
+        entry.pending, entry.state = entry.proposal.apply_to(active), RateState.REPLICATING
         return self._record_change(address)
 
     def confirm_record(self, record: RateRecord) -> None:
@@ -101,12 +151,23 @@ class RateTable:
         if entry.state is RateState.REPLICATING and entry.pending == record.pending:
             entry.state = RateState.COMMANDED
 
+    def adopt_report(self, address: int, report: reports.RateReport) -> RateRecord | None:
+        """Take the rate that `report` names. Of any other than the two known, only its version."""
+        rates = self.entries[address].list_accepted_rates()
+        known = (rate for rate in rates if reports.create_rate_report(rate) == report)
+        return self.adopt_rate(address, next(known, Rate(report.version)))
+
     def adopt_rate(self, address: int, rate: Rate) -> RateRecord | None:
         """Take the rate that the sensor has authenticated. Return a record if it is a change."""
         entry = self.entries[address]
+        entry.is_doubted = False
         # A report can precede a command that is already on its way, so the change stays pending.
         if entry.active == rate and entry.state not in (RateState.UNKNOWN, RateState.INHERITED):
             return None
+        return self._set_active(address, rate)
+
+    def _set_active(self, address: int, rate: Rate) -> RateRecord:
+        entry = self.entries[address]
         entry.state, entry.active, entry.pending = RateState.STABLE, rate, None
         return self._record_change(address)
 

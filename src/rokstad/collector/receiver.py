@@ -4,9 +4,11 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from rokstad.arrays import IntArray
+from rokstad.codec.quantizer import MISSING
 from rokstad.collector import events
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import BlockId, ReceiverEvent, Refusal, Slot
+from rokstad.collector.grants import LITERAL_BITS
 from rokstad.collector.rate_table import RateEntry, RateState
 from rokstad.collector.reception import Reception
 from rokstad.collector.side_information import SideInformation
@@ -14,6 +16,7 @@ from rokstad.collector.statistics import LinkStatistics
 from rokstad.prediction.group import Estimate, Group
 from rokstad.protocol import reports, uplink
 from rokstad.protocol.bits import MalformedPacketError
+from rokstad.protocol.fields import validate_field
 from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.rates import Mode, Rate, Session
@@ -22,16 +25,24 @@ from rokstad.protocol.schedule import ALERT_BYTES
 # In one second, a model's waiting blocks are searched until this many have failed. It bounds the
 # search time that an overloaded link takes from the others.
 _MAX_FAILED_SEARCHES = 6
+# Two arrivals that differ in at most this many bits may be corrupted copies of one packet.
+_MAX_CORRUPTED_BITS = 16
 _PURPOSES = {
     GrantKind.SYNDROME: "granted_syndrome",
     GrantKind.ADAPTIVE_SYNDROME: "granted_syndrome",
     GrantKind.INCREMENT: "increment",
+    GrantKind.CONTINUATION: "granted_self_contained",
     GrantKind.MESSAGE: "granted_self_contained",
     GrantKind.FRAGMENT: "granted_self_contained",
     GrantKind.INTRODUCTION: "granted_self_contained",
     GrantKind.NEWEST_REPORT: "newest",
 }
-_PERIODIC_PURPOSES = {Mode.SYNDROME: "syndrome", Mode.SELF_CONTAINED: "self_contained"}
+_STANDING_PURPOSES = {Mode.SYNDROME: "syndrome", Mode.SELF_CONTAINED: "self_contained"}
+
+
+def _are_unrelated(first: bytes, second: bytes) -> bool:
+    difference = int.from_bytes(first) ^ int.from_bytes(second)
+    return len(first) != len(second) or difference.bit_count() > _MAX_CORRUPTED_BITS
 
 
 class Receiver:
@@ -58,30 +69,26 @@ class Receiver:
         self._search_seconds: dict[BlockId, int] = {}
         # The models that have learned a delayed block since the waiting ones were searched.
         self._updated_groups: set[Group] = set()
-        # By address: the periodic packets that wait until the sensor has stated its rate.
+        # By address: the packets that wait until the sensor has stated its rate.
         self._held_packets: dict[int, list[tuple[Slot, bytes]]] = {}
 
-    def receive_slot(
-        self, slot: Slot, payloads: Sequence[bytes], session: Session
-    ) -> Iterator[ReceiverEvent]:
+    def receive_slot(self, slot: Slot, payloads: Sequence[bytes]) -> Iterator[ReceiverEvent]:
         """Process the distinct `payloads` that arrived in `slot`."""
-        if len(payloads) > 1:
-            yield events.PacketRefused(slot.address, Refusal.SHARED_SLOT)
-        elif not payloads and slot.beacon_second is None:
-            yield events.PeriodicSlotEnded(slot.address, None)
+        if len(payloads) > 1 and _are_unrelated(*payloads[:2]):
+            yield events.PacketRefused(slot.address, Refusal.SECOND_DEVICE)
+        elif not (payloads or slot.grant):
+            yield events.PacketRefused(slot.address, Refusal.UNVERIFIED_RATE)
         # Only a report can be verified by itself, so any other slot yields its first packet.
-        for payload in (
-            payloads
-            if slot.grant and not slot.block
-            else sorted(payloads, key=lambda each: len(each) == 1)[:1]
-        ):
+        if len(payloads) > 1 and (slot.block or not slot.grant):
+            payloads = sorted(payloads, key=lambda each: len(each) == 1)[:1]
+        for payload in payloads:
             try:
-                yield from self._receive_packet(slot, payload, session)
+                yield from self._receive_packet(slot, payload)
             except MalformedPacketError:
                 self._statistics.record_packet("malformed", payload)
                 yield from self._report_progress(slot.block)
 
-    def receive_alert(self, second: int, payload: bytes) -> events.ReportVerified | None:
+    def receive_alert(self, second: int, payload: bytes) -> events.AlertVerified | None:
         """Return the reading of a packet that started in `second`, if it is an authentic alert."""
         address, tag_bits = reports.read_alert_address(payload), reports.ALERT_TAG_BITS
         try:
@@ -94,13 +101,13 @@ class Receiver:
         if not self._decoder.check_tag(Mode.SYNDROME, tag_bits, expected, tag):
             return None
         self._statistics.record_packet("alert", payload)
-        return events.ReportVerified(address, reading)
+        return events.AlertVerified(address, reading)
 
     def release_packets(self, address: int) -> Iterator[ReceiverEvent]:
-        """Decode or refuse the periodic packets that waited for the sensor to state its rate."""
+        """Decode or refuse the packets that waited for the sensor to state its rate."""
         for slot, payload in self._held_packets.pop(address, ()):
             try:
-                yield from self._receive_periodic(slot, payload)
+                yield from self._receive_standing(slot, payload)
             except MalformedPacketError:
                 yield from self._report_progress(slot.block)
 
@@ -128,9 +135,7 @@ class Receiver:
     def _get_identity(self, address: int) -> uplink.Identity:
         return uplink.Identity(self._keys[address], self._rates[address].series_id)
 
-    def _receive_packet(
-        self, slot: Slot, payload: bytes, session: Session
-    ) -> Iterator[ReceiverEvent]:
+    def _receive_packet(self, slot: Slot, payload: bytes) -> Iterator[ReceiverEvent]:
         grant, block = slot.grant, slot.block
         if len(payload) > slot.size:
             raise MalformedPacketError(f"expected at most {slot.size} bytes, got {len(payload)}")
@@ -143,38 +148,39 @@ class Receiver:
             )
         elif slot.beacon_second is not None and len(payload) == 1:
             yield self._receive_presence(slot, slot.beacon_second, payload)
-        elif len(payload) == 1:
+        elif grant and grant.terms.kind == GrantKind.CLAIM:
+            address = validate_field("address", int.from_bytes(payload), 0, len(self._keys) - 1)
             self._statistics.record_packet("status", payload)
-            yield events.PacketRefused(slot.address, Refusal.NOT_ADMITTED)
-            yield events.PeriodicSlotEnded(slot.address, None)
-            yield from self._report_progress(block)
+            yield events.PacketRefused(address, Refusal.SECOND_DEVICE)
         elif grant and slot.beacon_second is not None and not block:
-            yield self._receive_report(grant, slot.beacon_second, payload, session)
+            yield self._receive_report(grant, slot.beacon_second, payload, slot.session)
         elif (
             len(payload) <= ALERT_BYTES
             and reports.read_alert_address(payload) == slot.address
-            and (alert := self.receive_alert(slot.start_us // MICROSECONDS, payload))
+            and (alert := self.receive_alert(slot.starts_us[0] // MICROSECONDS, payload))
         ):
             yield alert
             yield from self._report_progress(block)
         elif grant and block:
-            self._start_granted_reception(block, grant, payload)
+            yield from self._start_granted_reception(block, grant, payload)
             yield from self._decode_block(block, slot)
         elif self._rates[slot.address].state is RateState.UNKNOWN:
             self._held_packets.setdefault(slot.address, []).append((slot, payload))
-            yield events.PeriodicSlotEnded(slot.address, None)
+            yield events.PacketRefused(slot.address, Refusal.UNVERIFIED_RATE)
         else:
-            yield from self._receive_periodic(slot, payload)
+            yield from self._receive_standing(slot, payload)
 
     def _receive_presence(self, slot: Slot, second: int, payload: bytes) -> ReceiverEvent:
         self._statistics.record_packet("status", payload)
+        # Only a call reaches a displaced device. In any other slot, that bit is corrupted.
+        if payload[0] & 1 and not slot.block:
+            return events.PacketRefused(slot.address, Refusal.SECOND_DEVICE)
         if slot.block:
             self._discard_block(slot.block)
-        is_admitted, key = bool(payload[0] & 1), self._keys[slot.address]
         has_new_samples = slot.sampled_until is not None and payload != reports.encode_presence(
-            key, second, slot.sampled_until, is_admitted=is_admitted
+            self._keys[slot.address], second, slot.sampled_until, is_displaced=False
         )
-        return events.PresenceReceived(slot, is_admitted, has_new_samples)
+        return events.PresenceReceived(slot, has_new_samples)
 
     def _receive_report(
         self, grant: Grant, second: int, payload: bytes, session: Session
@@ -198,39 +204,73 @@ class Receiver:
                 return rate
         return None
 
-    def _receive_periodic(self, slot: Slot, payload: bytes) -> Iterator[ReceiverEvent]:
+    def _receive_standing(self, slot: Slot, payload: bytes) -> Iterator[ReceiverEvent]:
         rate, block = self._match_rate(slot.address, payload), slot.block
         if rate is None or rate.coding is None:
             self._statistics.record_packet("stale_version", payload)
             yield events.PacketRefused(slot.address, Refusal.STALE_VERSION)
             yield from self._report_progress(block)
             return
-        yield events.PeriodicSlotEnded(slot.address, rate)
-        if block:
-            identity = self._get_identity(slot.address)
-            reception = Reception(block, identity, rate.version, rate.coding, payload, slot.size)
-            self._start_reception(block, reception, rate, len(payload), slot.size)
-            yield from self._decode_block(block, slot)
-        self._statistics.record_packet(_PERIODIC_PURPOSES[rate.coding.mode], payload)
+        yield from self._check_command(slot.address, rate)
+        self._statistics.record_packet(_STANDING_PURPOSES[rate.coding.mode], payload)
+        if block is None:
+            return
+        previous = self._get_previous(block) if rate.coding.mode == Mode.SELF_CONTAINED else MISSING
+        if previous is None:
+            yield from self._report_progress(block)
+            return
+        reception = Reception(block, self._get_identity(slot.address), rate, payload, previous)
+        reception.sensor_rate = rate
+        self._start_reception(block, reception, rate, len(payload))
+        yield from self._decode_block(block, slot)
+        if block in self._transfers:
+            yield events.PacketRefused(slot.address, Refusal.UNVERIFIED_RATE)
 
-    def _start_granted_reception(self, block: BlockId, grant: Grant, payload: bytes) -> None:
-        identity, coding = self._get_identity(block.address), uplink.get_grant_coding(grant)
-        series_id, packet = payload[: grant.size - coding.size], payload[grant.size - coding.size :]
+    def _get_previous(self, block: BlockId) -> int | None:
+        """Return the symbol from which a message continues, if it is known. A list needs none."""
+        if self._intervals[block.address] > 1:
+            return MISSING
+        return self._side_information.anchors.get_previous(block.address, block.start)
+
+    def _check_command(self, address: int, rate: Rate) -> Iterator[ReceiverEvent]:
+        if (pending := self._rates[address].pending) and rate is not pending:
+            yield events.CommandMissed(address)
+
+    def _start_granted_reception(
+        self, block: BlockId, grant: Grant, payload: bytes
+    ) -> Iterator[ReceiverEvent]:
+        address, kind, identity = block.address, grant.terms.kind, self._get_identity(block.address)
+        id_size = uplink.SERIES_ID_BYTES * (kind == GrantKind.INTRODUCTION)
+        validate_field("size", len(payload), id_size + 1)
+        series_id, packet = payload[:id_size], payload[id_size:]
         if not identity.series_id:
             identity = identity._replace(series_id=int.from_bytes(series_id))
-        reception = Reception(block, identity, uplink.GRANTED_VERSION, coding, packet, coding.size)
-        self._start_reception(block, reception, None, len(packet), coding.size)
+        previous = self._get_previous(block) if kind == GrantKind.CONTINUATION else None
+        rate = uplink.get_granted_rate(grant, uplink.read_version_bit(packet))
+        reception = Reception(
+            block, identity, rate, packet, MISSING if previous is None else previous
+        )
+        self._start_reception(block, reception, None, len(packet))
         self._record_granted_packet(block, grant, payload)
+        if self._rates[address].state is RateState.UNKNOWN:
+            return
+        reception.sensor_rate = self._match_rate(address, packet)
+        if reception.sensor_rate:
+            yield from self._check_command(address, reception.sensor_rate)
+        else:
+            yield events.PacketRefused(address, Refusal.STALE_VERSION)
 
     def _start_reception(
-        self, block: BlockId, reception: Reception, rate: Rate | None, size: int, max_size: int
+        self, block: BlockId, reception: Reception, rate: Rate | None, size: int
     ) -> None:
         previous, self._receptions[block] = self._receptions.get(block), reception
         if previous and previous.lanes:
             self._transfers[block].abandoned_bits = previous.lanes.layout.bit_count
             self._statistics.counters["fallbacks"] += not reception.lanes
         elif block not in self._transfers:
-            is_truncated = reception.coding.activity_weight > 0 and size == max_size
+            is_truncated = bool(reception.missing) or (
+                reception.coding.activity_weight > 0 and size == reception.max_size
+            )
             self._transfers[block] = events.Transfer(
                 rate, size, bool(reception.lanes), is_truncated
             )
@@ -288,18 +328,22 @@ class Receiver:
         """Let the model learn verified `symbols`, and return their event."""
         reception, transfer, fit = self._receptions[block], self._transfers[block], None
         self._discard_block(block)
-        is_granted = reception.version == uplink.GRANTED_VERSION
+        self._side_information.anchors.record_symbols(block.address, block.start, symbols)
         if (
             group
             and (cost := group.observe_block(index, block.start, symbols, estimate)) is not None
         ):
             jump_probability = group.estimate_jump_probability(index, 1)
             fit = events.ModelFit(cost, group.is_settled, jump_probability)
-            if is_granted:
+            if not reception.rate.grant:
                 self._updated_groups.add(group)
+        body_size = None
+        if not reception.lanes:
+            has_literal = reception.previous == MISSING and self._intervals[block.address] == 1
+            body_size = max(len(reception.body) - has_literal * LITERAL_BITS // 8, 0)
         return events.BlockDecoded(
-            block, symbols, reception.identity.series_id, None if is_granted else transfer.rate,
-            None if reception.lanes else len(reception.body), transfer, fit,
+            block, symbols, reception.identity.series_id, reception.sensor_rate,
+            body_size, transfer, fit,
         )  # fmt: skip
 
     def _discard_block(self, block: BlockId) -> None:
@@ -313,7 +357,7 @@ class Receiver:
         progress: events.Progress = None
         reception = self._receptions.get(block)
         if reception and reception.missing:
-            progress = events.MessageProgress(reception.missing)
+            progress = events.MessageProgress(reception.missing, reception.previous != MISSING)
         elif reception and (lanes := reception.lanes) and self._can_verify(block, reception):
             transfer = self._transfers[block]
             progress = events.SyndromeProgress(

@@ -3,26 +3,33 @@
 import math
 
 from rokstad.codec.lanes import Lanes
+from rokstad.codec.quantizer import MISSING
 from rokstad.collector.events import BlockId
 from rokstad.protocol import uplink
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.bodies import get_max_body_size
 from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.ranges import Range, subtract_ranges
-from rokstad.protocol.rates import Coding, Mode, RateVersion
+from rokstad.protocol.rates import Mode, Rate
 
 
 class Reception:
     """A syndrome with its increments in `lanes`, or a message's `body` and its `missing` bytes.
 
-    The constructor takes the first packet, and raises MalformedPacketError.
+    The constructor takes the first packet, whose tag covers `rate`, and raises
+    MalformedPacketError. A message continues from the `previous` symbol, if that is an index.
     """
 
     def __init__(
-        self, block: BlockId, identity: uplink.Identity, version: RateVersion, coding: Coding,
-        payload: bytes, max_size: int,
+        self, block: BlockId, identity: uplink.Identity, rate: Rate, payload: bytes,
+        previous: int = MISSING,
     ) -> None:  # fmt: skip
-        self.identity, self.version, self.coding = identity, version, coding
+        coding = rate.coding
+        assert coding is not None
+        self.identity, self.rate, self.coding, self.previous = identity, rate, coding, previous
+        self.max_size = max_size = rate.grant.size if rate.grant else coding.size
+        # The rate in the table that has the packet's version bit.
+        self.sensor_rate: Rate | None = None
         self.lanes: Lanes | None = None
         self.missing: list[Range] = []
         length = block.end - block.start

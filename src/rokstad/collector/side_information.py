@@ -1,9 +1,11 @@
 """One link's view of its neighbourhood's models, which may be absent."""
 
 from rokstad.collector.events import BlockId
+from rokstad.prediction.anchors import Anchors
 from rokstad.prediction.group import Group
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol.link import LinkConfig
+from rokstad.protocol.schedule import BlockGrid
 
 
 class SideInformation:
@@ -12,6 +14,16 @@ class SideInformation:
     def __init__(self, config: LinkConfig, neighbourhood: Neighbourhood | None) -> None:
         self._link, self._neighbourhood = config.link, neighbourhood
         self._is_slow = [sensor.interval_seconds > 1 for sensor in config.sensors]
+        self._anchors = None if neighbourhood else Anchors(BlockGrid.from_config(config))
+
+    @property
+    def anchors(self) -> Anchors:
+        """The symbols from which messages continue. A neighbourhood also has the stored ones."""
+        anchors = (
+            self._neighbourhood.get_anchors(self._link) if self._neighbourhood else self._anchors
+        )
+        assert anchors is not None
+        return anchors
 
     def has_model(self, address: int) -> bool:
         """Return whether the sensor's blocks can ever be predicted."""

@@ -3,26 +3,40 @@
 # Scheduler
 
 # The longest that a retry waits for a beacon that it can share, in seconds.
-MAX_WAIT_SECONDS = 7
-# Retries stop waiting when this share of the readings is late.
-LATE_SHARE = 0.007
-# Periodic slots stop after this many consecutive frames that could not hold the overdue blocks.
-OVERFLOW_FRAMES = 3
-# Periodic slots resume after this many seconds without such a frame.
-OVERFLOW_FREE_SECONDS = 16
-# Periodic slots are used only if retries need at most this share of the remaining airtime.
-MAX_RETRY_UTILIZATION = 0.7
+MAX_WAIT_SECONDS = 12
+# Retries stop waiting when this share of the recent readings is late.
+LATE_SHARE = 0.01
+# Retries make no reading late by waiting once this share of the last hours' readings was late.
+LASTING_LATE_SHARE = 0.004
+# A beacon follows the previous one after at most this share of a lease.
+KEEPALIVE_SHARE = 0.5
+# The lease is not renewed while the blocks of more seconds than this wait for airtime.
+MAX_QUEUE_SECONDS = 5
+# The lease is not renewed while the live blocks need more than this share of the airtime.
+MAX_LEASED_LOAD = 1.0
+# A backlog of more block lengths than this runs beside the standing grants.
+LONG_BACKLOG_BLOCKS = 12
+# It does so only if they need at most this share of the airtime.
+MAX_BACKLOG_LOAD = 0.45
+# The share of the airtime up to which a link stays on time.
+USABLE_LOAD = 0.9
+# A delayed block reaches the present if it then has at most this many block lengths.
+MAX_EXTENDED_BLOCKS = 4
 # A backlog's frames are long enough for about this many bytes.
 BACKLOG_FRAME_BYTES = 1400
 # What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
-COPY_PRICE = 1.5
+COPY_PRICE = 2.0
 # A sensor that takes more than this many equal shares of the airtime is served last.
 MAX_AIRTIME_SHARES = 3.0
-# A sensor is absent once its run of empty slots has less than this probability.
+# Commands go before blocks in this share of the airtime.
+COMMAND_SHARE = 0.08
+# Calls, and the blocks behind the frontier, get at least this share of the airtime.
+MIN_SHARE = 0.05
+# A sensor is unresponsive once its run of empty slots has less than this probability.
 ABSENCE_PROBABILITY = 0.001
 # An absent sensor is called again after this share of its absence.
 CALL_BACKOFF = 0.125
-# A link is silent after this many seconds of unanswered slots.
+# A sensor is absent, or its link silent, after this many seconds of unanswered slots.
 SILENCE_SECONDS = 20
 # Newest readings are requested so early that loss delays this share beyond twice `max_age`.
 NEWEST_LATE_PROBABILITY = 0.003
@@ -70,3 +84,13 @@ INCREMENT_DEVIATIONS = 1.9
 INCREMENT_STEP_BITS = 7.0
 # With ample airtime, a syndrome of a fixed size must be this much smaller than a message.
 FIXED_SIZE_PENALTY = 0.15
+# A standing grant's unused airtime costs the link's load to this power, per bit.
+STANDING_PRICE_EXPONENT = 4
+# The least spread of the bits that a standing grant must hold.
+MIN_STANDING_SPREAD_BITS = 4.0
+# The gain per block of the bias that a kind's sensors share.
+BIAS_GAIN = 0.06
+# A bias is announced once it has changed by this many bits.
+BIAS_STEP_BITS = 4.0
+# A syndrome that its standing grant cuts by this many bits mostly still decodes.
+TOLERATED_CUT_BITS = 8.0

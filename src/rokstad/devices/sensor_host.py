@@ -22,6 +22,7 @@ from rokstad.devices.radio_clock import MAX_CORRECTION_US, RadioClock
 from rokstad.devices.sample_input import ReadSample
 from rokstad.errors import RokstadError
 from rokstad.protocol.link import MICROSECONDS, Packet
+from rokstad.protocol.reports import BOOT_ID_BITS
 from rokstad.protocol.schedule import Airtime
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
@@ -53,7 +54,7 @@ class SensorHost:
         clock_id: int,
         now_us: int,
     ) -> None:
-        self._sensor = Sensor(provisioning, flash)
+        self._sensor = Sensor(provisioning, flash, rng.getrandbits(BOOT_ID_BITS))
         self._flash = flash
         self._read_sample = read_sample
         self._key = derive_datagram_key(provisioning.beacon_key)
@@ -184,6 +185,7 @@ class SensorHost:
         return is_accepted
 
     def _run_second(self, second: int) -> list[Packet]:
-        self._receive_beacons(second)
+        self._receive_beacons(second - 1)
         ungranted = self._sensor.get_slot_packet(second), self._sensor.get_alert_packet(second)
+        self._receive_beacons(second)
         return [*self._sensor.get_granted_packets(second), *filter(None, ungranted)]

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel
+from rokstad.arrays import Float32Array, FloatArray, IntArray, inline_kernel, kernel
 from rokstad.codec import path_model as path
 from rokstad.codec import regression_path
 from rokstad.codec.distribution import get_table, get_tables
@@ -18,10 +18,23 @@ from rokstad.codec.quantizer import INDEX_LIMIT
 from rokstad.codec.regression_path import ENERGY, RELEVANT_ENERGY, SIDE_COLUMNS, USUAL_VARIANCE
 from rokstad.prediction import gaps, sensor_model
 from rokstad.prediction import regression_kernels as kernels
-from rokstad.prediction.evidence import TRACE_ROWS, compute_dot
+from rokstad.prediction.evidence import TRACE_ROWS
 from rokstad.prediction.history import History
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.shapes import ShapeChoice
+from rokstad.vectors import (
+    LANE_COUNT,
+    broadcast_value,
+    compute_dot,
+    find_aligned_slice,
+    load_prefix,
+    load_vector,
+    pad_size,
+    replace_lane,
+    select_larger,
+    store_vector,
+    sum_lanes,
+)
 
 # The sensor's readings before the block. More of them would prolong the effect of a disturbance.
 _CONTEXT_ROWS = 24
@@ -43,7 +56,63 @@ _PARAMETERS = np.array(gaps.INITIAL_COSTS + _TERM_WEIGHTS)
 _MAX_SAVING_BITS = 60.0
 
 
-@allocation_free_kernel
+@kernel
+def _gather_design(
+    readings: Float32Array, index: int, first: int, start: int, lengths: IntArray,
+    known_counts: IntArray,
+) -> tuple[FloatArray, FloatArray]:  # fmt: skip
+    """Return the design [second, feature] of a block at column `start`, and the sensor's context.
+
+    The context is the last readings of sensor `index` from column `first` on. The features are a
+    constant, and the neighbours that are known throughout the context and longest after it. Sets
+    each sensor's known symbols in `lengths`, which are negative if it lacks part of the context,
+    and each symbol's known features in `known_counts`.
+    """
+    length, row = known_counts.size, _CONTEXT_ROWS
+    columns = np.arange(start - _CONTEXT_ROWS, start + length)
+    for column in range(start - 1, first - 1, -1):
+        if row and not np.isnan(readings[index, column]):
+            row -= 1
+            columns[row] = column
+    columns, context = columns[row:], np.empty(_CONTEXT_ROWS - row)
+    for row in range(context.size):
+        context[row] = readings[index, columns[row]]
+    for sensor in range(len(readings)):
+        row = 0
+        while row < columns.size and not np.isnan(readings[sensor, columns[row]]):
+            row += 1
+        lengths[sensor] = -1 if sensor == index else row - context.size
+    neighbours, count = np.empty(_MAX_NEIGHBOURS, np.int64), 0
+    for known_length in range(length, -1, -1):
+        for sensor in range(len(readings)):
+            if lengths[sensor] == known_length and count < _MAX_NEIGHBOURS:
+                neighbours[count], count = sensor, count + 1
+        if known_length:
+            known_counts[known_length - 1] = count + 1
+    design = np.ones((columns.size, count + 1))
+    for feature in range(count):
+        sensor = neighbours[feature]
+        for row in range(columns.size):
+            design[row, feature + 1] = readings[sensor, columns[row]] - readings[sensor, columns[0]]
+    return design, context
+
+
+@inline_kernel
+def _eliminate_feature(
+    errors: FloatArray, factors: FloatArray, index: int, count: int, gain: float
+) -> float:
+    """Remove feature `index` from `errors`, update its `factors`, and sum the absolute errors."""
+    error, total = errors[index], broadcast_value(0.0)
+    for first in range(index & -LANE_COUNT, count, LANE_COUNT):
+        values = load_vector(factors, first)
+        later = replace_lane(load_vector(errors, first), index - first, 0.0) - values * error
+        store_vector(errors, first, later)
+        store_vector(factors, first, values + later * gain)
+        total += select_larger(later, later * -1.0)
+    return sum_lanes(total)
+
+
+@inline_kernel
 def _regress_recursively(
     design: FloatArray,
     context: FloatArray,
@@ -52,56 +121,73 @@ def _regress_recursively(
     workspace: FloatArray,
     side: FloatArray,
 ) -> None:
-    """Fill a zero `side` by recursive least squares on `design` [second, feature].
-
-    The first `known_counts[t]` features are known at symbol t, and those counts must not increase.
-    One LDL factorization of the Gram matrix then serves every second. Its updates also yield each
-    neighbour's error given the features before it, which estimates the sensor's own variance.
-    `workspace` [5 + feature, feature] must be zero.
-    """
     pivots, errors, gains = workspace[0], workspace[1], workspace[2]
     error_sums, error_counts, root = workspace[3], workspace[4], workspace[5:]
-    size, inflation = design.shape[1], 1.0
+    size, inflation, center = design.shape[1], 1.0, context[-1]
     for index in range(size):
         pivots[index] = _RIDGE if index else _CONSTANT_RIDGE
+    count = size
     for row in range(len(design)):
         time, share = row - context.size, 1.0
-        count = known_counts[time] if time >= 0 else size
+        # Whole vectors are updated, so the columns of unknown features must be zero.
+        while time >= 0 and count > known_counts[time]:
+            count -= 1
+            for index in range(count):
+                root[index, count] = 0.0
         last = min(expected_counts[max(time, 0)], size - size // 8 - 1) - 1
         deviation = (1.25 * error_sums[last] + 0.5) / (error_counts[last] + 1)
+        for first in range(0, count, LANE_COUNT):
+            store_vector(errors, first, load_prefix(design[row], first, count - first))
         for index in range(count):
-            errors[index] = design[row, index]
-        for index in range(count):
-            error, total = errors[index], 0.0
-            pivot = pivots[index] + share * error**2
-            gain = gains[index] = share * error / pivot
+            pivot = pivots[index] + share * errors[index] ** 2
+            gain = gains[index] = share * errors[index] / pivot
             share, pivots[index] = share * pivots[index] / pivot, pivot
-            later, factors = errors[index + 1 : count], root[index, index + 1 :]
-            for other in range(later.size):
-                later[other] -= error * factors[other]
-                factors[other] += gain * later[other]
-                total += abs(later[other])
-            if row and later.size:
+            total = _eliminate_feature(errors, root[index], index, count, gain)
+            if row and index < count - 1:
                 error_sums[index] = _ERROR_DECAY * error_sums[index] + math.sqrt(share) * total
-                error_counts[index] = _ERROR_DECAY * error_counts[index] + later.size
+                error_counts[index] = _ERROR_DECAY * error_counts[index] + count - 1 - index
         if time < 0:
             continue
 
-        # `share` is 1 / (1 + leverage). `gains` becomes inverse(previous Gram) @ design[row].
+        # `share` is 1 / (1 + leverage). `errors` is zero, and becomes inverse(previous Gram) @
+        # design[row].
         for index in range(count - 1, -1, -1):
-            total = compute_dot(gains[index + 1 : count], root[index, index + 1 :])
-            gains[index] = gains[index] / share - total
-        fields = side[time]
+            start, products = index & -LANE_COUNT, broadcast_value(0.0)
+            for first in range(pad_size(count) - LANE_COUNT, start - 1, -LANE_COUNT):
+                products += load_vector(errors, first) * load_vector(root[index], first)
+            value = gains[index] / share - sum_lanes(products)
+            solution = replace_lane(load_vector(errors, start), index - start, value)
+            store_vector(errors, start, solution)
+        fields, mean = side[time], center
         for earlier in range(row):
-            weight = compute_dot(gains[:count], design[earlier])
+            weight = compute_dot(errors[:count], design[earlier])
+            mean -= weight * center
             if earlier < context.size:
-                fields[path.MEAN] += weight * context[earlier]
+                mean += weight * context[earlier]
             else:
                 fields[SIDE_COLUMNS + earlier - context.size] = weight
         if 2 * count >= expected_counts[time]:
             inflation = 1 / share
-        fields[USUAL_VARIANCE] = deviation**2 * inflation
+        fields[path.MEAN], fields[USUAL_VARIANCE] = mean, deviation**2 * inflation
         fields[ENERGY] = fields[RELEVANT_ENERGY] = 1.0
+
+
+@kernel
+def _build_side(
+    design: FloatArray, context: FloatArray, known_counts: IntArray, expected_counts: IntArray
+) -> FloatArray:
+    """Return the regression's columns of `Prediction.side`, by recursive least squares.
+
+    The first `known_counts[t]` features are known at symbol t, and those counts must not increase.
+    One LDL factorization of the Gram matrix then serves every second. Its updates also yield each
+    neighbour's error given the features before it, which estimates the sensor's own variance.
+    """
+    size, length = design.shape[1], known_counts.size
+    buffer = np.zeros((5 + size) * pad_size(size) + LANE_COUNT)
+    workspace = buffer[find_aligned_slice(buffer)].reshape(5 + size, -1)
+    side = np.zeros((length, SIDE_COLUMNS + length))
+    _regress_recursively(design, context, known_counts, expected_counts, workspace, side)
+    return side
 
 
 class AdaptivePredictor:
@@ -125,34 +211,22 @@ class AdaptivePredictor:
 
         With `expected_ends`, its variances assume that each sensor is known up to its entry.
         """
-        history, length = self._history, end - start
+        history, window, length = self._history, self._readings.window, end - start
+        if length > _MAX_LENGTH:
+            return None
         first = max(start - history.recent_seconds // 2, history.head - self._readings.length)
-        readings = history.get_readings(first, end)
-        columns = np.flatnonzero(~np.isnan(readings[index, :-length]))[-_CONTEXT_ROWS:]
-        if not len(columns) or length > _MAX_LENGTH:
+        readings = window.values[self._rows]
+        lengths, known_counts = np.empty(len(readings), np.int64), np.empty(length, np.int64)
+        design, context = _gather_design(
+            readings, index, first - window.origin, start - window.origin, lengths, known_counts
+        )
+        neighbour_count, expected_counts = design.shape[1] - 1, known_counts
+        if not len(context) or neighbour_count < 2:
             return None
-        values = np.concatenate([readings.take(columns, axis=1), readings[:, -length:]], axis=1)
-        is_known = ~np.isnan(values)
-        is_known[index] = False
-        lengths = is_known.argmin(axis=1) - len(columns)
-        lengths[is_known.all(axis=1)] = length
-        rows = (-lengths).argsort(kind="stable")[:_MAX_NEIGHBOURS]
-        rows = rows[lengths[rows] >= 0]
-        if len(rows) < 2:
-            return None
-        size, times = len(rows) + 1, np.arange(length)
-        expected_counts = known_counts = 1 + (-lengths[rows]).searchsorted(-times)
         if expected_ends is not None:
-            expected_lengths = np.maximum(lengths, expected_ends - start)
-            expected_counts = 1 + np.sort(-expected_lengths)[: len(rows)].searchsorted(-times)
-
-        design = np.ones((values.shape[1], size))
-        design[:, 1:] = values[rows].T - values[rows, 0]
-        center = values.item(index, len(columns) - 1)
-        context = values[index, : len(columns)].astype(np.float64) - center
-        workspace, side = np.zeros((5 + size, size)), np.zeros((length, SIDE_COLUMNS + length))
-        _regress_recursively(design, context, known_counts, expected_counts, workspace, side)
-        side[:, path.MEAN] += center * (1 - side[:, SIDE_COLUMNS:].sum(axis=1))
+            negated = np.sort(-np.maximum(lengths, expected_ends - start))[:neighbour_count]
+            expected_counts = 1 + negated.searchsorted(np.arange(0, -length, -1))
+        side, center = _build_side(design, context, known_counts, expected_counts), context[-1]
         state, activity = np.ones(path.STATE_SIZE), history.activity
         state[path.PREVIOUS], state[regression_path.LAGS :] = path.AFTER_INLIER, center
         offset = start - activity.origin

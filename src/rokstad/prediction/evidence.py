@@ -11,6 +11,7 @@ from functools import cache
 import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel, inline_kernel
+from rokstad.vectors import LANE_COUNT, add_multiple, load_prefix, store_prefix
 
 # Inference starts this many seconds before a block, from a diffuse prior.
 CONTEXT_SECONDS = 6
@@ -35,22 +36,6 @@ def compute_evidence(
     factors = np.ascontiguousarray(loadings.T)
     products = factors.take(rows, axis=0) * factors.take(columns, axis=0)
     return np.concatenate([factors @ (weights * deviations), products @ weights])
-
-
-@inline_kernel
-def add_multiple(target: FloatArray, factor: float, source: FloatArray) -> None:
-    """Add `factor * source` to the start of `target`."""
-    for index in range(source.size):
-        target[index] += factor * source[index]
-
-
-@inline_kernel
-def compute_dot(left: FloatArray, right: FloatArray) -> float:
-    """Return the dot product of `left` and the start of `right`."""
-    total = 0.0
-    for index in range(np.uint64(left.size)):
-        total += left[index] * right[index]
-    return total
 
 
 @allocation_free_kernel
@@ -80,8 +65,9 @@ def add_expected_evidence(
             weighted = loadings[sensor, row] / noise[sensor]
             for column in range(row + 1):
                 target, product = evidence[entry, first:end], weighted * loadings[sensor, column]
-                for time in range(target.size):
-                    target[time] += product
+                for time in range(0, target.size, LANE_COUNT):
+                    count = target.size - time
+                    store_prefix(target, time, count, load_prefix(target, time, count) + product)
                 entry += 1
 
 
@@ -102,11 +88,12 @@ def add_scheduled_evidence(
     for other in range(len(phases)):
         delay = int(other >= index)
         delay += (end - delay - phases[other]) % (count - CONTEXT_SECONDS)
-        entry, column = rank, evidence[:, count - 1 - delay]
+        entry, target = rank, evidence[:, count - 1 - delay]
         for row in range(rank):
             weighted = weights[other] * loadings[other, row]
-            add_multiple(column[entry:], weighted, loadings[other, : row + 1])
-            entry += row + 1
+            for column in range(row + 1):
+                target[entry] += weighted * loadings[other, column]
+                entry += 1
     for entry in range(rank, len(evidence)):
         for time in range(count - 2, -1, -1):
             evidence[entry, time] += evidence[entry, time + 1]

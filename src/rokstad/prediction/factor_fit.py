@@ -98,9 +98,12 @@ def _extract_loadings(standardized: FloatArray, degrees_of_freedom: int) -> Floa
         return np.zeros((sensor_count, 0))
     is_wide = standardized.shape[1] >= sensor_count
     matrix = standardized if is_wide else standardized.T
-    values, vectors = eigh(matrix @ matrix.T / degrees_of_freedom, driver="evd", check_finite=False)
     # The upper edge of the Marchenko-Pastur law.
     noise_edge = (1 + math.sqrt(sensor_count / degrees_of_freedom)) ** 2
+    values, vectors = eigh(
+        matrix @ matrix.T / degrees_of_freedom,
+        subset_by_value=(_EIGENVALUE_MARGIN * noise_edge, np.inf), check_finite=False,
+    )  # fmt: skip
     margins = _EIGENVALUE_MARGIN + (np.arange(len(values))[::-1] / _COSTLY_RANK) ** 3
     kept = np.flatnonzero(values > margins * noise_edge)[::-1][:max_rank]
     if is_wide:

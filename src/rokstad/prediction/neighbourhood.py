@@ -10,6 +10,7 @@ import numpy as np
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
+from rokstad.prediction.anchors import Anchors
 from rokstad.prediction.group import Group
 from rokstad.prediction.readings import Readings, get_open_seconds, get_recent_seconds
 from rokstad.protocol.inventory import SensorInfo
@@ -157,6 +158,7 @@ class Neighbourhood:
         self._grids = {
             link: BlockGrid(link, len(sensors), max_age) for link, sensors in links.items()
         }
+        self._anchors = {link: Anchors(grid) for link, grid in self._grids.items()}
         groups = _plan_groups([sensor for link in sorted(links) for sensor in links[link]])
         phases = []
         for number, members in enumerate(groups):
@@ -172,6 +174,12 @@ class Neighbourhood:
         number, index = self._members[link][address]
         track = self._tracks.find_track(start, end)
         return track.groups[number] if track else None, index
+
+    def get_anchors(self, link: str) -> Anchors:
+        """Return the anchors of `link`, which include those of its stored blocks."""
+        if self._unprocessed:
+            self._process_history()
+        return self._anchors[link]
 
     def load_history(self, link: str, blocks: Sequence[Block]) -> None:
         """Take stored blocks in any order. They are processed when a model is next needed."""
@@ -193,6 +201,7 @@ class Neighbourhood:
             if block.address in self._members.get(link, ()):
                 symbols = unpack_symbols([block.payload])
                 group, index = self.find_group(link, block.address, block.start, block.end)
+                self._anchors[link].record_symbols(block.address, block.start, symbols)
                 if group and len(symbols) == block.end - block.start > 0:
                     group.observe_block(index, block.start, symbols)
 
@@ -210,6 +219,7 @@ class Neighbourhood:
             symbols, address = unpack_symbols([run.payload]), run.address
             if not len(symbols) == run.end - run.start > 0:
                 continue
+            self._anchors[link].record_symbols(address, run.start, symbols)
             boundary = self._grids[link].get_boundary(address, max(run.start, replay_start))
             group, index = self.find_group(link, address, replay_start, replay_start)
             if group and run.start < boundary:

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from rokstad.arrays import BoolArray, FloatArray, IntArray
+from rokstad.arrays import FloatArray, IntArray, inline_kernel, kernel
 from rokstad.codec import regression_path
 from rokstad.prediction import regression_kernels as kernels
 from rokstad.prediction.features import Features, compute_row_weights, find_samples
@@ -67,6 +67,49 @@ def _measure_misfit(design: FloatArray, residuals: FloatArray, weights: FloatArr
     return len(weights) / 2 * math.log((gram[-1, -1] + floor) / (root[-1, -1] ** 2 + floor))
 
 
+@inline_kernel
+def _sort_indices(keys: FloatArray, order: IntArray) -> None:
+    """Set `order` to the stable argsort of `keys`. NumPy's takes seconds to compile."""
+    for index in range(keys.size):
+        position = 0
+        for other in range(keys.size):
+            position += (keys[other] < keys[index]) | (keys[other] == keys[index]) & (other < index)
+        order[position] = index
+
+
+@kernel
+def _fill_side(
+    design: FloatArray, known_ends: IntArray, start: int, gram: FloatArray, row_count: float,
+    residual_filter: FloatArray, centers: FloatArray, has_context: bool, side: FloatArray,
+) -> None:  # fmt: skip
+    size, length = design.shape
+    keys, order, counts = np.zeros(size), np.zeros(size, np.int64), np.zeros(size, np.int64)
+    for feature in range(size):
+        peak = 0.0
+        for time in range(length):
+            peak = max(peak, abs(design[feature, time]))
+        keys[feature] = peak / math.sqrt(gram[feature, feature] / gram[0, 0] + _MIN_PEAK_VARIANCE)
+    _sort_indices(keys, order)
+    # A feature that has left its usual range while the others have not counts as unknown.
+    max_peak = _MAX_PEAK_RATIO * (1 + keys[order[size // 4]])
+    for feature in range(size):
+        is_known = feature < size - OWN_COUNT and not keys[feature] > max_peak
+        keys[feature] = -min(max(known_ends[feature] - start, 0), length) * is_known
+    keys[0] = -length
+    _sort_indices(keys, order)
+    root = np.empty((size, size + length))
+    for row in range(size):
+        counts[row] = -keys[order[row]]
+        for time in range(length):
+            root[row, size + time] = design[order[row], time]
+    kernels.factorize_gram(gram, row_count, order, root)
+    sums, covariances = np.zeros((OWN_COUNT + 4, length)), np.zeros((OWN_COUNT, OWN_COUNT, length))
+    kernels.condition_on_neighbours(root, counts, residual_filter[-OWN_COUNT:], sums, covariances)
+    kernels.build_side(
+        sums, covariances, has_context, centers[-OWN_COUNT:], row_count, gram[0, 0], side
+    )
+
+
 class Regression:
     """The regression of `row`. Its Gram matrix holds `row_count` rows, after forgetting."""
 
@@ -111,38 +154,18 @@ class Regression:
         `known_ends` has the second up to which each feature is known. A block `has_context` if
         the sensor's readings before it are known.
         """
-        size, length = len(self._gram), end - start
-        counts = np.minimum(np.maximum(known_ends - start, 0), length)
         design = self.features.gather_design(self._readings, start, end)
-        counts[self._find_faulty(design)] = 0
-        counts[0], counts[-OWN_COUNT:] = length, 0
-        order, root = (-counts).argsort(kind="stable"), np.empty((size, size + length))
-        root[:, size:] = design[order]
-        kernels.factorize_gram(self._gram, self.row_count, order, root)
-        sums, covariances = (
-            np.zeros((OWN_COUNT + 4, length)),
-            np.zeros((OWN_COUNT, OWN_COUNT, length)),
-        )
-        kernels.condition_on_neighbours(
-            root, counts[order], self._filter[-OWN_COUNT:], sums, covariances
-        )
-        side = np.empty((length, regression_path.SIDE_COLUMNS))
-        centers = self.features.centers[-OWN_COUNT:]
-        kernels.build_side(
-            sums, covariances, has_context, centers, self.row_count, self._gram[0, 0], side
-        )
+        side = np.empty((end - start, regression_path.SIDE_COLUMNS))
+        _fill_side(
+            design, known_ends, start, self._gram, self.row_count, self._filter,
+            self.features.centers, has_context, side,
+        )  # fmt: skip
         return side
 
     def gather_lags(self, start: int) -> FloatArray:
         """Return the sensor's own lags at second `start`."""
         own = self.features.select(slice(-OWN_COUNT, -1))
         return own.gather_values(self._readings, start, start + 1)[:, 0] + own.centers
-
-    def _find_faulty(self, design: FloatArray) -> BoolArray:
-        """Return the features that have left their usual range while the others have not."""
-        variances = self._gram.diagonal() / self._gram[0, 0] + _MIN_PEAK_VARIANCE
-        peaks = np.abs(design).max(axis=1) / np.sqrt(variances)
-        return np.asarray(peaks > _MAX_PEAK_RATIO * (1 + np.sort(peaks)[len(peaks) // 4]))
 
     def _select_features(self, sample: Sample, current: tuple[Features, FloatArray] | None) -> None:
         self.features, self._gram = select_features(self._readings, self._row, sample, current)

@@ -14,7 +14,8 @@ from rokstad.codec import regression_path
 from rokstad.codec.distribution import INVERSE_DEVIATION, OUTLIER_DISTANCE, SCALE_SCORE, SUMMARY
 from rokstad.codec.regression_path import COEFFICIENTS, LAG_COUNT, LAGS, TERM_COUNT, TERM_WEIGHTS
 from rokstad.prediction import gaps, sensor_model
-from rokstad.prediction.evidence import CLEANED, COST, add_multiple
+from rokstad.prediction.evidence import CLEANED, COST
+from rokstad.vectors import LANE_COUNT, add_multiple, load_prefix, store_prefix
 
 # The sensor's own lags, and the target.
 OWN_COUNT = LAG_COUNT + 1
@@ -86,6 +87,21 @@ def compute_row_weights(residuals: FloatArray, weights: FloatArray) -> None:
         weights[time] = 1 / ((weights[time] + average) / 2 + _MIN_ROW_VARIANCE)
 
 
+@inline_kernel
+def _subtract_earlier_rows(root: FloatArray, row: int) -> None:
+    """Subtract `root[:row, row] @ root[:row, row:]` from `root[row, row:]`."""
+    target, width = root[row], root.shape[1]
+    for first in range(row, width, 2 * LANE_COUNT):
+        second = first + LANE_COUNT
+        low = load_prefix(target, first, width - first)
+        high = load_prefix(target, second, width - second)
+        for earlier in range(row):
+            low -= load_prefix(root[earlier], first, width - first) * root[earlier, row]
+            high -= load_prefix(root[earlier], second, width - second) * root[earlier, row]
+        store_prefix(target, first, width - first, low)
+        store_prefix(target, second, width - second, high)
+
+
 @allocation_free_kernel
 def factorize_gram(gram: FloatArray, row_count: float, order: IntArray, root: FloatArray) -> None:
     """Set `root` to the upper Cholesky factor of the regularized `gram`, permuted by `order`.
@@ -100,8 +116,7 @@ def factorize_gram(gram: FloatArray, row_count: float, order: IntArray, root: Fl
         ridge = RIDGE * gram[0, 0] / row_count * (row > 0) + RELATIVE_RIDGE * target[row]
         target[row] += ridge
         remainder = target[row:]
-        for earlier in range(row):
-            add_multiple(remainder, -root[earlier, row], root[earlier, row:])
+        _subtract_earlier_rows(root, row)
         remainder[0] = max(remainder[0], ridge)
         scale = 1 / math.sqrt(remainder[0])
         for column in range(remainder.size):
@@ -137,7 +152,7 @@ def _add_feature(
         sums[OWN_COUNT + 3, time] += relevance
 
 
-@allocation_free_kernel
+@inline_kernel
 def condition_on_neighbours(
     root: FloatArray,
     known_counts: IntArray,
@@ -170,7 +185,7 @@ def condition_on_neighbours(
                 covariances[row, column, time] = total
 
 
-@allocation_free_kernel
+@inline_kernel
 def build_side(
     sums: FloatArray,
     covariances: FloatArray,

@@ -14,10 +14,10 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from rokstad.arrays import Float32Array, FloatArray, IntArray, allocation_free_kernel
 from rokstad.codec.regression_path import LAG_COUNT
-from rokstad.prediction.evidence import add_multiple
 from rokstad.prediction.features import Features, compute_row_weights
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.regression_kernels import OWN_COUNT, RELATIVE_RIDGE, RIDGE
+from rokstad.vectors import add_multiple
 
 # The CPU time of a prediction grows with the square of this.
 _MAX_FEATURES = 144

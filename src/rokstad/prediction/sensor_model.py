@@ -33,13 +33,15 @@ from rokstad.prediction.evidence import (
     WEIGHT,
     WEIGHTED_DEVIATION,
 )
+from rokstad.vectors import LANE_COUNT, broadcast_value, load_vector, replace_lane, store_vector
 
 # Fields of a sensor's statistics, after those of `gaps`.
 # NOISE is its innovation variance before quantization, and
 # FACTOR_SCALE multiplies the variance that the factor filter reports. JUMP_RATE is the recent
 # share of readings that were too far from their prediction for the search to reach.
 NOISE, FACTOR_SCALE, JUMP_RATE, INFORMATION, _GRAM = range(gaps.COUNT_FIELDS, gaps.COUNT_FIELDS + 5)
-STATISTICS_SIZE = _GRAM + factor_path.FEATURE_COUNT * (factor_path.FEATURE_COUNT + 1)
+# A row of the Gram matrix is one SIMD vector: the features, the residual and padding.
+STATISTICS_SIZE = _GRAM + factor_path.FEATURE_COUNT * LANE_COUNT
 # The lower limit of NOISE, in squared steps.
 MIN_NOISE = 0.008
 # The upper limit of NOISE, in squared steps.
@@ -142,7 +144,7 @@ def _solve_coefficients(statistics: FloatArray, coefficients: FloatArray) -> Non
     """Improve the ridge regression on the features by Gauss-Seidel sweeps."""
     for _ in range(_SWEEP_COUNT):
         for row in range(factor_path.FEATURE_COUNT):
-            base = _GRAM + row * (factor_path.FEATURE_COUNT + 1)
+            base = _GRAM + row * LANE_COUNT
             value = statistics[base + factor_path.FEATURE_COUNT] - _RIDGE * coefficients[row]
             for column in range(factor_path.FEATURE_COUNT):
                 value -= statistics[base + column] * coefficients[column]
@@ -248,12 +250,13 @@ def learn_block(
         outlier_run, previous_location = outlier_run + 1 if is_outlier else 0, location
 
         robustness = min(1.0, 6 / (squared_distance + 1e-9))
-        for first in range(factor_path.FEATURE_COUNT):
-            base = _GRAM + first * (factor_path.FEATURE_COUNT + 1)
-            weighted = features[first] * precision * robustness
-            for second in range(factor_path.FEATURE_COUNT):
-                statistics[base + second] += weighted * features[second]
-            statistics[base + factor_path.FEATURE_COUNT] += weighted * residual
+        variables = replace_lane(broadcast_value(0.0), factor_path.FEATURE_COUNT, residual)
+        for index in range(factor_path.FEATURE_COUNT):
+            variables = replace_lane(variables, index, features[index])
+        variables *= precision * robustness
+        for index in range(factor_path.FEATURE_COUNT):
+            sums = load_vector(statistics, _GRAM + index * LANE_COUNT)
+            store_vector(statistics, _GRAM + index * LANE_COUNT, sums + variables * features[index])
 
         # The scale score is attributed to the common noise and to the factors by their shares.
         information, share = table[row, SUMMARY, SCALE_INFORMATION] / 2, 1 - uncertainty**2

@@ -1,7 +1,8 @@
-"""The downlink packet: time, acknowledgement, rate commands and grants for a whole link."""
+"""The downlink packet: time, announcements and grants for a whole link."""
 
 import hmac
 import struct
+import zlib
 from collections.abc import Iterator
 
 import msgspec
@@ -9,29 +10,71 @@ import msgspec
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol import fields
 from rokstad.protocol.bits import BitReader, BitWriter, MalformedPacketError
-from rokstad.protocol.grants import Grant, GrantCoder
+from rokstad.protocol.grants import BLOCK_KINDS, Grant, GrantCoder
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
+from rokstad.protocol.link import MAX_BYTES_PER_SECOND, MICROSECONDS
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import Rate, Session
-from rokstad.protocol.schedule import Frame, Rotation
+from rokstad.protocol.rates import Coding, Epoch, Limits, Rate, RateVersion, Session, StandingGrant
+from rokstad.protocol.schedule import MAX_FRAME_SECONDS, Airtime, Rotation
 
 # The length of a beacon's MAC.
 MAC_BYTES = 4
 # The most times that one beacon is transmitted.
 MAX_COPY_COUNT = 6
 # The size of an ordinary beacon that carries nothing.
-EMPTY_BEACON_BYTES = 6
+EMPTY_BEACON_BYTES = 5
 # A sync beacon of this size has room for its header.
 SYNC_BEACON_BYTES = 20
-# The width of a slot level.
-_LEVEL_BITS = 3
+# The length of an admission token.
+TOKEN_BITS = 32
+# The width of a bias group.
+BIAS_GROUP_BITS = 2
+# A bias is a multiple of this.
+BIAS_UNIT_BITS = 2
+# The width of an admission id.
+_ADMISSION_ID_BITS = 32
+# The width of a standing grant's start.
+_START_BITS = 10
 _CONTEXT = struct.Struct(">qIIQQ")
 
 
+class Token(msgspec.Struct, frozen=True, gc=False):
+    """Admits the one device that computes the same `value`, in a `generation` of the epoch."""
+
+    generation: int
+    value: int
+
+
+def compute_admission_id(epoch: Epoch, generation: int) -> int:
+    """Return the odd number that names a session in the rates of the devices that it admits."""
+    return zlib.crc32(pack_context(0, Session(epoch, generation, 0))) | 1
+
+
 class RateCommand(msgspec.Struct, frozen=True, gc=False):
-    """The absolute rate of the sensor at `address`."""
+    """The next rate of the sensor at `address`. A `grant` or `limits` of None stays as it is."""
 
     address: int
-    rate: Rate
+    version: RateVersion
+    coding: Coding | None
+    grant: StandingGrant | None = None
+    limits: Limits | None = None
+    token: Token | None = None
+
+    def apply_to(self, rate: Rate) -> Rate:
+        """Return the rate that follows `rate`."""
+        grant, admission_id = (self.grant or rate.grant) if self.coding else None, rate.admission_id
+        if self.token:
+            admission_id = compute_admission_id(self.version.epoch, self.token.generation)
+        limits = self.limits or rate.limits
+        coding = self.coding if grant else None
+        return Rate(self.version, coding, grant=grant, limits=limits, admission_id=admission_id)
+
+
+class Bias(msgspec.Struct, frozen=True, gc=False):
+    """The syndromes in the standing grants of `group` get `bit_count` more bits."""
+
+    group: int
+    bit_count: int
 
 
 class Acknowledgement(msgspec.Struct, frozen=True):
@@ -41,37 +84,62 @@ class Acknowledgement(msgspec.Struct, frozen=True):
     ranges: tuple[Range, ...]
 
 
+class AlertAcknowledgement(msgspec.Struct, frozen=True, gc=False):
+    """The reading of `second` is saved, so the sensor at `address` stops repeating its alert."""
+
+    address: int
+    second: int
+
+
+class Renewal(msgspec.Struct, frozen=True):
+    """At the address `ranges`, admits the devices with `admission_id`, and displaces all others."""
+
+    admission_id: int
+    ranges: tuple[Range, ...]
+
+
+Announcement = RateCommand | Bias | Acknowledgement | AlertAcknowledgement | Renewal
+# By unary code, from 1. Code 0 ends the announcements.
+_ANNOUNCEMENT_TYPES = (RateCommand, Bias, Acknowledgement, AlertAcknowledgement, Renewal)
+
+
 class Beacon(msgspec.Struct, frozen=True):
     """One of `copy_count` consecutive copies of the beacon that starts `second`.
 
-    Only a sync beacon carries `second` and `session` on air; the MAC always covers them. The
-    sensors in the address ranges of `roll_call` answer with one byte each.
+    Only a sync beacon carries `second` and `session` on air; the MAC always covers them.
     """
 
     second: int
     session: Session
     is_sync: bool = False
-    slot_level: int = 0
-    has_alerts: bool = False
+    renews_lease: bool = False
     copy_count: int = 1
     copy_index: int = 0
-    acknowledgement: Acknowledgement | None = None
-    commands: tuple[RateCommand, ...] = ()
-    roll_call: tuple[Range, ...] = ()
+    announcements: tuple[Announcement, ...] = ()
     grants: tuple[Grant, ...] = ()
 
     def create_grant_coder(self, rotation: Rotation) -> GrantCoder:
-        """Return the coder for this beacon's first grant."""
+        """Return the coder for this beacon's grants."""
         sensor_count = self.session.sensor_count
-        return GrantCoder(rotation, self.second, sensor_count, has_rounds=not self.slot_level)
+        return GrantCoder(rotation, self.second, sensor_count, are_sparse=self.renews_lease)
 
-    def allocate_answers(self, frame: Frame) -> Iterator[tuple[int, Grant | None, int | None]]:
-        """Yield each answer's address, grant and start. A roll call has no grant."""
-        for first, end in self.roll_call:
-            for address in range(first, end):
-                yield address, None, frame.allocate_packet(1, self.second)
+    def list_grantable_starts(self, size: int, airtime: Airtime, second_count: int) -> list[int]:
+        """Return where the first cell of each second can start, after a beacon of `size` bytes."""
+        start_us = self.second * MICROSECONDS
+        ready_us = start_us + self.copy_count * airtime.get_cell(size) + airtime.delay_us
+        return [max(start_us + index * MICROSECONDS, ready_us) for index in range(second_count)]
+
+    def locate_answers(self, size: int, airtime: Airtime) -> Iterator[tuple[Grant, int]]:
+        """Yield each grant whose cell ends within its second, and the start of its packet."""
+        cursors = self.list_grantable_starts(size, airtime, MAX_FRAME_SECONDS)
         for grant in self.grants:
-            yield grant.address, grant, frame.allocate_packet(grant.size, grant.end)
+            start_us = cursors[grant.delay]
+            if grant.terms.kind in BLOCK_KINDS:
+                start_us = max(start_us, airtime.get_ready_time(grant.end))
+            end_us = start_us + airtime.get_cell(grant.size)
+            if end_us <= (self.second + grant.delay + 1) * MICROSECONDS:
+                cursors[grant.delay] = end_us
+                yield grant, start_us + airtime.margin_us
 
 
 def pack_context(second: int, session: Session) -> bytes:
@@ -84,7 +152,7 @@ def pack_context(second: int, session: Session) -> bytes:
 
 def _compute_mac(key: bytes, second: int, session: Session, body: bytes) -> bytes:
     message = pack_context(second, session) + body
-    return compute_tag(key, b"beacon/2", message, 8 * MAC_BYTES).to_bytes(MAC_BYTES)
+    return compute_tag(key, b"beacon/3", message, 8 * MAC_BYTES).to_bytes(MAC_BYTES)
 
 
 def _get_address_bits(session: Session) -> int:
@@ -100,25 +168,56 @@ def write_beacon(beacon: Beacon, rotation: Rotation) -> BitWriter:
         fields.write_epoch(writer, session.epoch)
         writer.write_number(session.generation)
         writer.write_number(session.sensor_count - 1, 5)
-    writer.write_bits(beacon.slot_level, _LEVEL_BITS)
-    writer.write_bits(beacon.has_alerts, 1)
+    writer.write_bits(beacon.renews_lease, 1)
     writer.write_unary(beacon.copy_count - 1, MAX_COPY_COUNT - 1)
     writer.write_bits(beacon.copy_index, (beacon.copy_count - 1).bit_length())
-    writer.write_bits(beacon.acknowledgement is not None, 1)
-    if acknowledgement := beacon.acknowledgement:
-        writer.write_number(beacon.second - acknowledgement.until, 7)
-        is_for_all = acknowledgement.ranges == ((0, session.sensor_count),)
-        fields.write_ranges(writer, () if is_for_all else acknowledgement.ranges)
-    writer.write_number(len(beacon.commands))
-    for command in beacon.commands:
-        writer.write_bits(command.address, _get_address_bits(session))
-        fields.write_rate(writer, command.rate)
-    fields.write_ranges(writer, beacon.roll_call)
-    writer.write_number(len(beacon.grants), 1)
-    coder = beacon.create_grant_coder(rotation)
-    for grant in beacon.grants:
-        coder.write_grant(writer, grant)
+    for announcement in beacon.announcements:
+        write_announcement(writer, announcement, beacon)
+    writer.write_unary(0, len(_ANNOUNCEMENT_TYPES))
+    if beacon.grants:
+        beacon.create_grant_coder(rotation).write_grants(writer, beacon.grants)
     return writer
+
+
+def write_announcement(writer: BitWriter, item: Announcement, beacon: Beacon) -> None:
+    """Append one announcement of `beacon`."""
+    writer.write_unary(_ANNOUNCEMENT_TYPES.index(type(item)) + 1, len(_ANNOUNCEMENT_TYPES))
+    match item:
+        case RateCommand():
+            writer.write_bits(item.address, _get_address_bits(beacon.session))
+            _write_command(writer, item)
+        case Bias():
+            writer.write_bits(item.group, BIAS_GROUP_BITS)
+            writer.write_signed(item.bit_count // BIAS_UNIT_BITS, 2)
+        case Acknowledgement():
+            writer.write_number(beacon.second - item.until, 7)
+        case AlertAcknowledgement():
+            writer.write_bits(item.address, _get_address_bits(beacon.session))
+            writer.write_number(beacon.second - item.second, 2)
+        case Renewal():
+            writer.write_bits(item.admission_id, _ADMISSION_ID_BITS)
+    if isinstance(item, Acknowledgement | Renewal):
+        is_for_all = item.ranges == ((0, beacon.session.sensor_count),)
+        fields.write_ranges(writer, () if is_for_all else item.ranges)
+
+
+def _write_command(writer: BitWriter, command: RateCommand) -> None:
+    writer.write_number(command.version.counter, 2)
+    fields.write_coding(writer, command.coding)
+    if command.coding:
+        writer.write_bits(command.grant is not None, 1)
+        if grant := command.grant:
+            writer.write_bits(grant.start_ms, _START_BITS)
+            writer.write_number(grant.size - fields.get_min_packet_size(command.coding.tag_bits), 4)
+            writer.write_bits(grant.bias_group, BIAS_GROUP_BITS)
+    writer.write_unary(bool(command.token) + 2 * bool(command.limits), 3)
+    if command.token:
+        writer.write_number(command.token.generation)
+        writer.write_bits(command.token.value, TOKEN_BITS)
+    for limit in command.limits or ():
+        writer.write_bits(limit is not None, 1)
+        if limit is not None:
+            fields.write_symbol(writer, limit)
 
 
 def get_beacon_size(beacon: Beacon, rotation: Rotation) -> int:
@@ -145,31 +244,52 @@ def decode_beacon(
         if is_sync := bool(reader.read_bits(1)):
             second, epoch = fields.read_second(reader), fields.read_epoch(reader)
             session = Session(epoch, reader.read_number(), reader.read_number(5) + 1)
+            fields.validate_field("sensor_count", session.sensor_count, 1, MAX_LINK_ADDRESSES)
         if not hmac.compare_digest(mac, _compute_mac(key, second, session, body)):
             return None
-        return _read_contents(reader, rotation, second, session, is_sync)
+        renews_lease, copy_count = reader.read_bits(1), reader.read_unary(MAX_COPY_COUNT - 1) + 1
+        copy_index = reader.read_bits((copy_count - 1).bit_length())
+        beacon = Beacon(second, session, is_sync, bool(renews_lease), copy_count, copy_index)
+        announcements = tuple(iter(lambda: _read_announcement(reader, beacon), None))
+        grants = tuple(beacon.create_grant_coder(rotation).read_grants(reader))
+        return msgspec.structs.replace(beacon, announcements=announcements, grants=grants)
     except MalformedPacketError:
         return None
 
 
-def _read_contents(
-    reader: BitReader, rotation: Rotation, second: int, session: Session, is_sync: bool
-) -> Beacon:
-    slot_level, has_alerts = reader.read_bits(_LEVEL_BITS), bool(reader.read_bits(1))
-    copy_count = reader.read_unary(MAX_COPY_COUNT - 1) + 1
-    copy_index, acknowledgement = reader.read_bits((copy_count - 1).bit_length()), None
-    if reader.read_bits(1):
-        until, ranges = second - reader.read_number(7), fields.read_ranges(reader)
-        acknowledgement = Acknowledgement(until, ranges or ((0, session.sensor_count),))
-    address_bits = _get_address_bits(session)
-    commands = tuple(
-        RateCommand(reader.read_bits(address_bits), fields.read_rate(reader, session.epoch))
-        for _ in range(reader.read_number())
-    )
-    beacon = Beacon(
-        second, session, is_sync, slot_level, has_alerts, copy_count, copy_index,
-        acknowledgement, commands, fields.read_ranges(reader),
-    )  # fmt: skip
-    coder = beacon.create_grant_coder(rotation)
-    grants = tuple(coder.read_grant(reader) for _ in range(reader.read_number(1)))
-    return msgspec.structs.replace(beacon, grants=grants)
+def _read_announcement(reader: BitReader, beacon: Beacon) -> Announcement | None:
+    if not (code := reader.read_unary(len(_ANNOUNCEMENT_TYPES))):
+        return None
+    item_type, session = _ANNOUNCEMENT_TYPES[code - 1], beacon.session
+    all_addresses = ((0, session.sensor_count),)
+    if item_type is Bias:
+        group, units = reader.read_bits(BIAS_GROUP_BITS), reader.read_signed(2)
+        fields.validate_field("bias", units, -MAX_BYTES_PER_SECOND)
+        return Bias(group, BIAS_UNIT_BITS * units)
+    if item_type is Acknowledgement:
+        until = beacon.second - reader.read_number(7)
+        return Acknowledgement(until, fields.read_ranges(reader) or all_addresses)
+    if item_type is Renewal:
+        admission_id = reader.read_bits(_ADMISSION_ID_BITS)
+        return Renewal(admission_id, fields.read_ranges(reader) or all_addresses)
+    address = reader.read_bits(_get_address_bits(session))
+    if item_type is AlertAcknowledgement:
+        return AlertAcknowledgement(address, beacon.second - reader.read_number(2))
+    return _read_command(reader, address, session.epoch)
+
+
+def _read_command(reader: BitReader, address: int, epoch: Epoch) -> RateCommand:
+    version, coding = RateVersion(epoch, reader.read_number(2)), fields.read_coding(reader)
+    grant = token = limits = None
+    if coding and reader.read_bits(1):
+        start_ms = fields.validate_field("start_ms", reader.read_bits(_START_BITS), 0, 999)
+        size = fields.get_min_packet_size(coding.tag_bits) + reader.read_number(4)
+        fields.validate_field("size", size, 1)
+        grant = StandingGrant(start_ms, size, reader.read_bits(BIAS_GROUP_BITS))
+    has_limits, has_token = divmod(reader.read_unary(3), 2)
+    if has_token:
+        token = Token(reader.read_number(), reader.read_bits(TOKEN_BITS))
+    if has_limits:
+        low, high = (fields.read_symbol(reader) if reader.read_bits(1) else None for _ in "lh")
+        limits = low, high
+    return RateCommand(address, version, coding, grant, limits, token)

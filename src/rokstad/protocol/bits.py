@@ -15,6 +15,12 @@ class BitWriter:
         self._value = 0
         self.bit_count = 0
 
+    def copy_writer(self) -> "BitWriter":
+        """Return a writer with the same fields, which can be continued separately."""
+        writer = BitWriter()
+        writer.write_bits(self._value, self.bit_count)
+        return writer
+
     def write_bits(self, value: int, bit_count: int) -> None:
         """Append `value`, which must be in [0, 2**bit_count)."""
         if value >> bit_count:
@@ -50,6 +56,11 @@ class BitReader:
     def __init__(self, data: bytes) -> None:
         self._value = int.from_bytes(data)
         self.remaining_bits = 8 * len(data)
+
+    @property
+    def is_at_padding(self) -> bool:
+        """Whether only zero bits remain."""
+        return not self._value
 
     def read_bits(self, bit_count: int) -> int:
         """Return the next `bit_count` bits."""

@@ -33,10 +33,13 @@ def _wrap_integer(value: int) -> int:
     return (value + 2**63) % 2**64 - 2**63
 
 
-def encode_body(symbols: IntArray, interval_seconds: int) -> bytes:
-    """Return the body of `symbols`. Appending zero bytes does not change its meaning."""
+def encode_body(symbols: IntArray, interval_seconds: int, previous: int = MISSING) -> bytes:
+    """Return the body of `symbols`. Appending zero bytes does not change its meaning.
+
+    Unless it is a list, it continues from the `previous` symbol if that is an index.
+    """
     if interval_seconds == 1:
-        return encode_block(symbols)
+        return encode_block(symbols, previous)
     writer, index_bits = BitWriter(), (len(symbols) - 1).bit_length()
     end, previous_index, previous_symbol = 0, None, 0
     for symbol, run in groupby(symbols.tolist()):
@@ -58,10 +61,12 @@ def encode_body(symbols: IntArray, interval_seconds: int) -> bytes:
     return writer.to_bytes()
 
 
-def decode_body(body: bytes, length: int, interval_seconds: int) -> IntArray:
+def decode_body(
+    body: bytes, length: int, interval_seconds: int, previous: int = MISSING
+) -> IntArray:
     """Return `length` unverified symbols. Every byte string decodes to some block."""
     if interval_seconds == 1:
-        return decode_block(body, length)
+        return decode_block(body, length, previous)
     reader, index_bits = BitReader(body + bytes(_MAX_SYMBOL_BYTES)), (length - 1).bit_length()
     symbols, index, symbol = np.full(length, MISSING, np.int64), None, 0
     with contextlib.suppress(MalformedPacketError):

@@ -7,7 +7,7 @@ from rokstad.protocol.bits import BitReader, BitWriter, MalformedPacketError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.link import MAX_BYTES_PER_SECOND
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
+from rokstad.protocol.rates import Coding, Epoch, Mode
 
 # By mode: the tag length that takes the fewest bits to state.
 DEFAULT_TAG_BITS = (32, 40)
@@ -111,29 +111,26 @@ def read_tag_bits(reader: BitReader, mode: Mode) -> int:
     return validate_field("tag_bits", tag_bits, MIN_TAG_BITS, MAX_TAG_BITS)
 
 
-def write_rate(writer: BitWriter, rate: Rate) -> None:
-    """Append a rate, without the epoch of its version."""
-    writer.write_number(rate.version.counter, 2)
-    coding = rate.coding
+def write_coding(writer: BitWriter, coding: Coding | None) -> None:
+    """Append the coding of a standing grant, or its absence."""
     writer.write_unary(1 - coding.mode if coding else 2, 2)
     if coding:
         write_tag_bits(writer, coding.mode, coding.tag_bits)
         if coding.mode == Mode.SYNDROME:
             writer.write_bits(coding.profile, PROFILE_BITS)
             writer.write_bits(coding.activity_weight, _WEIGHT_BITS)
-            writer.write_signed(coding.activity_offset, 6)
+            writer.write_signed(coding.activity_offset, 7)
 
 
-def read_rate(reader: BitReader, epoch: Epoch) -> Rate:
-    """Return a rate that the owner of `epoch` has issued."""
-    version, code = RateVersion(epoch, reader.read_number(2)), reader.read_unary(2)
-    if code == 2:
-        return Rate(version)
+def read_coding(reader: BitReader) -> Coding | None:
+    """Return the coding of a standing grant, if there is one."""
+    if (code := reader.read_unary(2)) == 2:
+        return None
     mode = Mode(1 - code)
     tag_bits = read_tag_bits(reader, mode)
     if mode == Mode.SELF_CONTAINED:
-        return Rate(version, Coding(mode, 0, tag_bits))
+        return Coding(mode, 0, tag_bits)
     profile = reader.read_bits(PROFILE_BITS)
     weight = validate_field("activity_weight", reader.read_bits(_WEIGHT_BITS), 1)
-    offset = validate_field("activity_offset", reader.read_signed(6), -MAX_BYTES_PER_SECOND)
-    return Rate(version, Coding(mode, 0, tag_bits, profile, weight, offset))
+    offset = validate_field("activity_offset", reader.read_signed(7), -MAX_BYTES_PER_SECOND)
+    return Coding(mode, 0, tag_bits, profile, weight, offset)

@@ -1,9 +1,17 @@
 """Owner epochs, rate parameters and their versions."""
 
 import enum
+import struct
 from typing import NamedTuple
 
 import msgspec
+
+# The quantizer indices at or beyond which a sensor sends an alert: (low, high).
+Limits = tuple[int | None, int | None]
+NO_LIMITS: Limits = (None, None)
+# Stands for a missing limit in `pack_rate`.
+_NO_LIMIT = -(1 << 63)
+_RATE = struct.Struct(">IIQBIBBBiHIBqqI")
 
 
 class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -14,7 +22,7 @@ class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 
 
 class Session(NamedTuple):
-    """What the beacons of one collector share. A sensor's admission lasts for one session.
+    """What the beacons of one collector share. Each session renews the devices' admissions.
 
     `generation` counts the devices that have taken over an address within `epoch`.
     """
@@ -54,13 +62,58 @@ class Coding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     activity_offset: int = 0
 
 
+class StandingGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A cell for `size` bytes, which starts `start_ms` into the last second of every block.
+
+    The sensor adds the bias of `bias_group` to the bits of its syndromes.
+    """
+
+    start_ms: int
+    size: int
+    bias_group: int = 0
+
+
 class Rate(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """How a sensor uses its periodic slot. Without a `coding`, it transmits only when polled."""
+    """All that the collector has told one sensor. It has both `coding` and `grant`, or neither.
+
+    `admission_id` names the session that admitted the device. It is 0 before that, and in the
+    stored rates of earlier radio formats.
+    """
 
     version: RateVersion
     coding: Coding | None = None
+    # Unused. The stored rates of radio format 1 have an integer at this index.
+    slot_offset: int = 0
+    grant: StandingGrant | None = None
+    limits: Limits = NO_LIMITS
+    admission_id: int = 0
 
 
 NO_EPOCH = Epoch(0, 0)
 NO_SESSION = Session(NO_EPOCH, 0, 1)
 INITIAL_RATE = Rate(RateVersion(NO_EPOCH, 0))
+_NO_CODING = Coding(Mode.SELF_CONTAINED, 0, 0)
+_NO_GRANT = StandingGrant(0, 0)
+
+
+def pack_rate(rate: Rate) -> bytes:
+    """Return every field of `rate`, as tags cover them."""
+    version, coding, grant = rate.version, rate.coding or _NO_CODING, rate.grant or _NO_GRANT
+    low, high = rate.limits
+    return _RATE.pack(
+        version.epoch.number, version.epoch.nonce, version.counter,
+        coding.mode, coding.size, coding.tag_bits, coding.profile,
+        coding.activity_weight, coding.activity_offset,
+        grant.start_ms, grant.size, grant.bias_group,
+        _NO_LIMIT if low is None else low, _NO_LIMIT if high is None else high, rate.admission_id,
+    )  # fmt: skip
+
+
+def unpack_rate(data: bytes) -> Rate:
+    """Return the rate that `pack_rate` turned into `data`."""
+    number, nonce, counter, mode, *values, low, high, admission_id = _RATE.unpack(data)
+    coding, grant = Coding(Mode(mode), *values[:5]), StandingGrant(*values[5:])
+    limits = (None if low == _NO_LIMIT else low), (None if high == _NO_LIMIT else high)
+    version = RateVersion(Epoch(number, nonce), counter)
+    rate = Rate(version, limits=limits, admission_id=admission_id)
+    return msgspec.structs.replace(rate, coding=coding, grant=grant) if grant.size else rate

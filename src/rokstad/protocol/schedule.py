@@ -1,41 +1,40 @@
 """When each sensor's blocks end, and how a second of airtime is divided.
 
-    | beacon copies, in even seconds | granted packets | periodic slots, by rank | alert slot |
+    | beacon copies, in even seconds | single grants | standing grants | alert cells |
 
-A sensor transmits the block that ends at `end` (exclusive) in its periodic slot of second
-`end - 1`. Sensors and the collector derive every start time with this module, so none is sent.
+A standing grant carries the block that ends at `end` (exclusive) in the second `end - 1`.
 """
 
-import copy
 import math
 import zlib
 from functools import cache
 from typing import NamedTuple, Self
 
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, RadioBudget
+from rokstad.protocol.rates import StandingGrant
 
 # Beacons start only in the seconds that are a multiple of this, so sensors sleep in between.
 BEACON_PERIOD_SECONDS = 2
 # The packets that one beacon grants lie within this many seconds.
 MAX_FRAME_SECONDS = 16
-# A sensor uses its slots for at most this long after a beacon. Then its clock may be too inexact.
+# A sensor transmits for at most this long after a beacon. Then its clock may be too inexact.
 MAX_LEASE_SECONDS = 120
 # The shortest lease, which outlasts a failover.
-_MIN_LEASE_SECONDS = 40
-# Within those limits, a link that nobody hears stops after this many periodic packets.
-_LEASE_PACKETS = 200
-# Periodic slots take `level + 2` tenths of the airtime, and none at level 0.
-MAX_SLOT_LEVEL = 7
+_MIN_LEASE_SECONDS = 16
+# Within those limits, a link that nobody hears stops after this many packets.
+_LEASE_PACKETS = 80
 # The size of the longest alert.
 ALERT_BYTES = 16
-# A block that is lost in its periodic slot can arrive through a grant this much later.
+# A block that is lost in its standing grant can arrive through a single one this much later.
 RETRY_SECONDS = 2
 # Further seconds of `max_age` that are left for retries.
 _MAX_SPARE_SECONDS = 2
 # The error that a sensor's clock may accumulate between beacons.
 _CLOCK_ERROR_US = 500
-# Alert slots take at most this much of each second, on average.
+# The first alert cell takes at most this much of each second, on average.
 _MAX_ALERT_US = 125_000
+# A link has a second alert cell if both fit beside blocks of this size.
+_AMPLE_BLOCK_BYTES = 32
 
 
 class Position(NamedTuple):
@@ -48,6 +47,12 @@ class Position(NamedTuple):
 def get_block_length(max_age: int) -> int:
     """Return the seconds per block, which leave time for retries within `max_age`."""
     return max_age - RETRY_SECONDS - min(max_age // 30, _MAX_SPARE_SECONDS)
+
+
+def get_lease_seconds(sensor_count: int, block_length: int) -> int:
+    """Return for how long a beacon that renews the lease keeps the standing grants in force."""
+    seconds = _LEASE_PACKETS * block_length // sensor_count
+    return min(max(seconds, _MIN_LEASE_SECONDS), MAX_LEASE_SECONDS)
 
 
 def _sum_quotients(dividend: int, divisor: int) -> int:
@@ -128,100 +133,29 @@ class Airtime:
         """Return the link time at which a copy of the beacon of `second` starts."""
         return second * MICROSECONDS + copy_index * self.get_cell(size) + self.margin_us
 
+    def get_ready_time(self, end: int) -> int:
+        """Return the link time from which a packet can depend on the samples before `end`."""
+        return (end - 1) * MICROSECONDS + self.delay_us
 
-class SlotPlan:
-    """The slots that need no grant. `width` is the size in bytes of a periodic one."""
+    def get_standing_start(self, second: int, grant: StandingGrant) -> int:
+        """Return the link time at which the packet of a standing grant starts in `second`."""
+        return second * MICROSECONDS + 1000 * grant.start_ms + self.margin_us
 
-    def __init__(
-        self, rotation: Rotation, airtime: Airtime, sensor_count: int, level: int, has_alerts: bool
-    ) -> None:
-        self.airtime, self.level, self.has_alerts = airtime, level, has_alerts
-        self._rotation, self._sensor_count = rotation, sensor_count
-        length, share_us = rotation.block_length, (level + 2) * MICROSECONDS // 10
-        self.pitch_us = share_us * length // max(sensor_count, length) if level else 0
-        lease_seconds = max(_LEASE_PACKETS * length // sensor_count, _MIN_LEASE_SECONDS)
-        self.lease_seconds = min(lease_seconds, MAX_LEASE_SECONDS)
-        self.width = airtime.get_capacity(self.pitch_us)
-        self._alert_us = airtime.get_cell(ALERT_BYTES) if has_alerts else 0
-        period = max(-(-self._alert_us // _MAX_ALERT_US), 1)
+
+class AlertCells:
+    """The `count` cells that all sensors share for alerts. They take the last `duration_us`."""
+
+    def __init__(self, airtime: Airtime, sensor_count: int, block_length: int) -> None:
+        self._cell_us, self._margin_us = airtime.get_cell(ALERT_BYTES), airtime.margin_us
+        period = -(-self._cell_us // _MAX_ALERT_US)
         # With an even period, alerts fall into the seconds that have no beacon.
-        self._alert_period = period + (period > 1 and period % 2)
+        self.period = period + (period > 1 and period % 2)
+        blocks_us = sensor_count * airtime.get_cell(_AMPLE_BLOCK_BYTES) // block_length
+        self.count = 1 + (period == 1 and blocks_us + 2 * self._cell_us <= MICROSECONDS)
+        self.duration_us = self.count * self._cell_us
 
-    def get_slot_start(self, second: int, rank: int) -> int:
-        """Return the link time at which the periodic slot of `rank` starts in `second`."""
-        return self._get_slots_end(second) - (rank + 1) * self.pitch_us + self.airtime.margin_us
-
-    def get_alert_start(self, second: int) -> int | None:
-        """Return the link time at which the alert slot of `second` starts, if it has one."""
-        end_us = self._get_slots_end(second)
-        return end_us + self.airtime.margin_us if end_us % MICROSECONDS else None
-
-    def get_grants_end(self, second: int) -> int:
-        """Return the link time at which the slots of `second` begin."""
-        first = self._rotation.get_address(second + 1, 0)
-        slot_count = len(range(first, self._sensor_count, self._rotation.block_length))
-        return self._get_slots_end(second) - slot_count * self.pitch_us
-
-    @property
-    def is_valid(self) -> bool:
-        """Whether every slot starts late enough for its block's last sample."""
-        rank_count = math.ceil(self._sensor_count / self._rotation.block_length)
-        return rank_count * self.pitch_us + self._alert_us + self.airtime.delay_us <= MICROSECONDS
-
-    def get_free_airtime(self) -> tuple[float, int]:
-        """Return the microseconds that no slot takes: of a mean second, and of a median one."""
-        slot_count = self._sensor_count / self._rotation.block_length
-        mean_us = MICROSECONDS - slot_count * self.pitch_us - self._alert_us / self._alert_period
-        alert_us = self._alert_us * (self._alert_period == 1)
-        return mean_us, MICROSECONDS - round(slot_count) * self.pitch_us - alert_us
-
-    def _get_slots_end(self, second: int) -> int:
-        has_alert_slot = (second + 1) % self._alert_period == 0
-        return (second + 1) * MICROSECONDS - has_alert_slot * self._alert_us
-
-
-class Frame:
-    """Allocates the airtime that follows a beacon, by first fit over whole seconds."""
-
-    def __init__(
-        self,
-        plan: SlotPlan,
-        second: int,
-        beacon_size: int,
-        copy_count: int,
-        second_count: int = MAX_FRAME_SECONDS,
-    ) -> None:
-        self._airtime, seconds = plan.airtime, range(second, second + second_count)
-        beacons_end = second * MICROSECONDS + copy_count * plan.airtime.get_cell(beacon_size)
-        ready_us = beacons_end + plan.airtime.delay_us
-        self._cursors = [max(each * MICROSECONDS, ready_us) for each in seconds]
-        self._limits = [plan.get_grants_end(each) for each in seconds]
-
-    def copy_frame(self) -> Self:
-        """Return a frame with the same allocations, which can be continued separately."""
-        frame = copy.copy(self)
-        frame._cursors = self._cursors.copy()
-        return frame
-
-    def get_free_airtime(self) -> int:
-        """Return the microseconds that are not allocated."""
-        pairs = zip(self._cursors, self._limits, strict=True)
-        return sum(max(limit - cursor, 0) for cursor, limit in pairs)
-
-    def get_max_size(self, end: int) -> int:
-        """Return the size of the largest packet that `allocate_packet` would accept."""
-        ready_us, pairs = self._get_ready_time(end), zip(self._cursors, self._limits, strict=True)
-        return self._airtime.get_capacity(max(limit - max(at, ready_us) for at, limit in pairs))
-
-    def allocate_packet(self, size: int, end: int) -> int | None:
-        """Return the start of a packet that depends on the samples before `end`, if it fits."""
-        ready_us, cell_us = self._get_ready_time(end), self._airtime.get_cell(size)
-        for index, limit in enumerate(self._limits):
-            start_us = max(self._cursors[index], ready_us)
-            if start_us + cell_us <= limit:
-                self._cursors[index] = start_us + cell_us
-                return start_us + self._airtime.margin_us
-        return None
-
-    def _get_ready_time(self, end: int) -> int:
-        return (end - 1) * MICROSECONDS + self._airtime.delay_us
+    def list_starts(self, second: int) -> range:
+        """Return the link times at which an alert can start in `second`."""
+        end_us = (second + 1) * MICROSECONDS + self._margin_us
+        has_cells = (second + 1) % self.period == 0
+        return range(end_us - has_cells * self.duration_us, end_us, self._cell_us)

@@ -8,7 +8,6 @@
 A body is a self-contained block. Increments and fragments have no header.
 """
 
-import struct
 from typing import NamedTuple
 
 from rokstad.arrays import IntArray
@@ -18,17 +17,14 @@ from rokstad.codec.tags import compute_tag
 from rokstad.protocol.bits import BitReader, BitWriter, MalformedPacketError
 from rokstad.protocol.fields import BODY_SIZE_BITS, get_min_packet_size
 from rokstad.protocol.grants import FIRST_PACKET_MODES, OFFSET_UNIT_BITS, Grant, GrantKind
-from rokstad.protocol.rates import INITIAL_RATE, Coding, RateVersion
+from rokstad.protocol.rates import NO_EPOCH, Coding, Rate, RateVersion, pack_rate
 
-# The version that the tag of a granted packet covers.
-GRANTED_VERSION = INITIAL_RATE.version
 # The length of a series id.
 SERIES_ID_BYTES = 4
 # The fewest bits of lane 0 that an adaptive syndrome asks for.
 _MIN_LANE_BITS = 8
 # From this weight on, the activity also says where in the block the information is.
 _MIN_PACED_WEIGHT = 5
-_BLOCK_CONTEXT = struct.Struct(">qIIQBIBBBi")
 
 
 class Identity(NamedTuple):
@@ -65,31 +61,27 @@ def read_version_bit(payload: bytes) -> int:
     return payload[0] >> 7
 
 
-def get_grant_coding(grant: Grant) -> Coding:
-    """Return what a granted first packet is coded with. It is independent of the sensor's rate."""
-    kind, _, tag_bits, profile, parameter = grant.terms
+def get_granted_rate(grant: Grant, version_bit: int) -> Rate:
+    """Return the rate of a granted first packet. Only `version_bit` is of the sensor's own rate."""
+    kind, tag_bits, profile, parameter = grant.terms
     size = grant.size - SERIES_ID_BYTES * (kind == GrantKind.INTRODUCTION)
     weight = WEIGHT_UNIT * (kind == GrantKind.ADAPTIVE_SYNDROME)
-    mode = FIRST_PACKET_MODES[kind]
-    return Coding(mode, size, tag_bits, profile, weight, OFFSET_UNIT_BITS * parameter)
+    mode, offset = FIRST_PACKET_MODES[kind], OFFSET_UNIT_BITS * parameter
+    coding = Coding(mode, size, tag_bits, profile, weight, offset)
+    return Rate(RateVersion(NO_EPOCH, version_bit), coding)
 
 
 def derive_seed(key: bytes, start: int) -> int:
     """Return the initial hash-tree state of the block at `start`."""
-    return compute_tag(key, b"seed/2", start.to_bytes(8, signed=True), 63)
+    return compute_tag(key, b"seed/3", start.to_bytes(8, signed=True), 63)
 
 
-def compute_block_tag(
-    identity: Identity, start: int, symbols: IntArray, version: RateVersion, coding: Coding
-) -> int:
-    """Return the tag of a block's absolute time, full rate version, coding and symbols."""
-    context = _BLOCK_CONTEXT.pack(
-        start, version.epoch.number, version.epoch.nonce, version.counter,
-        coding.mode, coding.size, coding.tag_bits, coding.profile,
-        coding.activity_weight, coding.activity_offset,
-    )  # fmt: skip
+def compute_block_tag(identity: Identity, start: int, symbols: IntArray, rate: Rate) -> int:
+    """Return the tag of a block's absolute time, its whole `rate` and its symbols."""
+    assert rate.coding is not None
+    context = start.to_bytes(8, signed=True) + pack_rate(rate)
     message = context + symbols.astype("<i8", copy=False).tobytes()
-    return identity.compute_tag(b"block/2", message, coding.tag_bits)
+    return identity.compute_tag(b"block/3", message, rate.coding.tag_bits)
 
 
 def count_syndrome_bits(size: int, tag_bits: int) -> int:
@@ -105,20 +97,22 @@ def _get_layout(coding: Coding, size: int) -> Layout:
     return Layout(bit_count, coding.profile, coding.activity_weight, paced_bits)
 
 
-def get_syndrome_size(coding: Coding, symbols: IntArray) -> int:
-    """Return the size of the syndrome packet of `symbols`, given enough airtime."""
+def get_syndrome_size(coding: Coding, symbols: IntArray, bias_bits: int = 0) -> int:
+    """Return the size of the syndrome packet of `symbols`, given enough airtime.
+
+    The layout follows from the packet's length, so the decoder need not know `bias_bits`.
+    """
     if not coding.activity_weight:
         return coding.size
     bit_count = coding.activity_weight * measure_activity(symbols) // WEIGHT_UNIT
-    bit_count = max(bit_count + coding.activity_offset, _MIN_LANE_BITS)
+    bit_count = max(bit_count + coding.activity_offset + bias_bits, _MIN_LANE_BITS)
     return (1 + coding.tag_bits + bit_count + 4) // 8
 
 
 def encode_syndrome(
-    version: RateVersion, coding: Coding, tag: int, symbols: IntArray, seed: int, max_size: int
+    version: RateVersion, coding: Coding, tag: int, symbols: IntArray, seed: int, size: int
 ) -> bytes:
-    """Return a syndrome packet of at most `max_size` bytes."""
-    size = min(get_syndrome_size(coding, symbols), max_size)
+    """Return a syndrome packet of `size` bytes."""
     layout, header = _get_layout(coding, size), get_version_bit(version) << coding.tag_bits | tag
     lane = encode_lane(symbols, layout, seed=seed, lane=0)
     return (header << layout.bit_count | lane).to_bytes(size)

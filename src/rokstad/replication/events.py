@@ -5,9 +5,8 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from rokstad.configuration.replica_set import ChangeReady
-from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.rates import Epoch
+from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import LinkSummary, Record
 from rokstad.replication.gateway_selection import GatewaySelector
 from rokstad.replication.remote_collector import RemoteCollector

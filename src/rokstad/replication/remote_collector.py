@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from rokstad.collector.status import LinkStatus, SensorStatus
-from rokstad.protocol.grants import Limits
+from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import Record
 from rokstad.replication import worker_messages as messages
 from rokstad.replication.workers import RemoteObject

@@ -8,9 +8,8 @@ import msgspec
 
 from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.configuration.model import Inventory
-from rokstad.protocol.grants import Limits
 from rokstad.protocol.link import LinkConfig, Packet
-from rokstad.protocol.rates import Epoch
+from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import Block, LinkSummary, Record
 from rokstad.replication.messages import Tick
 from rokstad.storage.coverage import Coverage

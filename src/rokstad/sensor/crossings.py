@@ -1,14 +1,18 @@
-"""Finds the samples that cross a critical limit."""
+"""Finds the samples that cross a critical limit, and remembers one until it is acknowledged."""
 
 import numpy as np
 
 from rokstad.arrays import BoolArray, IntArray
 from rokstad.codec.quantizer import MISSING
-from rokstad.protocol.grants import Limits
-from rokstad.protocol.reports import MAX_ALERT_AGE_SECONDS, Reading
+from rokstad.protocol.rates import Limits
+from rokstad.protocol.reports import Reading
 
-# After an alert, a sensor must stay within its limits for this long before it sends another.
-_REARM_SECONDS = 30
+# After a first alert, a sensor must stay within its limits for this long before it sends another.
+_MIN_REARM_SECONDS = 2
+# Each further alert doubles that time, up to this.
+_MAX_REARM_SECONDS = 64
+# After this long within its limits, the next alert is a first one again.
+_RESET_SECONDS = 600
 
 
 def find_beyond(symbols: IntArray, limits: Limits) -> BoolArray:
@@ -24,23 +28,29 @@ def find_beyond(symbols: IntArray, limits: Limits) -> BoolArray:
 
 
 class CrossingDetector:
-    """Remembers the newest crossing. A sensor that flutters around a limit has only one."""
+    """`crossing` is the newest unacknowledged one. A sensor that flutters soon has no more."""
 
-    __slots__ = ("_beyond_second", "_crossing")
+    __slots__ = ("_beyond_second", "_rearm_seconds", "attempt_second", "crossing")
 
     def __init__(self) -> None:
-        self._crossing: Reading | None = None
+        self.crossing: Reading | None = None
+        # The second from which the attempts to send `crossing` are counted.
+        self.attempt_second = 0
         self._beyond_second: int | None = None
+        self._rearm_seconds = 0
 
     def observe_symbols(self, start: int, symbols: IntArray, limits: Limits) -> None:
         """Take one symbol per second from `start`."""
         for index in np.flatnonzero(find_beyond(symbols, limits)).tolist():
-            if self._beyond_second is None or start + index > self._beyond_second + _REARM_SECONDS:
-                self._crossing = Reading(start + index, symbols.item(index))
-            self._beyond_second = start + index
+            second, previous = start + index, self._beyond_second
+            if previous is None or second > previous + _RESET_SECONDS:
+                self._rearm_seconds = _MIN_REARM_SECONDS // 2
+            if previous is None or second > previous + self._rearm_seconds:
+                self.crossing, self.attempt_second = Reading(second, symbols.item(index)), second
+                self._rearm_seconds = min(2 * self._rearm_seconds, _MAX_REARM_SECONDS)
+            self._beyond_second = second
 
-    def get_crossing(self, second: int) -> Reading | None:
-        """Return the crossing that an alert in `second` would report."""
-        crossing = self._crossing
-        is_recent = crossing and 0 <= second - crossing.second <= MAX_ALERT_AGE_SECONDS
-        return crossing if is_recent else None
+    def acknowledge_until(self, end: int) -> None:
+        """Forget a crossing before the second `end`."""
+        if self.crossing and self.crossing.second < end:
+            self.crossing = None

@@ -2,63 +2,86 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
+from operator import itemgetter
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
 from rokstad.arrays import FloatArray
 from rokstad.codec.quantizer import quantize_values
 from rokstad.protocol import reports
-from rokstad.protocol.beacon import Beacon, decode_beacon
+from rokstad.protocol.beacon import (
+    BIAS_GROUP_BITS,
+    Acknowledgement,
+    AlertAcknowledgement,
+    Announcement,
+    Beacon,
+    Bias,
+    RateCommand,
+    Renewal,
+    decode_beacon,
+)
+from rokstad.protocol.duty_cycle import DutyCredit
 from rokstad.protocol.fields import get_min_packet_size
-from rokstad.protocol.grants import FIRST_PACKET_MODES, NO_LIMITS, Grant, GrantKind
+from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, Packet, RadioBudget
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import Session
+from rokstad.protocol.rates import INITIAL_RATE, NO_LIMITS, Rate, Session
 from rokstad.protocol.schedule import (
+    ALERT_BYTES,
     BEACON_PERIOD_SECONDS,
+    MAX_FRAME_SECONDS,
+    MAX_LEASE_SECONDS,
     Airtime,
-    Frame,
+    AlertCells,
     Rotation,
-    SlotPlan,
+    get_lease_seconds,
 )
 from rokstad.sensor.answers import AnswerEncoder
 from rokstad.sensor.clock import LinkClock
 from rokstad.sensor.crossings import CrossingDetector
 from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
 from rokstad.sensor.provisioning import Provisioning
-from rokstad.sensor.settings import Admission, Settings, decode_settings
+from rokstad.sensor.settings import Admission, Settings, decode_settings, encode_settings
 
 # For this long after a crossing, an alert takes the airtime of the sensor's own block. Those
-# slots never collide, so the first alert is prompt however many sensors cross together.
-_SUBSTITUTION_SECONDS = 6
-# An alert is repeated in at least one of this many alert slots, on average, against losses.
-_MAX_ALERT_DIVISOR = 3
-# A device that has no admission after this many block lengths makes itself known.
-_ADMISSION_BLOCKS = 2
+# cells never collide, so the first alert is prompt however many sensors cross together.
+_SUBSTITUTION_SECONDS = 4
+# This many first attempts of an alert are certain, since a loss is likelier than a collision.
+_CERTAIN_ATTEMPTS = 2
+# An alert's probability halves after each this many attempts.
+_BACKOFF_ATTEMPTS = 5
+# It halves at most this many times.
+_MAX_BACKOFFS = 6
+# Acknowledgements alone are written to flash at most this often, unless they cover every sample.
+_MIN_WRITE_INTERVAL_SECONDS = 600
+# A displaced device answers only these, and only half of the time.
+_IDENTIFYING_KINDS = frozenset(
+    (GrantKind.CALL, GrantKind.CLAIM, GrantKind.SERIES_REPORT, GrantKind.IDENTITY_REPORT)
+)
 
-# The link time at which an answer starts, and its grant unless it is to a roll call.
-_Turn = tuple[int, Grant | None]
+# A grant, and the link time at which its answer starts.
+Turn = tuple[Grant, int]
 
 
 class Reception(NamedTuple):
-    """The seconds that a beacon newly acknowledged, and those in which it grants airtime."""
+    """The seconds that a beacon newly acknowledged, and the airtime that it grants."""
 
     acknowledged: Range | None = None
-    granted_seconds: Sequence[int] = ()
+    turns: Sequence[Turn] = ()
 
 
 _EMPTY_RECEPTION = Reception()
 
 
 class _Orders(NamedTuple):
-    """A beacon, the link time of its end, and the schedule that follows from it."""
+    """A beacon, the link time of its end, and its contents by address, or None for all."""
 
     beacon: Beacon
     end_us: int
-    plan: SlotPlan
-    turns: dict[int, list[_Turn]]
+    lease_end: int
+    turns: dict[int | None, list[Turn]]
+    announcements: dict[int | None, list[Announcement]]
 
 
 # The sensors that one process hosts read each beacon with equal arguments.
@@ -69,43 +92,54 @@ def _read_orders(
 ) -> _Orders | None:  # fmt: skip
     if (beacon := decode_beacon(payload, key, rotation, second, session)) is None:
         return None
-    airtime, size, sensor_count = Airtime(budget), len(payload), beacon.session.sensor_count
-    plan = SlotPlan(rotation, airtime, sensor_count, beacon.slot_level, beacon.has_alerts)
-    frame = Frame(plan, beacon.second, size, beacon.copy_count)
-    turns: dict[int, list[_Turn]] = {}
-    for address, grant, start_us in beacon.allocate_answers(frame):
-        if start_us is not None:
-            turns.setdefault(address, []).append((start_us, grant))
-    start_us = airtime.get_beacon_start(beacon.second, size, beacon.copy_index)
-    return _Orders(beacon, start_us + airtime.get_duration(size), plan, turns)
+    airtime, size = Airtime(budget), len(payload)
+    end_us = airtime.get_beacon_start(beacon.second, size, beacon.copy_index)
+    end_us += airtime.get_duration(size)
+    lease_seconds = get_lease_seconds(beacon.session.sensor_count, rotation.block_length)
+    orders = _Orders(beacon, end_us, beacon.second + 1 + lease_seconds, {}, {})
+    for grant, start_us in beacon.locate_answers(size, airtime):
+        address = None if grant.terms.kind == GrantKind.CLAIM else grant.address
+        orders.turns.setdefault(address, []).append((grant, start_us))
+    for item in beacon.announcements:
+        orders.announcements.setdefault(getattr(item, "address", None), []).append(item)
+    return orders
 
 
 class Sensor:
-    """One sensor. A reboot is a new instance on the same flash.
+    """One sensor. A reboot is a new instance on the same flash, with a new random `boot_id`.
 
-    In each second, the caller passes the sample and the beacons, and then takes the packets.
+    In each second, the caller passes the sample, takes the packets of the standing grant and the
+    alert, passes the beacons, and takes the granted packets.
     """
 
-    def __init__(self, provisioning: Provisioning, flash: Flash) -> None:
+    def __init__(self, provisioning: Provisioning, flash: Flash, boot_id: int = 0) -> None:
         self.clock = LinkClock(round(1000 * provisioning.budget.timestamp_jitter_ms))
         self.settings = decode_settings(flash.settings)
         self._provisioning, self._flash = provisioning, flash
-        self._encoder = AnswerEncoder(provisioning, flash)
+        self._airtime = Airtime(provisioning.budget)
+        self._encoder = AnswerEncoder(provisioning, flash, boot_id)
         self._crossings = CrossingDetector()
         self._beacon_second = self.settings.beacon_second
-        self._plan: SlotPlan | None = None
-        self._session_second = 0
-        self._turns: Sequence[_Turn] = ()
+        # None until a beacon has set the clock.
+        self._duty: DutyCredit | None = None
+        self._lease_start = self._lease_end = 0
+        self._biases = [0] * (1 << BIAS_GROUP_BITS)
+        self._turns: Sequence[Turn] = ()
+
+    @property
+    def has_alert(self) -> bool:
+        """Whether a crossing waits for its acknowledgement."""
+        return self._crossings.crossing is not None
 
     def record_samples(self, start: int, values: FloatArray, clock_id: int = LINK_CLOCK_ID) -> None:
         """Store one sample per second of the clock `clock_id` from `start`. NaN means no sample."""
         symbols = quantize_values(values, self._provisioning.error_bound)
-        bounds = self._flash.bounds
+        bounds, limits = self._flash.bounds, self.settings.rate.limits
         self._flash.append_symbols(start, symbols, clock_id)
-        if clock_id == LINK_CLOCK_ID and self.settings.limits != NO_LIMITS:
+        if clock_id == LINK_CLOCK_ID and limits != NO_LIMITS:
             # A second that the flash already has keeps its first symbol.
             first = max(start, bounds.next_second) if bounds else start
-            self._crossings.observe_symbols(first, symbols[first - start :], self.settings.limits)
+            self._crossings.observe_symbols(first, symbols[first - start :], limits)
 
     def receive_beacon(self, payload: bytes, *, local_us: int) -> Reception | None:
         """Handle a downlink packet that ended at `local_us`. Return None if it is refused."""
@@ -119,108 +153,104 @@ class Sensor:
             or not self.clock.synchronize(local_us, orders.end_us)
         ):
             return None
-        if self._plan is None or beacon.session != session:
-            self._session_second = beacon.second
-        self._beacon_second, self._plan = beacon.second, orders.plan
-        self._turns = orders.turns.get(own.address, ())
-        if not (beacon.is_sync or beacon.commands or beacon.acknowledgement or self._turns):
+        second, is_new_session = beacon.second, beacon.is_sync and beacon.session != session
+        if self._duty is None or second < (self._beacon_second or 0):
+            self._duty, self._lease_end = DutyCredit(own.budget, second), second
+        # The attempts so far may have failed for lack of a listener, and not of a free cell.
+        if is_new_session or second > (self._beacon_second or 0) + MAX_FRAME_SECONDS:
+            self._crossings.attempt_second = second
+        if is_new_session:
+            self._biases = [0] * len(self._biases)
+        if beacon.renews_lease:
+            if second >= self._lease_end:
+                self._lease_start = second + 1
+            self._lease_end = orders.lease_end
+        self._beacon_second, self._turns = second, orders.turns.get(own.address, ())
+        items = orders.announcements
+        has_broadcast = None in items or None in orders.turns
+        if not (is_new_session or self._turns or has_broadcast or own.address in items):
             return _EMPTY_RECEPTION
-        seconds = [start_us // MICROSECONDS for start_us, _ in self._turns]
-        return Reception(self._update_settings(beacon), seconds)
-
-    def get_slot_time(self, second: int) -> int | None:
-        """Return the link time of the periodic slot that the sensor may use in `second`."""
-        own, plan = self._provisioning, self._get_leased_plan(second)
-        rank = own.address // own.rotation.block_length
-        has_slot = plan and plan.level and own.rotation.get_address(second + 1, rank) == own.address
-        return plan.get_slot_start(second, rank) if plan and has_slot else None
+        acknowledged = self._update_settings(
+            beacon, items.get(own.address, []) + items.get(None, [])
+        )
+        if self.settings.admission == Admission.DISPLACED:
+            self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
+        return Reception(acknowledged, self._turns)
 
     def get_slot_packet(self, second: int) -> Packet | None:
-        """Return the periodic packet of link time `second`."""
-        rate, start_us = self.settings.rate, self.get_slot_time(second)
-        if start_us is None or self._plan is None:
+        """Return the packet of the standing grant in link time `second`."""
+        own, rate = self._provisioning, self.settings.rate
+        length, coding, grant = own.rotation.block_length, rate.coding, rate.grant
+        if (
+            not (coding and grant and self._lease_start <= second < self._lease_end)
+            or own.rotation.get_address(second + 1, own.address // length) != own.address
+            or grant.size < get_min_packet_size(coding.tag_bits)
+            or (symbols := self._flash.read_block(second + 1 - length, second + 1)) is None
+        ):
             return None
-        is_displaced = self.settings.admission == Admission.DISPLACED
-        if rate.coding is None or is_displaced:
-            is_due = (
-                self._draw_bernoulli(second, 4)
-                if is_displaced
-                else self._is_admission_overdue(second)
-            )
-            return Packet(self.clock.to_local_time(start_us), b"\0") if is_due else None
-        start, width = second + 1 - self._provisioning.rotation.block_length, self._plan.width
-        symbols = self._flash.read_block(start, second + 1)
-        if symbols is None or width < get_min_packet_size(rate.coding.tag_bits):
-            return None
-        payload = self._substitute_alert(start_us, width) or self._encoder.encode_block(
-            start, symbols, rate.version, rate.coding, width
-        )
-        return Packet(self.clock.to_local_time(start_us), payload)
+        start_us = self._airtime.get_standing_start(second, grant)
+        payload = self._substitute_alert(start_us, grant.size) or self._encoder.encode_block(
+            second + 1 - length, symbols, rate,
+            is_continuation=True, bias_bits=self._biases[grant.bias_group],
+        )  # fmt: skip
+        return self._create_packet(start_us, payload)
 
     def get_granted_packets(self, second: int) -> list[Packet]:
         """Return the answers to the last beacon that start in link time `second`."""
         packets, beacon_second = [], self._beacon_second or 0
-        for start_us, grant in self._turns:
+        for grant, start_us in self._turns:
             if start_us // MICROSECONDS != second or not self._may_answer(grant, beacon_second):
                 continue
             payload = None
-            if grant and grant.terms.kind in FIRST_PACKET_MODES:
+            if grant.terms.kind in FIRST_PACKET_MODES:
                 payload = self._substitute_alert(start_us, grant.size)
             payload = payload or self._encoder.encode_answer(grant, beacon_second, self.settings)
-            if payload:
-                packets.append(Packet(self.clock.to_local_time(start_us), payload))
+            if payload and (packet := self._create_packet(start_us, payload)):
+                packets.append(packet)
         return packets
 
     def get_alert_packet(self, second: int) -> Packet | None:
-        """Return the packet for the alert slot of `second`, which all sensors share."""
-        crossing, plan = self._crossings.get_crossing(second), self._get_leased_plan(second)
-        if not (crossing and plan) or (start_us := plan.get_alert_start(second)) is None:
+        """Return the packet for an alert cell of `second`, which all sensors share."""
+        crossing, elapsed_seconds = self._crossings.crossing, second - (self._beacon_second or 0)
+        if not (
+            crossing and crossing.second <= second and 0 <= elapsed_seconds <= MAX_LEASE_SECONDS
+        ):
             return None
-        if self.settings.admission == Admission.DISPLACED:
+        length = self._provisioning.rotation.block_length
+        cells = AlertCells(self._airtime, self.settings.session.sensor_count, length)
+        attempt_count = (second - self._crossings.attempt_second) // cells.period
+        exponent = max(attempt_count // _BACKOFF_ATTEMPTS, attempt_count >= _CERTAIN_ATTEMPTS)
+        choice_count = max(1 << min(exponent, _MAX_BACKOFFS), cells.count)
+        starts = cells.list_starts(second)[self._encoder.draw_number(second, choice_count) :]
+        if not starts or len(payload := self._encoder.encode_alert(second, crossing)) > ALERT_BYTES:
             return None
-        # Nothing reports a collision, so the probability falls to separate the contenders.
-        divisor = min(max(second - crossing.second, 1), _MAX_ALERT_DIVISOR)
-        if not self._draw_bernoulli(second, divisor):
+        return self._create_packet(starts[0], payload)
+
+    def _create_packet(self, start_us: int, payload: bytes) -> Packet | None:
+        """Return the packet at its local time, unless it would exceed the duty cycle."""
+        second, duration_us = start_us // MICROSECONDS, self._airtime.get_duration(len(payload))
+        if self._duty is None or not self._duty.covers_packet(second, duration_us):
             return None
-        payload = self._encoder.encode_alert(second, crossing)
+        self._duty.spend_credit(second, duration_us)
         return Packet(self.clock.to_local_time(start_us), payload)
 
-    def _get_leased_plan(self, second: int) -> SlotPlan | None:
-        elapsed_seconds = second - (self._beacon_second or 0)
-        is_leased = self._plan and 0 <= elapsed_seconds <= self._plan.lease_seconds
-        return self._plan if is_leased else None
-
     def _substitute_alert(self, start_us: int, max_size: int) -> bytes | None:
-        second = start_us // MICROSECONDS
-        crossing = self._crossings.get_crossing(second)
-        if not (crossing and self._plan) or second - crossing.second >= _SUBSTITUTION_SECONDS:
+        second, crossing = start_us // MICROSECONDS, self._crossings.crossing
+        if (
+            crossing is None
+            or second - crossing.second >= _SUBSTITUTION_SECONDS
+            or start_us < self._airtime.get_ready_time(crossing.second + 1)
+        ):
             return None
-        is_ready = start_us >= crossing.second * MICROSECONDS + self._plan.airtime.delay_us
         payload = self._encoder.encode_alert(second, crossing)
-        return payload if is_ready and len(payload) <= max_size else None
+        return payload if len(payload) <= max_size else None
 
-    def _draw_bernoulli(self, second: int, divisor: int) -> bool:
-        """Return true with probability 1 / `divisor`, independently of other devices."""
-        message = second.to_bytes(8, signed=True)
-        return self._encoder.identity.compute_tag(b"draw/2", message, 16) % divisor == 0
-
-    def _is_admission_overdue(self, second: int) -> bool:
-        """Return whether the collector should have admitted or displaced this device by now."""
-        deadline = (
-            self._session_second + _ADMISSION_BLOCKS * self._provisioning.rotation.block_length
-        )
-        return self.settings.admission == Admission.UNKNOWN and second >= deadline
-
-    def _may_answer(self, grant: Grant | None, second: int) -> bool:
-        """A device that may be a duplicate leaves half of its calls to the other one."""
-        if self.settings.admission != Admission.DISPLACED:
-            return (
-                bool(grant)
-                or not self._is_admission_overdue(second)
-                or self._draw_bernoulli(second, 2)
-            )
-        is_identifying = grant is None or grant.terms.kind == GrantKind.SERIES_REPORT
-        return is_identifying and self._draw_bernoulli(second, 2)
+    def _may_answer(self, grant: Grant, second: int) -> bool:
+        """A device that may share its address leaves half of its turns to the other one."""
+        kind = grant.terms.kind
+        if self.settings.admission != Admission.DISPLACED and kind != GrantKind.IDENTITY_REPORT:
+            return True
+        return kind in _IDENTIFYING_KINDS and self._encoder.draw_number(second, 2) == 0
 
     def _is_newer(self, beacon: Beacon) -> bool:
         # A greater epoch is newer whatever its time, so a gateway clock that was once far ahead
@@ -230,41 +260,58 @@ class Sensor:
             return beacon.session.epoch > epoch
         return self._beacon_second is None or beacon.second > self._beacon_second
 
-    def _update_settings(self, beacon: Beacon) -> Range | None:
+    def _update_settings(self, beacon: Beacon, items: Sequence[Announcement]) -> Range | None:
         """Store what the beacon changes in one write, and return the newly acknowledged seconds."""
-        settings = self.settings
+        settings, until = self.settings, None
         if beacon.session != settings.session:
-            settings = replace(settings, session=beacon.session, admission=Admission.UNKNOWN)
-        for command in beacon.commands:
-            is_addressed = command.address == self._provisioning.address
-            if is_addressed and command.rate.version > settings.rate.version:
-                settings = replace(settings, rate=command.rate)
-        for _, grant in self._turns:
-            if grant and grant.terms.kind == GrantKind.SETUP:
-                settings = self._apply_setup(settings, grant)
-        if acknowledged := self._get_acknowledged_range(beacon, settings):
-            settings = replace(settings, acknowledged_until=acknowledged[1])
-        if settings != self.settings:
-            self.settings = replace(settings, beacon_second=beacon.second)
-            self._flash.write_settings(msgspec.msgpack.encode(self.settings))
+            settings = replace(settings, session=beacon.session)
+            if settings.admission == Admission.ADMITTED:
+                settings = replace(settings, admission=Admission.UNKNOWN)
+        if any(grant.terms.kind == GrantKind.INTRODUCTION for grant, _ in self._turns):
+            settings = replace(settings, admission=Admission.UNKNOWN)
+        for item in items:
+            match item:
+                case RateCommand() if item.version > settings.rate.version:
+                    settings = self._apply_command(settings, item)
+                case Bias():
+                    self._biases[item.group] = item.bit_count
+                case AlertAcknowledgement():
+                    self._crossings.acknowledge_until(item.second + 1)
+                case Renewal() if self._is_listed(item.ranges):
+                    is_own = item.admission_id == settings.rate.admission_id
+                    settings = _admit_device(settings, settings.rate if is_own else None)
+                case Acknowledgement() if self._is_listed(item.ranges):
+                    until = item.until
+        is_write_due, acknowledged = settings != self.settings, None
+        bounds = self._flash.bounds
+        if until is not None and bounds and settings.admission == Admission.ADMITTED:
+            start, end = self._flash.get_oldest_second(), min(until, bounds.next_second)
+            if settings.acknowledged_until is not None:
+                start = max(start, settings.acknowledged_until)
+            if start < end:
+                acknowledged, settings = (start, end), replace(settings, acknowledged_until=end)
+                self._crossings.acknowledge_until(end)
+                write_second = (settings.beacon_second or 0) + _MIN_WRITE_INTERVAL_SECONDS
+                is_write_due |= end == bounds.next_second or beacon.second >= write_second
+        if is_write_due:
+            settings = replace(settings, beacon_second=beacon.second)
+            self._flash.write_settings(encode_settings(settings))
+        self.settings = settings
         return acknowledged
 
-    def _apply_setup(self, settings: Settings, grant: Grant) -> Settings:
-        admission = settings.admission
-        if grant.token is not None:
-            is_own = grant.token == reports.compute_token(self._encoder.identity, settings.session)
-            admission = Admission.ADMITTED if is_own else Admission.DISPLACED
-        return replace(settings, admission=admission, limits=grant.limits)
+    def _is_listed(self, ranges: Sequence[Range]) -> bool:
+        return any(low <= self._provisioning.address < high for low, high in ranges)
 
-    def _get_acknowledged_range(self, beacon: Beacon, settings: Settings) -> Range | None:
-        acknowledgement, bounds = beacon.acknowledgement, self._flash.bounds
-        if acknowledgement is None or bounds is None or settings.admission != Admission.ADMITTED:
-            return None
-        address = self._provisioning.address
-        if not any(low <= address < high for low, high in acknowledgement.ranges):
-            return None
-        start = self._flash.get_oldest_second()
-        if settings.acknowledged_until is not None:
-            start = max(start, settings.acknowledged_until)
-        end = min(acknowledgement.until, bounds.next_second)
-        return (start, end) if start < end else None
+    def _apply_command(self, settings: Settings, command: RateCommand) -> Settings:
+        """Only a device that has been admitted takes a rate, so no two share a standing grant."""
+        rate = command.apply_to(settings.rate)
+        if command.token is None:
+            return replace(settings, rate=rate) if rate.admission_id else settings
+        token = reports.compute_token(self._encoder.identity, rate.admission_id)
+        return _admit_device(settings, rate if command.token.value == token else None)
+
+
+def _admit_device(settings: Settings, rate: Rate | None) -> Settings:
+    """Return the settings of a device that is admitted with `rate`, or displaced without one."""
+    admission = Admission.ADMITTED if rate else Admission.DISPLACED
+    return replace(settings, rate=rate or INITIAL_RATE, admission=admission)

@@ -1,11 +1,27 @@
 """The link settings that a sensor keeps in flash."""
 
 import enum
+import struct
+from typing import Any
 
 import msgspec
 
-from rokstad.protocol.grants import NO_LIMITS, Limits
-from rokstad.protocol.rates import INITIAL_RATE, NO_SESSION, Rate, Session
+from rokstad.protocol.rates import (
+    INITIAL_RATE,
+    NO_SESSION,
+    Epoch,
+    Rate,
+    Session,
+    pack_rate,
+    unpack_rate,
+)
+
+# The first byte. The settings of radio format 2 are a MessagePack array instead.
+_FORMAT_VERSION = 3
+# The format version, the session, the admission and the two seconds. The rate follows.
+_HEADER = struct.Struct(">BIIQHBqq")
+# Stands for a second that is None.
+_NO_SECOND = -(1 << 63)
 
 
 class Admission(enum.IntEnum):
@@ -16,17 +32,40 @@ class Admission(enum.IntEnum):
     DISPLACED = 2
 
 
-class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`beacon_second` is that of the last beacon that changed another field."""
+class Settings(msgspec.Struct, frozen=True, gc=False):
+    """`beacon_second` is that of the beacon after which they were last written."""
 
     rate: Rate = INITIAL_RATE
     session: Session = NO_SESSION
     admission: Admission = Admission.UNKNOWN
-    limits: Limits = NO_LIMITS
     acknowledged_until: int | None = None
     beacon_second: int | None = None
 
 
+def encode_settings(settings: Settings) -> bytes:
+    """Return the bytes to store."""
+    epoch, generation, sensor_count = settings.session
+    seconds = settings.acknowledged_until, settings.beacon_second
+    header = _HEADER.pack(
+        _FORMAT_VERSION, epoch.number, epoch.nonce, generation, sensor_count, settings.admission,
+        *(_NO_SECOND if second is None else second for second in seconds),
+    )  # fmt: skip
+    return header + pack_rate(settings.rate)
+
+
 def decode_settings(data: bytes) -> Settings:
     """Return the settings in `data`, which is empty on a new flash."""
-    return msgspec.msgpack.decode(data, type=Settings) if data else Settings()
+    if not data:
+        return Settings()
+    if data[0] != _FORMAT_VERSION:
+        # The collector sends the rate, the admission and the limits again.
+        layout = tuple[Any, Session, Any, Any, int | None, int | None]
+        _, session, _, _, *seconds = msgspec.msgpack.decode(data, type=layout)
+        return Settings(INITIAL_RATE, session, Admission.UNKNOWN, *seconds)
+    _, number, nonce, generation, sensor_count, admission, *seconds = _HEADER.unpack_from(data)
+    return Settings(
+        unpack_rate(data[_HEADER.size :]),
+        Session(Epoch(number, nonce), generation, sensor_count),
+        Admission(admission),
+        *(None if second == _NO_SECOND else second for second in seconds),
+    )

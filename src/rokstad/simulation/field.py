@@ -2,7 +2,6 @@
 
 import heapq
 import itertools
-import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -18,10 +17,12 @@ from rokstad.formats.scenario import (
     SensorReboot,
     WeakPath,
 )
+from rokstad.protocol.grants import CLAIM_BYTES
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 from rokstad.sensor.flash import DEFAULT_CAPACITY, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
+from rokstad.sensor.settings import Admission
 from rokstad.simulation.hardware import Device, LimitWatch, Probes
 from rokstad.simulation.radio import Radio, Transmission
 
@@ -32,7 +33,7 @@ Direction = Literal["up", "down"]
 class FieldLog:
     """Transmissions, uplink arrivals, and (address, start, end, time_us) of acknowledgements.
 
-    `contention_indices` are those of the `packets` in an alert slot. `listening_us` is the time
+    `contention_indices` are those of the `packets` in a shared cell. `listening_us` is the time
     for which the sensors' receivers were on, summed over the sensors.
     """
 
@@ -87,8 +88,9 @@ class LinkField:
         self._path_losses: dict[int | None, float] = {}
         # By second: the sensors that have been granted airtime.
         self._granted: dict[int, set[int]] = defaultdict(set)
-        # In the current second: the sensors that may still use a slot, and that await a beacon.
-        self._undecided: set[int] = set()
+        # The sensors that are simulated every second. The others can sample in batches.
+        self._alerting: set[int] = set()
+        # The sensors that await a beacon in the current second.
         self._listeners: list[Device] = []
         self._actions: list[tuple[int, int, Callable[..., object], tuple[Any, ...]]] = []
         self._sequence = itertools.count()
@@ -117,22 +119,11 @@ class LinkField:
         second = self.second
         self._probes.load_until(second + 2, second - self._grid.block_length)
         self._apply_events(second)
-        # Beacons start a second, and decide how the rest of it is used.
-        self._undecided = {*self._grid.get_addresses(second + 1), *self._find_alerting(second)}
+        self._send_ungranted_packets()
         for address in sorted(self._granted.pop(second, ())):
             self._send_granted_packets(self.devices[address])
         self._listeners = self.devices if second % BEACON_PERIOD_SECONDS == 0 else []
         self._log.listening_us += len(self._listeners) * self._airtime.get_cell(1)
-        beacon_ends = [
-            self.radio.get_end(arguments[0])
-            for time_us, _, _, arguments in self._actions
-            if time_us // MICROSECONDS == second and "down" in arguments
-        ]
-        decision_us = min(
-            max(beacon_ends, default=second * MICROSECONDS), (second + 1) * MICROSECONDS - 2
-        )
-        self._send_ungranted_packets(before_us=decision_us + self._airtime.delay_us)
-        self._schedule_action(decision_us + 1, self._send_ungranted_packets)
         arrival_count = len(self._log.arrivals)
         while self._actions and self._actions[0][0] < (second + 1) * MICROSECONDS:
             _, _, action, arguments = heapq.heappop(self._actions)
@@ -173,31 +164,33 @@ class LinkField:
                 if sensor.sensor_id in path.sensors
             }
 
-    def _find_alerting(self, second: int) -> list[int]:
-        """Return the sensors that may send an alert. The others can sample in batches."""
+    def _send_ungranted_packets(self) -> None:
+        """Send the packets of the standing grants and the alerts, before this second's beacon."""
+        second, ready_us = self.second, self._airtime.get_ready_time(self.second + 1)
         if self._watch.has_limits and second < self._probes.end:
-            self._watch.observe_values(second, self._probes.read_row(second))
-        return self._watch.list_recent(second)
-
-    def _send_ungranted_packets(self, before_us: float = math.inf) -> None:
-        """Send the packets of the periodic slots that start before `before_us`, and the alerts."""
-        second = self.second
-        for address in sorted(self._undecided):
+            self._alerting.update(self._watch.list_near(self._probes.read_row(second)))
+        for address in sorted(self._alerting.union(self._grid.get_addresses(second + 1))):
             device = self.devices[address]
-            slot_us = device.sensor.get_slot_time(second)
-            if (math.inf if slot_us is None else slot_us) > before_us:
-                continue
-            self._undecided.remove(address)
             device.take_samples(self._probes, second + 1)
-            if packet := device.sensor.get_slot_packet(second):
-                self._transmit_uplink(device, packet)
-            if packet := device.sensor.get_alert_packet(second):
-                self._transmit_uplink(device, packet, is_contention=True)
+            packets = device.sensor.get_slot_packet(second), device.sensor.get_alert_packet(second)
+            for is_alert, packet in enumerate(packets):
+                if packet:
+                    self._check_delay(device.sensor.clock.to_link_time(packet.time_us), ready_us)
+                    self._transmit_uplink(device, packet, is_contention=bool(is_alert))
+            if not device.sensor.has_alert:
+                self._alerting.discard(address)
+
+    def _check_delay(self, start_us: int, ready_us: int) -> None:
+        if start_us < ready_us:
+            self.radio.violations["sensor_delay_ms"] += 1
 
     def _send_granted_packets(self, device: Device) -> None:
         device.take_samples(self._probes, self.second + 1)
+        is_displaced = device.sensor.settings.admission == Admission.DISPLACED
         for packet in device.sensor.get_granted_packets(self.second):
-            self._transmit_uplink(device, packet)
+            self._transmit_uplink(
+                device, packet, is_displaced and len(packet.payload) == CLAIM_BYTES
+            )
 
     def _transmit_uplink(self, device: Device, packet: Packet, is_contention: bool = False) -> None:
         packet = Packet(device.to_true_time(packet.time_us), packet.payload)
@@ -209,16 +202,14 @@ class LinkField:
     def _start_transmission(
         self, packet: Packet, direction: Direction, sender: int | None, is_contention: bool = False
     ) -> None:
-        if transmission := self.radio.start_transmission(packet, is_contention=is_contention):
-            if is_contention:
-                self._log.contention_indices.add(len(self._log.packets))
-            self._log.packets.append((packet.time_us, direction, packet.payload))
-            if direction == "up":
-                self._schedule_action(
-                    transmission.end_us, self._finish_uplink, transmission, sender
-                )
-            else:
-                self._schedule_action(transmission.end_us, self._finish_downlink, transmission)
+        transmission = self.radio.start_transmission(packet, sender, is_contention=is_contention)
+        if is_contention:
+            self._log.contention_indices.add(len(self._log.packets))
+        self._log.packets.append((packet.time_us, direction, packet.payload))
+        if direction == "up":
+            self._schedule_action(transmission.end_us, self._finish_uplink, transmission, sender)
+        else:
+            self._schedule_action(transmission.end_us, self._finish_downlink, transmission)
 
     def _finish_uplink(self, transmission: Transmission, sender: int | None) -> None:
         if transmission.is_lost:
@@ -258,7 +249,7 @@ class LinkField:
     def _deliver_beacon(self, device: Device, packet: Packet) -> bool:
         if self.second < device.on_air_from:
             return False
-        sensor, limits = device.sensor, device.sensor.settings.limits
+        sensor, settings = device.sensor, device.sensor.settings
         reception = sensor.receive_beacon(
             packet.payload, local_us=device.to_local_time(packet.time_us)
         )
@@ -268,10 +259,14 @@ class LinkField:
             self._log.acknowledgements.append(
                 (device.address, *reception.acknowledged, packet.time_us)
             )
-        if reception.granted_seconds:
-            if sensor.settings.limits != limits:
-                self._watch.set_limits(device.address, sensor.settings.limits)
-            for second in set(reception.granted_seconds):
+        if sensor.settings is not settings and sensor.settings.rate.limits != settings.rate.limits:
+            self._watch.set_limits(device.address, sensor.settings.rate.limits)
+        if reception.turns:
+            ready_us = packet.time_us + self._airtime.delay_us
+            for grant, start_us in reception.turns:
+                sample_us = self._airtime.get_ready_time(grant.end) if grant.end else ready_us
+                self._check_delay(start_us, max(ready_us, sample_us))
+            for second in {start_us // MICROSECONDS for _, start_us in reception.turns}:
                 if second == self.second:
                     self._send_granted_packets(device)
                 elif second > self.second:

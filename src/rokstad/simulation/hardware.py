@@ -6,9 +6,9 @@ import numpy as np
 
 from rokstad.arrays import FloatArray
 from rokstad.codec.quantizer import compute_step
-from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.reports import MAX_ALERT_AGE_SECONDS
+from rokstad.protocol.rates import Limits
+from rokstad.protocol.reports import BOOT_ID_BITS
 from rokstad.sensor.clock import BILLION
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import Flash
@@ -52,7 +52,6 @@ class LimitWatch:
         self.has_limits = False
         self._steps = [compute_step(sensor.error_bound) for sensor in sensors]
         self._lows, self._highs = np.full(len(sensors), -np.inf), np.full(len(sensors), np.inf)
-        self._near_seconds = np.full(len(sensors), -np.inf)
 
     def set_limits(self, address: int, limits: Limits) -> None:
         """Watch the sensor's values from one step inside its `limits`."""
@@ -60,15 +59,9 @@ class LimitWatch:
         self._lows[address] = -np.inf if low is None else max(low + 1, -(2**29)) * step
         self._highs[address] = np.inf if high is None else min(high - 1, 2**29) * step
 
-    def observe_values(self, second: int, values: FloatArray) -> None:
-        """Take every sensor's value in `second`."""
-        self._near_seconds[(values <= self._lows) | (values >= self._highs)] = second
-
-    def list_recent(self, second: int) -> list[int]:
-        """Return the sensors whose alert could still be sent in `second`."""
-        if not self.has_limits:
-            return []
-        return np.flatnonzero(self._near_seconds >= second - MAX_ALERT_AGE_SECONDS).tolist()
+    def list_near(self, values: FloatArray) -> list[int]:
+        """Return the addresses whose entry of `values` may cross a limit."""
+        return np.flatnonzero((values <= self._lows) | (values >= self._highs)).tolist()
 
 
 class Device:
@@ -82,12 +75,13 @@ class Device:
         self.sensor = Sensor(provisioning, self.flash)
         self.on_air_from = start if valid_from is None else max(start, valid_from)
         self._sampled_until = self.on_air_from
-        self.drift_ppb = self.offset_us = 0
+        self.drift_ppb = self.offset_us = self._boot_count = 0
 
     def reboot(self, on_air_from: int) -> None:
         """Lose RAM, and stay off the air until the second `on_air_from`."""
         self.flash = Flash(self.flash.device)
-        self.sensor = Sensor(self._provisioning, self.flash)
+        self._boot_count += 1
+        self.sensor = Sensor(self._provisioning, self.flash, self._boot_count % (1 << BOOT_ID_BITS))
         self.on_air_from = max(self.on_air_from, on_air_from)
 
     def take_samples(self, probes: Probes, end: int) -> None:

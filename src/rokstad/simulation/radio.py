@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -13,6 +13,8 @@ from rokstad.protocol.schedule import Airtime
 
 _MAX_DELAY_US = 3 * MICROSECONDS
 _MAX_FLIPPED_BITS = 8
+# The period over which a duty cycle is measured.
+_HOUR_US = 3600 * MICROSECONDS
 
 
 @dataclass(slots=True)
@@ -29,6 +31,8 @@ class Radio:
 
     Losses are independent per packet and receiver, unless `burst_seconds` is set. Then the link
     alternates between clear periods and bursts of exponentially distributed lengths.
+
+    Every packet goes on air. `violations` counts those that break a rule of the radio.
     """
 
     def __init__(
@@ -37,6 +41,10 @@ class Radio:
         self.settings = settings
         self._airtime, self._outages, self._rng = Airtime(settings.budget), outages, rng
         self.counters: Counter[str] = Counter()
+        self.violations: Counter[str] = Counter()
+        # By sender: the start and the cumulative airtime before each transmission of the last hour.
+        self._histories: dict[int | None, deque[tuple[int, int]]] = defaultdict(deque)
+        self._airtimes_us: Counter[int | None] = Counter()
         self._independent_loss = 0.0 if settings.burst_seconds else settings.loss
         self._is_distorting = bool(
             settings.duplicate or settings.corrupt or settings.reorder or self._airtime.jitter_us
@@ -51,8 +59,10 @@ class Radio:
         """Return when a transmission ends."""
         return packet.time_us + self._airtime.get_duration(len(packet.payload))
 
-    def start_transmission(self, packet: Packet, *, is_contention: bool) -> Transmission | None:
-        """Put `packet` on air, unless its second's budget is spent. Call in time order."""
+    def start_transmission(
+        self, packet: Packet, sender: int | None = None, *, is_contention: bool
+    ) -> Transmission:
+        """Put the `packet` of a sensor, or else of the gateway, on air. Call in time order."""
         settings, second = self.settings, packet.time_us // MICROSECONDS
         transmission, previous = Transmission(packet, self.get_end(packet)), self._last
         charge = float(len(packet.payload) + settings.packet_overhead_bytes)
@@ -61,8 +71,9 @@ class Radio:
             charge = extension_us * settings.bytes_per_second / MICROSECONDS
         charge += self._charged_bytes * (second == self._charged_second)
         if charge > settings.bytes_per_second:
-            self.counters["over_budget_packets"] += 1
-            return None
+            self.violations["bytes_per_second"] += 1
+        if settings.downlink_duty_cycle < 1:
+            self._check_duty_cycle(transmission, sender)
         self._charged_second, self._charged_bytes = second, charge
         if is_contention:
             self._contention_end_us = max(self._contention_end_us, transmission.end_us)
@@ -75,6 +86,15 @@ class Radio:
         if previous is None or transmission.end_us > previous.end_us:
             self._last = transmission
         return transmission
+
+    def _check_duty_cycle(self, transmission: Transmission, sender: int | None) -> None:
+        history, start_us = self._histories[sender], transmission.packet.time_us
+        history.append((start_us, self._airtimes_us[sender]))
+        self._airtimes_us[sender] += transmission.end_us - start_us
+        while history[0][0] < transmission.end_us - _HOUR_US:
+            history.popleft()
+        if self._airtimes_us[sender] - history[0][1] > self.settings.downlink_duty_cycle * _HOUR_US:
+            self.violations["downlink_duty_cycle"] += 1
 
     def is_blocked(self, packet: Packet) -> bool:
         """Return whether an outage or a burst hides `packet` from everyone. Call in time order."""

@@ -84,6 +84,11 @@ def simulate_scenario(
         while fields:
             for link, field in list(fields.items()):
                 arrivals = field.run_second()
+                if field.radio.violations:
+                    raise RokstadError(
+                        f"link {link!r} exceeded the radio's {', '.join(field.radio.violations)} "
+                        f"in second {field.second - 1 - scenario.start}"
+                    )
                 step = links[link].advance(field.second, arrivals)
                 verification_times.add_records(
                     field.config.sensors, step.records, field.second * MICROSECONDS

@@ -97,8 +97,8 @@ class SimulatedCluster:
             raise LivenessError(f"the condition was not met within {timeout_seconds} s")
 
     def wait_for_rate_command(self) -> None:
-        """Run until the predictor has settled and the first rate command is on air."""
-        self.wait_until(lambda: self.site.command_count, WARM_UP_SECONDS)
+        """Run until the predictor has settled and the first coding is on air."""
+        self.wait_until(lambda: self.site.coding_count, WARM_UP_SECONDS)
 
     def get_owned_link(self, link: str = LINK) -> OwnedLink | None:
         """Return the link on its elected owner, if that node has established an epoch."""

@@ -6,6 +6,7 @@ from typing import Any
 
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
+from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.records import Block, LinkSummary
 from rokstad.replication.coverage import count_readings
 from rokstad.storage.summary import copy_summary
@@ -15,7 +16,7 @@ from tests.support.simulated_cluster.cluster import (
     ClusterOptions,
     SimulatedCluster,
 )
-from tests.support.simulated_cluster.history import RateCommand
+from tests.support.simulated_cluster.history import SentCommand
 from tests.support.simulated_cluster.validators import validate_history
 
 
@@ -49,7 +50,7 @@ def count_delivered_readings(cluster: SimulatedCluster) -> int:
 
 
 def list_rate_commands(cluster: SimulatedCluster) -> list[RateCommand]:
-    return [event for event in cluster.history.events if isinstance(event, RateCommand)]
+    return [event.command for event in cluster.history.events if isinstance(event, SentCommand)]
 
 
 def wait_for_delivery(cluster: SimulatedCluster, timeout_seconds: float) -> None:

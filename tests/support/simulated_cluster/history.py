@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from rokstad.arrays import FloatArray
 from rokstad.configuration.model import Configuration
-from rokstad.protocol.rates import Rate
+from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.records import Block, LinkSummary, Record
 
 # The state key whose values clients write in increasing order.
@@ -29,12 +29,11 @@ class Acknowledgement:
 
 
 @dataclass(frozen=True, slots=True)
-class RateCommand:
-    """A gateway transmitted `rate` to a sensor."""
+class SentCommand:
+    """A gateway transmitted `command` to a sensor."""
 
     link: str
-    address: int
-    rate: Rate
+    command: RateCommand
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,7 +52,7 @@ class Read:
     result: LinkSummary | None = None
 
 
-HistoryEvent = Sync | Acknowledgement | RateCommand | Delivery | Read
+HistoryEvent = Sync | Acknowledgement | SentCommand | Delivery | Read
 
 
 @dataclass

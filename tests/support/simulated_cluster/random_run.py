@@ -12,7 +12,7 @@ from tests.support.simulated_cluster.cluster import (
     SimulatedCluster,
 )
 from tests.support.simulated_cluster.faults import FaultInjector
-from tests.support.simulated_cluster.history import RateCommand, Read
+from tests.support.simulated_cluster.history import Read, SentCommand
 from tests.support.simulated_cluster.validators import validate_history
 
 FAULT_SECONDS = 70
@@ -40,7 +40,7 @@ def run_seed(seed: int) -> Counter[str]:
     with closing(SimulatedCluster(options)) as cluster:
         cluster.network.mean_delay_seconds = rng.choice((0.002, 0.002, 0.05))
         cluster.clients.is_enabled = False
-        cluster.scheduler.run_until(lambda: cluster.site.command_count, is_warm * WARM_UP_SECONDS)
+        cluster.scheduler.run_until(lambda: cluster.site.coding_count, is_warm * WARM_UP_SECONDS)
         cluster.clients.is_enabled = True
         injector = FaultInjector(cluster)
         try:
@@ -56,6 +56,6 @@ def run_seed(seed: int) -> Counter[str]:
     counts["readings"] = sum(cluster.clients.delivered_counts.values())
     counts["readings_during_faults"] = delivered_count
     counts["reads"] = sum(isinstance(each, Read) and each.result is not None for each in events)
-    counts["rate_commands"] = sum(isinstance(each, RateCommand) for each in events)
+    counts["rate_commands"] = sum(isinstance(each, SentCommand) for each in events)
     counts["network_bytes"] = cluster.network.byte_count
     return counts

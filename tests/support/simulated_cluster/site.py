@@ -6,13 +6,13 @@ from functools import partial
 from rokstad.configuration.model import Configuration
 from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
 from rokstad.gateway.host import GatewayHost
-from rokstad.protocol.beacon import Beacon, decode_beacon
+from rokstad.protocol.beacon import Beacon, RateCommand, decode_beacon
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.rates import Epoch, Session
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid
 from rokstad.simulation.field import LinkField
-from tests.support.simulated_cluster.history import Acknowledgement, History, RateCommand
+from tests.support.simulated_cluster.history import Acknowledgement, History, SentCommand
 from tests.support.simulated_cluster.network import Network
 from tests.support.simulated_cluster.node import GATEWAY_NAME, RADIO_KEY
 from tests.support.simulated_cluster.scheduler import Process, Scheduler
@@ -37,7 +37,8 @@ class Site(Process):
         self._network = network
         self._history = history
         self.checks_beacons = True
-        self.command_count = 0
+        # The commands with a coding. Any other only admits a device or sets its limits.
+        self.coding_count = 0
         self._beacon_sources: dict[str, tuple[str, Epoch]] = {}
         self._node_names = list(configuration.nodes)
         self._configs = {
@@ -102,6 +103,6 @@ class Site(Process):
         return beacon
 
     def _record_commands(self, link: str, beacon: Beacon) -> None:
-        self.command_count += len(beacon.commands)
-        for command in beacon.commands:
-            self._history.events.append(RateCommand(link, command.address, command.rate))
+        commands = [item for item in beacon.announcements if isinstance(item, RateCommand)]
+        self.coding_count += sum(command.coding is not None for command in commands)
+        self._history.events += [SentCommand(link, command) for command in commands]

@@ -8,6 +8,7 @@ import numpy as np
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, reconstruct_values
 from rokstad.delivery.batches import LOST
+from rokstad.protocol.rates import Rate
 from rokstad.protocol.records import (
     Block,
     LinkSummary,
@@ -22,8 +23,8 @@ from tests.support.simulated_cluster.history import (
     Acknowledgement,
     Delivery,
     History,
-    RateCommand,
     Read,
+    SentCommand,
     Sync,
 )
 
@@ -117,16 +118,24 @@ def validate_order(history: History) -> None:
 def validate_rate_versions(history: History) -> None:
     """A version names one set of parameters, and is on a majority before it is transmitted."""
     rates: dict[Hashable, object] = {}
-    holders: dict[Hashable, set[str]] = defaultdict(set)
+    # By version: each node that has its rate, and the active rate of the same record.
+    holders: dict[Hashable, set[tuple[str, Rate]]] = defaultdict(set)
     for index, event in enumerate(history.events):
-        if isinstance(event, RateCommand):
-            if len(nodes := holders[event.link, event.address, event.rate]) < history.majority_size:
+        if isinstance(event, SentCommand):
+            command = event.command
+            key = event.link, command.address, command.version
+            nodes = {node for node, base in holders[key] if command.apply_to(base) == rates[key]}
+            if len(nodes) < history.majority_size:
                 raise RateVersionError(f"event {index}: {event} is only on {nodes}")
         elif isinstance(event, Sync):
             for record in (each for each in event.records if isinstance(each, RateRecord)):
                 for rate in filter(None, (record.active, record.pending)):
-                    holders[event.link, record.address, rate].add(event.node)
-                    other = rates.setdefault((event.link, record.address, rate.version), rate)
+                    # An owner that lacks a reported rate stores only its version, and no coding.
+                    if rate == Rate(rate.version) and rate != record.pending:
+                        continue
+                    key = event.link, record.address, rate.version
+                    holders[key].add((event.node, record.active))
+                    other = rates.setdefault(key, rate)
                     if other != rate:
                         raise RateVersionError(f"event {index}: {rate} has the version of {other}")
 

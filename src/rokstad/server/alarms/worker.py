@@ -24,8 +24,8 @@ from rokstad.alarms.triggers import compute_critical_indices, resolve_link_trigg
 from rokstad.alarms.views import create_event_view
 from rokstad.configuration.actions import get_queued_actions, list_later_actions
 from rokstad.errors import UnavailableError
-from rokstad.protocol.grants import Limits
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.rates import Limits
 from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.log_reader import LogReader

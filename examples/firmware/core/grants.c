@@ -1,0 +1,158 @@
+#include "grants.h"
+
+/* The position code that advances by 0. */
+#define SAME_POSITION_CODE 6
+/* The limit of the distance from a beacon's second to a block's start. */
+#define MAX_BLOCK_DISTANCE (INT64_C(1) << 35)
+
+static void move_position(GrantReader *reader, int64_t distance) {
+    const Provisioning *own = reader->own;
+    int32_t address_count = reader->beacon->session.address_count;
+    /* Every `block_length` consecutive boundaries hold each address once. */
+    reader->boundary += divide_floor(distance, address_count) * own->block_length;
+    for (int64_t step_count = compute_modulo(distance, address_count);; reader->rank++) {
+        while (compute_address(own, reader->boundary, reader->rank) >= address_count) {
+            reader->boundary++;
+            reader->rank = 0;
+        }
+        if (!step_count--) break;
+    }
+    reader->grant.address = (int32_t)compute_address(own, reader->boundary, reader->rank);
+}
+
+static int64_t read_distance(GrantReader *reader) {
+    const Beacon *beacon = reader->beacon;
+    int order = count_bits((uint64_t)(beacon->session.address_count / reader->own->block_length));
+    if (!reader->recent_count) return read_signed(&reader->bits, order + 1);
+    int64_t code = read_golomb(&reader->bits, beacon->renews_lease ? order : 0);
+    return code == SAME_POSITION_CODE ? 0 : code + (code < SAME_POSITION_CODE);
+}
+
+static uint8_t read_kind(GrantReader *reader) {
+    BitReader *bits = &reader->bits;
+    int32_t code;
+    while ((code = validate_field(bits, read_golomb(bits, 1), 0, CODE_TAG_BITS)) == CODE_TAG_BITS) {
+        reader->message_tag_bits = read_tag_bits(bits, MESSAGE_TAG_BITS);
+        reader->syndrome_tag_bits = read_tag_bits(bits, SYNDROME_TAG_BITS);
+    }
+    return (uint8_t)code;
+}
+
+static Terms read_new_terms(GrantReader *reader) {
+    static const uint8_t SPANS[5] = {1, 0, 4, 2, 3};
+    BitReader *bits = &reader->bits;
+    Terms terms = {.kind = read_kind(reader)};
+    if (has_block(&terms)) terms.span = SPANS[read_unary(bits, 4)];
+    switch (terms.kind) {
+    case GRANT_CALL:
+    case GRANT_CLAIM:
+        terms.size = terms.kind == GRANT_CALL ? 1 : 2;
+        return terms;
+    case GRANT_SYNDROME:
+        terms.tag_bits = reader->syndrome_tag_bits;
+        terms.profile = (uint8_t)read_unsigned(bits, 5);
+        break;
+    case GRANT_ADAPTIVE_SYNDROME:
+        terms.tag_bits = reader->syndrome_tag_bits;
+        terms.activity_offset = validate_magnitude(bits, 4 * read_golomb(bits, 3));
+        break;
+    case GRANT_INCREMENT:
+        if (read_unsigned(bits, 1)) terms.profile = (uint8_t)read_unsigned(bits, 5);
+        terms.lane = (uint8_t)(read_unary(bits, 3) + 1);
+        break;
+    case GRANT_FRAGMENT:
+        terms.is_continuation = read_unsigned(bits, 1);
+        break;
+    default:
+        terms.tag_bits = reader->message_tag_bits;
+        terms.is_continuation = terms.kind == GRANT_CONTINUATION;
+    }
+    int64_t excess = read_golomb(bits, terms.kind == GRANT_INCREMENT ? 1 : 3);
+    terms.size = get_min_size(terms.tag_bits) + validate_magnitude(bits, excess);
+    return terms;
+}
+
+static void read_size_change(BitReader *bits, Terms *terms) {
+    if (terms->kind == GRANT_CALL || terms->kind == GRANT_CLAIM) return;
+    int64_t change = read_signed(bits, is_first_packet(terms) + (terms->span > 1));
+    int64_t size = terms->size + validate_magnitude(bits, change);
+    terms->size = validate_field(bits, size, get_min_size(terms->tag_bits), INT32_MAX);
+}
+
+static bool are_equal_terms(const Terms *a, const Terms *b) {
+    return a->kind == b->kind && a->span == b->span && a->tag_bits == b->tag_bits &&
+           a->profile == b->profile && a->lane == b->lane &&
+           a->activity_offset == b->activity_offset && a->is_continuation == b->is_continuation;
+}
+
+static void read_terms(GrantReader *reader) {
+    Terms *terms = &reader->grant.terms, *recent = reader->recent;
+    int code = read_unary(&reader->bits, reader->recent_count);
+    int64_t new_terms_code = select_min(reader->recent_count, 2);
+    if (code == new_terms_code) {
+        *terms = read_new_terms(reader);
+    } else {
+        *terms = recent[code - (code > new_terms_code)];
+        read_size_change(&reader->bits, terms);
+    }
+    int index = 0, last_index = (int)select_min(reader->recent_count, RECENT_TERMS_COUNT - 1);
+    while (index < last_index && !are_equal_terms(&recent[index], terms)) index++;
+    if (index == reader->recent_count) reader->recent_count++;
+    for (; index; index--) recent[index] = recent[index - 1];
+    recent[0] = *terms;
+}
+
+static void read_block_range(GrantReader *reader) {
+    BitReader *bits = &reader->bits;
+    Grant *grant = &reader->grant;
+    if (grant->terms.span) {
+        grant->start = reader->boundary - grant->terms.span * reader->own->block_length;
+        grant->end = reader->boundary;
+    } else {
+        grant->start = reader->range_start += read_signed(bits, 0);
+        grant->end = reader->range_end += read_signed(bits, 0);
+    }
+    validate_field(bits, grant->end - grant->start, 1, 4 * reader->own->block_length);
+    int64_t distance = compute_magnitude(grant->start - reader->beacon->second);
+    bits->is_malformed |= distance > MAX_BLOCK_DISTANCE;
+}
+
+void start_grants(GrantReader *reader, const Provisioning *own, const Beacon *beacon) {
+    *reader = (GrantReader){
+        .bits = beacon->grants,
+        .own = own,
+        .beacon = beacon,
+        .boundary = beacon->second - 7,
+        .range_start = beacon->second - own->block_length,
+        .range_end = beacon->second,
+        .message_tag_bits = MESSAGE_TAG_BITS,
+        .syndrome_tag_bits = SYNDROME_TAG_BITS,
+        .grant.second = beacon->second,
+    };
+}
+
+bool read_grant(GrantReader *reader) {
+    BitReader *bits = &reader->bits;
+    Grant *grant = &reader->grant;
+    const Beacon *beacon = reader->beacon;
+    if (reader->remaining_call_count) {
+        reader->remaining_call_count--;
+        move_position(reader, 1);
+        return true;
+    }
+    if (!has_set_bits(*bits)) return false;
+    move_position(reader, read_distance(reader));
+    int64_t offset = grant->second - beacon->second + decode_signed(read_unary(bits, 32));
+    grant->second = beacon->second + validate_field(bits, offset, 0, GRANT_SECONDS - 1);
+    read_terms(reader);
+    if (has_block(&grant->terms)) read_block_range(reader);
+    if (grant->terms.kind == GRANT_FRAGMENT) {
+        /* Every body ends before the byte MAX_FIELD_VALUE. */
+        grant->fragment_index = (int32_t)select_min(read_golomb(bits, 4), MAX_FIELD_VALUE);
+    }
+    if (grant->terms.kind == GRANT_CALL) {
+        reader->remaining_call_count =
+            validate_field(bits, read_golomb(bits, 0), 0, beacon->session.address_count);
+    }
+    return !bits->is_malformed;
+}

@@ -1,0 +1,55 @@
+/* The parser of a beacon's grants. */
+#ifndef ROKSTAD_GRANTS_H
+#define ROKSTAD_GRANTS_H
+
+#include "beacon.h"
+
+/* A beacon's grants lie within this many seconds. */
+#define GRANT_SECONDS 16
+/* The length of the list of recent terms. */
+#define RECENT_TERMS_COUNT 6
+
+/* In the order of their codes. */
+typedef enum {
+    GRANT_SYNDROME, GRANT_INCREMENT, GRANT_ADAPTIVE_SYNDROME, GRANT_CONTINUATION, GRANT_MESSAGE,
+    GRANT_FRAGMENT, GRANT_INTRODUCTION, GRANT_CALL, GRANT_NEWEST, GRANT_SERIES, GRANT_IDENTITY,
+    GRANT_RATE, GRANT_CLAIM, CODE_TAG_BITS,
+} GrantKind;
+
+/* A field that `kind` does not use is 0. */
+typedef struct {
+    int32_t size, activity_offset;
+    uint8_t kind, span, tag_bits, profile, lane;
+    bool is_continuation;
+} Terms;
+
+typedef struct {
+    /* The second of its cell, and the range of its block if it has one. */
+    int64_t second, start, end;
+    Terms terms;
+    int32_t address, fragment_index;
+} Grant;
+
+typedef struct {
+    BitReader bits;
+    const Provisioning *own;
+    const Beacon *beacon;
+    /* The position's boundary, and the last range of span 0. */
+    int64_t boundary, range_start, range_end;
+    int32_t rank, remaining_call_count;
+    uint8_t message_tag_bits, syndrome_tag_bits, recent_count;
+    Terms recent[RECENT_TERMS_COUNT];
+    Grant grant;
+} GrantReader;
+
+static inline bool has_block(const Terms *terms) { return terms->kind <= GRANT_INTRODUCTION; }
+
+static inline bool is_first_packet(const Terms *terms) {
+    return has_block(terms) && terms->tag_bits;
+}
+
+void start_grants(GrantReader *reader, const Provisioning *own, const Beacon *beacon);
+/* Advances to the next `grant`. Returns false after the last. */
+bool read_grant(GrantReader *reader);
+
+#endif

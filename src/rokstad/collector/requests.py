@@ -1,0 +1,251 @@
+"""What a link's sensors are to be asked for: the difference of desired and confirmed state.
+
+No request is stored. Each frame derives them from the table, so one that got no answer recurs.
+"""
+
+import enum
+import math
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from rokstad.collector import tuning
+from rokstad.collector.coverage import UNBOUNDED
+from rokstad.collector.events import BlockId, MessageProgress
+from rokstad.collector.sensor_table import Presence, SensorRow, SensorTable
+from rokstad.protocol.beacon import AlertAcknowledgement, RateCommand
+from rokstad.protocol.grants import MAX_SPAN, GrantKind
+from rokstad.protocol.reports import NEVER_SAMPLED
+from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
+
+# A block that starts more block lengths than this before the frontier is backlog.
+_FRONTIER_BLOCKS = MAX_SPAN + 2
+# An urgent block has at least this many seconds.
+_MIN_URGENT_SECONDS = 4
+
+
+class Need(enum.IntEnum):
+    """What a request is for, in the order of service."""
+
+    ALERT_ACKNOWLEDGEMENT = enum.auto()
+    # An alarm waits for the block.
+    URGENT_BLOCK = enum.auto()
+    REPORT = enum.auto()
+    CALL = enum.auto()
+    NEWEST_READING = enum.auto()
+    COMMAND = enum.auto()
+    # A block or a retry near the frontier, which most sensors have reached.
+    BLOCK = enum.auto()
+    # A block far behind the frontier, or of an unresponsive sensor.
+    BACKLOG = enum.auto()
+    # A block of a sensor beyond its share of the airtime.
+    EXCESS = enum.auto()
+
+
+class Request(NamedTuple):
+    """It could be served from `ready_second` on, and forces a beacon at `deadline`.
+
+    Requests sort by need, then oldest first, then in the order of the sensors' boundaries.
+    """
+
+    need: Need
+    ready_second: int
+    boundary: int
+    address: int
+    deadline: int
+    block: BlockId | None = None
+    kind: GrantKind | None = None
+    announcement: RateCommand | AlertAcknowledgement | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class RequestFinder:
+    """Derives the requests of one frame, whose blocks can end up to `horizon`.
+
+    `second` is the present tick, `frontier` the time up to which a quarter of the sensors are
+    decoded, and `origin` where a series probably starts. `get_max_span` returns the block lengths
+    that suit one packet of a sensor, or 0 if its blocks must end at its next boundary.
+    """
+
+    table: SensorTable
+    grid: BlockGrid
+    airtime: Airtime
+    second: int
+    horizon: int
+    frontier: int
+    origin: int | None
+    skipped_boundaries: range
+    wait_seconds: int
+    newest_interval: float
+    urgent_starts: Mapping[int, int]
+    get_max_span: Callable[[SensorRow], int]
+    has_standing_grant: Callable[[SensorRow, int], bool]
+
+    def iterate_requests(self, row: SensorRow) -> Iterator[Request]:
+        """Yield all requests of a sensor, including some that are not ready."""
+        if row.alert_second is not None and row.series.is_durable(row.alert_second):
+            item = AlertAcknowledgement(row.address, row.alert_second)
+            yield self._create_request(Need.ALERT_ACKNOWLEDGEMENT, row)._replace(announcement=item)
+        if kind := self._choose_report(row):
+            yield self._create_request(Need.REPORT, row, kind)
+        if row.presence is Presence.ABSENT or row.sampled_until is not None:
+            yield self._create_call(row)
+        if not row.is_reachable:
+            return
+        if row.rate.command:
+            yield self._create_command(row, row.rate.command)
+        if row.resume_second > self.second:
+            yield self._create_request(Need.CALL, row, GrantKind.CALL, row.resume_second + 1)
+            return
+        yield from self._iterate_block_requests(row)
+        series = row.series
+        if (
+            self.second - max(series.known_end, row.newest_second) >= self.newest_interval
+            and row.sampled_until is None
+            and row.rate.series_id
+            and self.second < series.valid_until
+        ):
+            yield self._create_request(Need.NEWEST_READING, row, GrantKind.NEWEST_REPORT)
+
+    def find_block_request(self, row: SensorRow, first: int) -> Request | None:
+        """Return the request for the sensor's next seconds from `first` on, if they are due.
+
+        They end at its next boundary. Far in the past, they end at every second or fourth one,
+        so that the ends stay staggered.
+        """
+        series, length = row.series, self.grid.block_length
+        if series.start is not None:
+            start = self._find_unrequested(row, max(first, series.start))
+        elif self.origin is None or series.known or row.blocks or first > self.origin:
+            return None
+        else:
+            start = self.grid.get_boundary(row.address, series.find_next_unknown(self.origin))
+        end = self.grid.get_boundary(row.address, start) + length
+        if row.sampled_until is not None and start >= row.sampled_until:
+            return None
+        end += length * (end in self.skipped_boundaries)
+        if (urgent_start := self.urgent_starts.get(row.address, UNBOUNDED)) <= start:
+            end = min(end, start + max(start - urgent_start, _MIN_URGENT_SECONDS))
+        if end > self.second and (end > self.horizon or self.has_standing_grant(row, end)):
+            return None
+        span = self.get_max_span(row) if end + length <= self.second else 0
+        while span > 1 and end + length * (-sum(divmod(end, length)) % span) > self.second:
+            span //= 2
+        end += length * (-sum(divmod(end, length)) % (span or 1))
+        block = self.create_block(row, start, end)
+        return self._create_block_request(row, block, max(end, start + length))
+
+    def can_reach(self, row: SensorRow, start: int, end: int) -> bool:
+        """Return whether one packet of the sensor may cover `[start, end)`."""
+        max_seconds = tuning.MAX_EXTENDED_BLOCKS * self.grid.block_length
+        return end - start <= max_seconds and self.get_max_span(row) > 0
+
+    def create_block(self, row: SensorRow, start: int, end: int) -> BlockId:
+        """Return the block from `start` to the last second before `end` that is still needed."""
+        if row.series.start is not None:
+            end = min([end, *(other.start for other in row.blocks if other.start > start)])
+            end = row.series.find_unknown(start, end)[-1][1]
+        return BlockId(end, row.address, start)
+
+    def _iterate_block_requests(self, row: SensorRow) -> Iterator[Request]:
+        """Yield the retries, and the next seconds of the oldest gap and after the newest block."""
+        for block, state in row.blocks.items():
+            if not (state.slot_count or state.is_held):
+                ready_second = min(block.end, block.start + self.grid.block_length)
+                yield self._create_block_request(row, block, ready_second)
+        firsts, known = [-UNBOUNDED], row.series.known
+        if known and known[-1][1] < self.frontier + self.grid.block_length:
+            firsts.append(known[-1][1])
+        if row.address in self.urgent_starts:
+            firsts.append(self.urgent_starts[row.address])
+        previous_start = -UNBOUNDED - 1
+        for first in sorted(firsts):
+            if first > previous_start:
+                if not ((request := self.find_block_request(row, first)) and request.block):
+                    return
+                previous_start = request.block.end - 1
+                yield request
+
+    def _find_unrequested(self, row: SensorRow, first: int) -> int:
+        first = row.series.find_next_unknown(first)
+        for other in sorted(row.blocks):
+            if other.start <= first < other.end:
+                first = row.series.find_next_unknown(other.end)
+        return first
+
+    def _create_block_request(self, row: SensorRow, block: BlockId, ready_second: int) -> Request:
+        state, missing_us, need = row.blocks.get(block), 0, Need.BLOCK
+        if state and isinstance(state.progress, MessageProgress):
+            missing_us = sum(self.airtime.get_cell(end - at) for at, end in state.progress.missing)
+        if block.end > self.urgent_starts.get(row.address, UNBOUNDED):
+            need = Need.URGENT_BLOCK
+        elif not self.table.can_afford(row, missing_us, self.second):
+            need = Need.EXCESS
+        elif (
+            row.presence is Presence.UNRESPONSIVE
+            or block.start < self.frontier - _FRONTIER_BLOCKS * self.grid.block_length
+        ):
+            need = Need.BACKLOG
+        # A lost packet's retry is rarely the last chance of a punctual block, so it waits longest.
+        wait_seconds = self.wait_seconds
+        if need is Need.URGENT_BLOCK or not self.has_standing_grant(row, block.end):
+            wait_seconds = min(wait_seconds // 2, BEACON_PERIOD_SECONDS) - BEACON_PERIOD_SECONDS
+        elif state and state.progress:
+            wait_seconds //= 2
+        return Request(need, ready_second, block.end, row.address, block.end + wait_seconds, block)
+
+    def _choose_report(self, row: SensorRow) -> GrantKind | None:
+        series, has_stopped = row.series, row.sampled_until is not None
+        if row.needed_report == GrantKind.IDENTITY_REPORT:
+            return row.needed_report
+        if not row.is_reachable or row.sampled_until == NEVER_SAMPLED:
+            return None
+        lacks_start = series.start is None and (self.origin is None or series.known or has_stopped)
+        # A device that has stopped sends no block that could introduce it. Neither may one whose
+        # series was stored without an id, by radio format 1.
+        lacks_id = not row.rate.series_id and (has_stopped or series.start is not None)
+        if row.needed_report or lacks_start or lacks_id:
+            return GrantKind.SERIES_REPORT
+        if row.rate.is_doubted:
+            return GrantKind.RATE_REPORT if row.rate.series_id else GrantKind.SERIES_REPORT
+        return None
+
+    def _create_call(self, row: SensorRow) -> Request:
+        length = self.grid.block_length
+        called_second = row.answer_seconds.get(GrantKind.CALL, -UNBOUNDED)
+        if row.is_reachable and row.sampled_until is not None:
+            # Stopped sensors are called together, so that they share a beacon.
+            last_second = max(called_second, row.sampled_until + length // 2)
+            ready_second, backoff = (last_second // length + 1) * length, length
+        else:
+            since = max(row.miss_second, self.table.reachable_second)
+            interval = min(tuning.CALL_BACKOFF * (self.second - since), length)
+            # A sensor on a weak path needs several calls per answer.
+            backoff = math.floor(interval / (1 + row.mean_misses))
+            if not self.table.reachable_count:
+                backoff = math.floor(min(interval, tuning.SILENCE_SECONDS / 3))
+            ready_second = max(called_second, since - length) + backoff
+        request = self._create_request(Need.CALL, row, GrantKind.CALL, ready_second)
+        return request._replace(deadline=ready_second + backoff // 2)
+
+    def _create_command(self, row: SensorRow, command: RateCommand) -> Request:
+        """The next block confirms a command. Limits cannot wait for that, so a report does."""
+        length, second = self.grid.block_length, self.second
+        needs_report = command.limits is not None or row.sampled_until is not None
+        ready_second = deadline = min(row.command_second, second)
+        if not needs_report and command is row.sent_command:
+            ready_second = deadline = row.command_second + _FRONTIER_BLOCKS * length
+            needs_report = True
+        elif not needs_report:
+            deadline = self.grid.get_boundary(row.address, second + length + 2) - 3
+        kind = GrantKind.RATE_REPORT if needs_report else None
+        request = self._create_request(Need.COMMAND, row, kind, ready_second)
+        return request._replace(deadline=deadline, announcement=command)
+
+    def _create_request(
+        self, need: Need, row: SensorRow, kind: GrantKind | None = None, ready: int | None = None
+    ) -> Request:
+        if ready is None:
+            ready = min(row.answer_seconds.get(kind, -UNBOUNDED), self.second) if kind else 0
+        boundary = self.grid.get_boundary(row.address, self.second + 1)
+        return Request(need, ready, boundary, row.address, ready, kind=kind)

@@ -1,0 +1,262 @@
+"""The scheduler's table of sensors: who answers, what is open, and what each one costs.
+
+| Presence       | Event                                              | Next presence  |
+|----------------|----------------------------------------------------|----------------|
+| PRESENT        | a run of empty slots that its loss cannot explain  | UNRESPONSIVE   |
+| UNRESPONSIVE   | that run, or one of the whole link, has lasted     | ABSENT         |
+| any            | an answer                                          | PRESENT        |
+| any            | its flash can hold nothing more that is wanted     | RETIRED        |
+"""
+
+import enum
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from rokstad.collector import tuning
+from rokstad.collector.coverage import UNBOUNDED, Series
+from rokstad.collector.events import BlockId, Progress, Slot
+from rokstad.collector.rate_table import RateEntry
+from rokstad.protocol.beacon import RateCommand
+from rokstad.protocol.duty_cycle import DutyCredit
+from rokstad.protocol.grants import GrantKind
+from rokstad.protocol.link import MICROSECONDS, RadioBudget
+
+# A shorter run of empty slots never makes a sensor unresponsive.
+_MIN_UNRESPONSIVE_SLOTS = 4
+# A shorter run of empty slots never makes a link silent.
+_MIN_SILENT_SLOTS = 8
+# The link's loss is averaged over about this many slots.
+_LOSS_MEMORY_SLOTS = 300
+# A sensor's own figures are averaged over about this many of its answers or blocks.
+_MEMORY_BLOCKS = 12
+# The loss that is assumed before any slot has been observed.
+_INITIAL_LOSS = 0.08
+# The weight of `_INITIAL_LOSS`, in slots.
+_INITIAL_LOSS_SLOTS = 20
+# The highest loss that is planned for.
+_MAX_LOSS = 0.9
+# A sensor can save up its share of the airtime for this many block lengths.
+_BURST_BLOCKS = 2
+
+
+class Presence(enum.Enum):
+    """What a sensor is asked for."""
+
+    PRESENT = enum.auto()
+    # Its blocks get only the airtime that the others leave.
+    UNRESPONSIVE = enum.auto()
+    # It is only called.
+    ABSENT = enum.auto()
+    # It is asked for nothing.
+    RETIRED = enum.auto()
+
+
+@dataclass(slots=True)
+class OpenBlock:
+    """A block of which a packet is expected or has arrived. The receiver works on a held one."""
+
+    progress: Progress = None
+    slot_count: int = 0
+    packet_count: int = 0
+    is_held: bool = False
+
+
+@dataclass(slots=True)
+class SensorRow:
+    """One sensor. `series` and `rate` have other owners, and are only read."""
+
+    address: int
+    series: Series
+    rate: RateEntry
+    duty: DutyCredit
+    answer_count: int
+    # When it last stated its newest reading.
+    newest_second: int
+    presence: Presence = Presence.PRESENT
+    # The current run of empty slots, its start, and the usual length of such a run.
+    miss_count: int = 0
+    miss_second: int = 0
+    mean_misses: float = 0.0
+    # The frame of the last counted slot. A lost beacon empties all the slots that it grants.
+    frame_second: int | None = None
+    has_heard_session: bool = False
+    # Where its series ends, if it has stopped sampling.
+    sampled_until: int | None = None
+    blocks: dict[BlockId, OpenBlock] = field(default_factory=dict)
+    # By kind of report or call: the second in which the last one was due.
+    answer_seconds: dict[GrantKind, int] = field(default_factory=dict)
+    # A report that is needed although the state of `series` and `rate` does not show it.
+    needed_report: GrantKind | None = None
+    sent_command: RateCommand | None = None
+    command_second: int = 0
+    # The reading of an alert that is to be acknowledged.
+    alert_second: int | None = None
+    has_long_readings: bool = False
+    wrong_tag_count: int = 0
+    # Its blocks are not requested before this second.
+    resume_second: int = -UNBOUNDED
+    # The link time at which it will have paid for its single grants with its share of the airtime.
+    paid_us: float = -math.inf
+    # The airtime since its last decoded block.
+    unaccounted_us: int = 0
+    # Per block length: the bytes after the tag, the further packets, and the airtime.
+    block_count: int = 0
+    body_size: float = 0.0
+    retry_count: float = 0.0
+    airtime_us: float = 0.0
+
+    @property
+    def is_reachable(self) -> bool:
+        """Whether the sensor is asked for more than its presence."""
+        return self.presence is Presence.PRESENT or self.presence is Presence.UNRESPONSIVE
+
+    @property
+    def loss(self) -> float:
+        """The share of its recent slots that stayed empty."""
+        misses = max(self.mean_misses, self.miss_count * (self.presence is not Presence.PRESENT))
+        return misses / (1 + misses)
+
+    @property
+    def needs_sync(self) -> bool:
+        """Whether the sensor may lack the time or the session."""
+        is_new = self.miss_count > 2 and not self.has_heard_session
+        return is_new or self.presence is not Presence.PRESENT
+
+    def record_block(self, span: float, body_size: float, retry_count: int) -> None:
+        """Note a decoded block of `span` block lengths. A short one says little."""
+        self.block_count = min(self.block_count + 1, _MEMORY_BLOCKS)
+        weight = min(span, 1.0)
+        self.body_size += (body_size / span - self.body_size) * weight * 2 / 3
+        self.retry_count += (retry_count - self.retry_count) / self.block_count
+        self.airtime_us += (
+            (self.unaccounted_us / span - self.airtime_us) * weight / self.block_count
+        )
+        self.unaccounted_us = self.wrong_tag_count = 0
+
+
+class SensorTable:
+    """`changed` is a superset of the addresses that have a request.
+
+    `loss` is the probability that a packet is lost independently of the one before it. Copies
+    of a beacon help against that, but not against bursts.
+    """
+
+    def __init__(
+        self, series: Sequence[Series], rates: Sequence[RateEntry], budget: RadioBudget,
+        block_length: int, second: int,
+    ) -> None:  # fmt: skip
+        self.rows = [
+            SensorRow(
+                address, each, rates[address], DutyCredit(budget, second), bool(each.known),
+                second - block_length * bool(each.known),
+            )
+            for address, each in enumerate(series)
+        ]  # fmt: skip
+        self.changed = set(range(len(series)))
+        self.loss, self.reachable_count, self.reachable_second = _INITIAL_LOSS, len(series), second
+        self._block_length, self._slot_count = block_length, _INITIAL_LOSS_SLOTS
+        self._heard_count = sum(row.answer_count for row in self.rows)
+        self._miss_count, self._miss_second = 0, second
+        self._departures: list[int] = []
+
+    def drain_departures(self) -> list[int]:
+        """Return the sensors that have become absent by themselves since the previous call."""
+        departures, self._departures = self._departures, []
+        return departures
+
+    def set_presence(self, row: SensorRow, presence: Presence, second: int) -> None:
+        """Move `row` to `presence`."""
+        if not self.reachable_count:
+            self.reachable_second = (
+                second if presence is Presence.PRESENT else self.reachable_second
+            )
+        if row.presence is Presence.PRESENT and not row.miss_count:
+            row.miss_second = second
+        self.reachable_count -= row.is_reachable
+        row.presence = presence
+        self.reachable_count += row.is_reachable
+        self.changed.add(row.address)
+        if not row.is_reachable:
+            row.blocks = {
+                block: state
+                for block, state in row.blocks.items()
+                if state.progress or state.is_held or state.slot_count
+            }
+
+    def get_miss_probability(self, copy_count: int) -> float:
+        """Return the probability that a slot stays empty. A standing one has no `copy_count`."""
+        return 1 - (1 - self.loss) * (1 - (self.loss**copy_count if copy_count else 0.0))
+
+    def charge_airtime(self, row: SensorRow, cell_us: int, second: int) -> None:
+        """Charge a single grant to the sensor's share."""
+        burst_us, now_us = _BURST_BLOCKS * self._block_length * MICROSECONDS, second * MICROSECONDS
+        paid_us = max(row.paid_us, now_us - burst_us) + self._get_payment_time(cell_us)
+        row.paid_us = min(paid_us, now_us + 2 * burst_us)
+
+    def can_afford(self, row: SensorRow, cell_us: int, second: int) -> bool:
+        """Return whether the sensor's share has room for `cell_us` of airtime."""
+        now_us = second * MICROSECONDS
+        paid_us = max(row.paid_us, now_us - _BURST_BLOCKS * self._block_length * MICROSECONDS)
+        return paid_us + self._get_payment_time(cell_us) <= now_us
+
+    def record_slot(self, row: SensorRow, slot: Slot, second: int, *, is_answered: bool) -> None:
+        """Note whether a slot in which the sensor was due had a packet."""
+        frame_second = second if slot.beacon_second is None else slot.beacon_second
+        if row.frame_second == frame_second and not (is_answered and row.miss_count):
+            return
+        row.frame_second = frame_second
+        miss_probability = self.get_miss_probability(slot.copy_count)
+        if row.presence is Presence.PRESENT and not self._miss_count:
+            self._slot_count = min(self._slot_count + 1, _LOSS_MEMORY_SLOTS)
+            self.loss += ((not is_answered) - miss_probability) / self._slot_count
+            self.loss = min(max(self.loss, 0.0), _MAX_LOSS)
+        if not is_answered:
+            self._record_miss(row, second, miss_probability)
+            return
+        miss_count: float = row.miss_count
+        if miss_count:
+            miss_count = min(miss_count, 2 * self._get_miss_limit(row, miss_probability))
+        self._heard_count += not row.answer_count
+        row.answer_count = min(row.answer_count + 1, _MEMORY_BLOCKS)
+        row.mean_misses += (miss_count - row.mean_misses) / (row.answer_count + 1)
+        row.miss_count = self._miss_count = 0
+        row.has_heard_session |= slot.copy_count > 0
+        if row.presence is not Presence.PRESENT:
+            self.set_presence(row, Presence.PRESENT, frame_second)
+
+    def _get_payment_time(self, cell_us: int) -> float:
+        return cell_us * self.reachable_count / tuning.MAX_AIRTIME_SHARES
+
+    def _get_miss_limit(self, row: SensorRow, miss_probability: float) -> float:
+        probability = max(row.mean_misses / (1 + row.mean_misses), miss_probability, 0.01)
+        return max(math.log(tuning.ABSENCE_PROBABILITY, probability), _MIN_UNRESPONSIVE_SLOTS)
+
+    def _record_miss(self, row: SensorRow, second: int, miss_probability: float) -> None:
+        if row.presence is Presence.PRESENT and not row.miss_count:
+            row.miss_second = second
+        row.miss_count += self.reachable_count > 0
+        if not row.is_reachable:
+            return
+        if not row.answer_count:
+            # It is probably off once that explains its empty slots better than the loss does.
+            absent_count = len(self.rows) - self.reachable_count
+            absent_share = (absent_count + 1) / (absent_count + self._heard_count + 8)
+            if miss_probability**row.miss_count <= absent_share:
+                self.set_presence(row, Presence.ABSENT, second)
+        elif row.miss_count >= self._get_miss_limit(row, miss_probability):
+            has_lasted = second - row.miss_second >= tuning.SILENCE_SECONDS
+            self.set_presence(row, Presence.ABSENT if has_lasted else Presence.UNRESPONSIVE, second)
+            self._departures += [row.address] * has_lasted
+        if not self._miss_count:
+            self._miss_second = second
+        self._miss_count += 1
+        if (
+            second - self._miss_second >= tuning.SILENCE_SECONDS
+            and self._miss_count >= _MIN_SILENT_SLOTS
+            and miss_probability**self._miss_count < tuning.ABSENCE_PROBABILITY
+        ):
+            for each in self.rows:
+                if each.is_reachable:
+                    each.miss_count, each.miss_second = 0, second
+                    self.set_presence(each, Presence.ABSENT, second)

@@ -1,0 +1,179 @@
+"""Serves the queue of requests, as far as one frame has room."""
+
+import heapq
+from collections import Counter
+from collections.abc import Iterable
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from rokstad.collector.events import BlockId, MessageProgress, SyndromeProgress
+from rokstad.collector.frames import FrameBuilder
+from rokstad.collector.grants import FrameContext
+from rokstad.collector.load import HEADER_BYTES
+from rokstad.collector.requests import Need, Request, RequestFinder
+from rokstad.collector.sensor_table import SensorRow
+from rokstad.protocol.grants import Grant, GrantKind, Terms, get_min_size
+from rokstad.protocol.schedule import RETRY_SECONDS
+from rokstad.protocol.uplink import SERIES_ID_BYTES
+
+# A frame is full for a need once this many of its requests did not fit.
+_MAX_REFUSALS = 6
+# A fragment that leaves a rest has at least this many bytes, and twice the packet overhead more.
+_MIN_FRAGMENT_BYTES = 12
+# The bits of the longest body of a series or rate report.
+_REPORT_BITS = 128
+# The bits of the body of a newest reading that is a small index, and of any.
+_NEWEST_BITS = (24, 104)
+# The usual size of a command.
+_COMMAND_BYTES = 10
+
+
+class GrantSizer(Protocol):
+    """What the scheduler asks of the rate controller."""
+
+    def plan_grant(
+        self, block: BlockId, progress: SyndromeProgress | None, context: FrameContext,
+        *, is_urgent: bool,
+    ) -> Grant:  # fmt: skip
+        """Return the next grant of `block`, at its preferred size."""
+
+    def allows_long_blocks(self, address: int) -> bool:
+        """Return whether the sensor's blocks may go beyond its next boundary."""
+
+    def get_report_tag_bits(self) -> int:
+        """Return the tag length for a report."""
+
+
+class FrameService:
+    """Turns requests into the contents of `builder`. `credits_us` has each need's airtime.
+
+    A need goes before the frontier's blocks while it has credit, and otherwise after them.
+    """
+
+    def __init__(
+        self, builder: FrameBuilder, finder: RequestFinder, sizer: GrantSizer,
+        context: FrameContext, credits_us: dict[Need, float],
+    ) -> None:  # fmt: skip
+        self._builder, self._finder, self._airtime = builder, finder, finder.airtime
+        self._sizer, self._context, self._credits_us = sizer, context, credits_us
+        # By address: the airtime in this frame.
+        self._granted_us: Counter[int] = Counter()
+        self._blocks: dict[int, list[BlockId]] = {}
+
+    def serve_requests(self, requests: Iterable[Request]) -> list[int]:
+        """Return for how long each block of the frontier that did not fit has been due."""
+        finder, lags, refusals = self._finder, [], Counter[Need]()
+        queue = [
+            (int(each.need is Need.BLOCK), each[:4], at, each) for at, each in enumerate(requests)
+        ]
+        heapq.heapify(queue)
+        while queue:
+            tier, key, index, request = heapq.heappop(queue)
+            need, row = request.need, finder.table.rows[request.address]
+            if not tier and self._credits_us[need] <= 0:
+                heapq.heappush(queue, (2, key, index, request))
+                continue
+            earlier_us = self._granted_us[row.address]
+            if request.block and not self._is_servable(row, request.block):
+                continue
+            if refusals[need] >= _MAX_REFUSALS or not self._serve_request(row, request):
+                refusals[need] += request.boundary < finder.horizon - 1 or not request.block
+                if need is Need.BLOCK:
+                    lags.append(finder.second - request.boundary)
+                continue
+            if not tier:
+                self._credits_us[need] -= self._granted_us[row.address] - earlier_us
+            if request.block and request.block not in row.blocks:
+                following = finder.find_block_request(row, self._blocks[row.address][-1].end)
+                if following:
+                    tier = int(following.need is Need.BLOCK)
+                    heapq.heappush(queue, (tier, following[:4], index, following))
+        return lags
+
+    def _is_servable(self, row: SensorRow, block: BlockId) -> bool:
+        """Return whether `block` is still needed, and within its sensor's duty cycle."""
+        granted = self._blocks.get(row.address, ())
+        return row.duty.get_credit(self._context.second) > self._granted_us[row.address] and (
+            block in row.blocks or not any(each.start <= block.start < each.end for each in granted)
+        )
+
+    def _serve_request(self, row: SensorRow, request: Request) -> bool:
+        if request.block:
+            return self._add_block(row, request.block, is_urgent=request.need is Need.URGENT_BLOCK)
+        grant = self._create_report(row, request.kind) if request.kind else None
+        if request.announcement:
+            builder = self._builder
+            has_room = (
+                not grant
+                or grant.size + _COMMAND_BYTES <= builder.get_max_size(0)
+                or grant.size + _COMMAND_BYTES > self._airtime.get_capacity(builder.max_cell_us)
+            )
+            if not (has_room and builder.add_announcement(request.announcement)):
+                return False
+            size = builder.beacon.copy_count * _COMMAND_BYTES
+            self._granted_us[row.address] += self._airtime.get_cell(size) - self._airtime.get_cell(
+                0
+            )
+        return not grant or self._add_grant(grant)
+
+    def _create_report(self, row: SensorRow, kind: GrantKind) -> Grant:
+        if kind == GrantKind.CALL:
+            return Grant(row.address, Terms(kind), 1)
+        terms, body_bits = Terms(kind, self._sizer.get_report_tag_bits()), _REPORT_BITS
+        if kind == GrantKind.NEWEST_REPORT:
+            body_bits = _NEWEST_BITS[row.has_long_readings]
+        size = min((terms.tag_bits + body_bits + 7) // 8, self._airtime.max_size)
+        return Grant(row.address, terms, size)
+
+    def _add_grant(self, grant: Grant) -> bool:
+        is_added = self._builder.add_grant(grant)
+        self._granted_us[grant.address] += is_added * self._airtime.get_cell(grant.size)
+        return is_added
+
+    def _add_block(self, row: SensorRow, block: BlockId, *, is_urgent: bool) -> bool:
+        builder, state = self._builder, row.blocks.get(block)
+        if state is None:
+            block = self._extend_block(row, block, is_urgent=is_urgent)
+        progress, max_size = state.progress if state else None, builder.get_max_size(block.end)
+        if isinstance(progress, MessageProgress):
+            return self._add_fragments(block, progress)
+        if max_size < (1 if progress else HEADER_BYTES + 2):
+            return False
+        grant = self._sizer.plan_grant(block, progress, self._context, is_urgent=is_urgent)
+        # A packet that few seconds can hold is cut, and increments or fragments complete it.
+        if grant.size > (cut_size := self._airtime.get_capacity(builder.max_cell_us * 2 // 3)):
+            size = max(max_size, cut_size, get_min_size(grant.terms) + SERIES_ID_BYTES)
+            grant = replace(grant, size=min(grant.size, size))
+        if is_added := self._add_grant(grant):
+            self._blocks.setdefault(row.address, []).append(block)
+        return is_added
+
+    def _extend_block(self, row: SensorRow, block: BlockId, *, is_urgent: bool) -> BlockId:
+        """Let a delayed block reach the present, so that its delay does not pass to the next."""
+        finder = self._finder
+        end = self._builder.find_second(HEADER_BYTES + round(row.body_size))
+        if is_urgent:
+            end = min(end, block.start + finder.grid.block_length)
+        elif self._builder.beacon.renews_lease or not finder.can_reach(row, block.start, end):
+            return block
+        if end <= block.end + RETRY_SECONDS or row.sampled_until is not None:
+            return block
+        later_starts = (each.start for each in self._blocks.get(row.address, ()))
+        return finder.create_block(
+            row, block.start, min([end, *(at for at in later_starts if at > block.start)])
+        )
+
+    def _add_fragments(self, block: BlockId, progress: MessageProgress) -> bool:
+        builder, airtime = self._builder, self._airtime
+        terms = Terms(GrantKind.FRAGMENT, parameter=progress.is_continuation)
+        min_size = 2 * airtime.budget.packet_overhead_bytes + _MIN_FRAGMENT_BYTES
+        min_size = min(min_size, max(airtime.get_capacity(builder.max_cell_us) // 2, 1))
+        for offset, end in progress.missing:
+            while offset < end:
+                size = min(end - offset, builder.get_max_size(block.end))
+                grant = Grant(block.address, terms, size, block.start, block.end, offset)
+                if size < min(end - offset, min_size) or not self._add_grant(grant):
+                    return False
+                offset += size
+        return True
