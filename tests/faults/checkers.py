@@ -7,7 +7,15 @@ from itertools import chain, pairwise
 import numpy as np
 
 from tests.faults.device_checkers import check_device_samples, check_timestamps
-from tests.faults.history import ERROR_BOUND, EntryList, History, RateTable, RateVersion, State
+from tests.faults.history import (
+    ERROR_BOUND,
+    EntryList,
+    History,
+    Notification,
+    RateTable,
+    RateVersion,
+    State,
+)
 from tests.faults.query_checkers import (
     check_aggregates,
     check_gaps,
@@ -152,31 +160,32 @@ def check_notifications(history: History) -> Iterator[str]:
     """A link's alarm events first arrive in sequence, and an id denotes one event.
 
     The sequence may go back only over revertible events, and must be consecutive from there.
-    An owner that finds a reverted event again repeats its id, under any sequence number that
-    leaves no gap.
+    An owner that finds a reverted event again repeats its id, under any sequence number that a
+    new event could have. No id is in the log twice.
     """
+    revertible, events = history.revertible_notifications, history.notifications
     first_indices: dict[str, int] = {}
+    arrival_indices: dict[Notification, int] = {}
     # By link and sequence, the index of the first arrival of the event that is now in the log.
     logs: dict[str, list[int]] = defaultdict(list)
-    for index, event in enumerate(history.notifications):
+    for index, event in enumerate(events):
         log, first_index = logs[event.link], first_indices.setdefault(event.event_id, index)
-        first = history.notifications[first_index]
-        if first_index in history.revertible_notifications:
+        first, arrival_index = events[first_index], arrival_indices.setdefault(event, index)
+        if first_index in revertible:
             first = first._replace(sequence=event.sequence)
         if event != first:
-            yield f"{event} has the id of {history.notifications[first_index]}"
-        elif event.sequence == len(log):
-            log.append(first_index)
-        elif event.sequence is None or (
-            first_index < index and event == history.notifications[first_index]
-        ):
+            yield f"{event} has the id of {events[first_index]}"
+        elif event.sequence is None or (arrival_index < index and event.sequence != len(log)):
             continue
         elif event.sequence > len(log):
             yield f"{event.link}: event {event.sequence} arrived before event {len(log)}"
-        elif first_index == index:
-            if not history.revertible_notifications.issuperset(log[event.sequence :]):
+        else:
+            if not revertible.issuperset(log[event.sequence :]):
                 yield f"{event.link}: the sequence went back from {len(log)} to {event.sequence}"
-            log[event.sequence :] = [index]
+            del log[event.sequence :]
+            if first_index < index and any(events[i].event_id == event.event_id for i in log):
+                yield f"{event} repeats an id that no rollback has removed from the log"
+            log.append(arrival_index)
 
 
 def check_confirmed_changes(history: History) -> Iterator[str]:

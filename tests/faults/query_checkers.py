@@ -35,12 +35,19 @@ def check_latest(history: History) -> Iterator[str]:
 
 
 def check_gaps(history: History) -> Iterator[str]:
-    """No gap contains a confirmed reading, and later queries have no further gap."""
-    confirmation_times = _compute_confirmation_times(history)
+    """No gap contains a confirmed reading, and later queries have no further gap.
+
+    That holds up to the newest reading that had been confirmed, or that `latest` had shown.
+    """
+    shown_times = _compute_confirmation_times(history, includes_latest=True)
+    confirmed = _compute_confirmation_times(history)
+    confirmation_times = np.full(shown_times.shape, np.inf)
+    confirmation_times[:, : confirmed.shape[1]] = confirmed
     implied_times = np.full(confirmation_times.shape, np.inf)
     for started_at, received_at, sensors, gaps in history.gap_results:
         is_confirmed = confirmation_times[sensors] < started_at
-        is_implied = np.logical_or.accumulate(is_confirmed[:, ::-1], axis=1)[:, ::-1]
+        is_shown = shown_times[sensors] < started_at
+        is_implied = np.logical_or.accumulate(is_shown[:, ::-1], axis=1)[:, ::-1]
         for gap in gaps:
             indices = sensors.index(gap.sensor), slice(max(gap.start, 0), max(gap.end, 0))
             is_implied[indices] = False

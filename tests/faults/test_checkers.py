@@ -156,6 +156,15 @@ def test_gaps_are_exactly_the_unverified_seconds(history, gaps, expected):
     assert list(find_violations(history)) == expected
 
 
+@pytest.mark.parametrize(("gap_end", "expected"), [(3, []), (1, ["gaps"])])
+def test_gaps_reach_a_second_that_only_latest_has_shown(history, gap_end, expected):
+    undecoded = np.array([(0, 1, np.nan, State.UNDECODED)], READING_DTYPE)
+    history.streams, history.acknowledgements = [], []
+    history.queries = [Query(7.0, 8.0, [0], 1, 2, undecoded)]
+    history.gap_results.append(GapResult(5.0, 6.0, [0], [Gap(0, 0, gap_end, State.UNDECODED)]))
+    assert list(find_violations(history)) == expected
+
+
 @pytest.mark.parametrize(
     ("rows", "expected"),
     [
@@ -211,15 +220,24 @@ def test_sequence_goes_back_only_over_revertible_events(
 
 
 @pytest.mark.parametrize(
-    ("sequence", "revertible_indices", "expected"),
-    [(1, {0}, []), (1, set(), ["notifications"]), (2, {0}, ["notifications"])],
+    ("events", "revertible_indices", "is_valid"),
+    [
+        ("a0 b0 a1", {0}, True),
+        ("a0 b1 b0 a1 b0 a1 c2", {0, 1}, True),
+        ("a0 a1", set(), False),
+        ("a0 b0 a2", {0}, False),
+        ("a0 a1", {0}, False),
+        ("a0 b1 b0", {1}, False),
+        ("a0 b1 b0 c2", {0, 1}, False),
+    ],
 )
-def test_only_a_revertible_event_is_renumbered_and_leaves_no_gap(
-    history, sequence, revertible_indices, expected
+def test_only_a_reverted_event_is_renumbered_and_leaves_no_gap(
+    history, events, revertible_indices, is_valid
 ):
-    history.notifications = [Notification("link", 0, "a"), Notification("link", sequence, "a")]
+    """Each of `events` is an id and a sequence number."""
+    history.notifications = [Notification("link", int(each[1]), each[0]) for each in events.split()]
     history.revertible_notifications = revertible_indices
-    assert list(find_violations(history)) == expected
+    assert list(find_violations(history)) == ([] if is_valid else ["notifications"])
 
 
 @pytest.mark.parametrize("sequence", [0, None])
