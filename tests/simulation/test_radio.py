@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from rokstad.formats.scenario import RadioSettings
-from rokstad.protocol.link import Packet
+from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.simulation.radio import Radio
 
 PACKET = Packet(0, bytes(21))
@@ -52,15 +52,33 @@ def start_transmissions(radio, times_us, payload=PACKET.payload, is_contention=F
 
 def test_overhead_counts_for_the_budget_and_for_collisions():
     radio = create_radio(packet_overhead_bytes=4)
-    assert sum(map(bool, start_transmissions(radio, [-1_000_000] * 12))) == 10
-    assert radio.counters["over_budget_packets"] == 2
+    assert all(each.is_lost for each in start_transmissions(radio, [-1_000_000] * 12))
+    assert radio.violations == {"bytes_per_second": 2}
     transmissions = start_transmissions(radio, (0, 100_000, 199_999, 300_000))
     assert [each.is_lost for each in transmissions] == [False, True, True, False]
 
 
 def test_contending_packets_collide_and_are_charged_once():
-    transmissions = start_transmissions(create_radio(), [0] * 300, is_contention=True)
-    assert all(each and each.is_lost for each in transmissions)
+    radio = create_radio()
+    assert all(each.is_lost for each in start_transmissions(radio, [0] * 300, is_contention=True))
+    assert not radio.violations
+
+
+@pytest.mark.parametrize("sender", [None, 0], ids=["gateway", "sensor"])
+def test_each_transmitter_has_a_duty_cycle_in_any_hour(sender):
+    # Each packet takes 0.1 s of the 3.6 s per hour.
+    radio = create_radio(packet_overhead_bytes=4, downlink_duty_cycle=0.001)
+
+    def count_violations(seconds, sender):
+        for second in seconds:
+            packet = Packet(second * MICROSECONDS, PACKET.payload)
+            radio.start_transmission(packet, sender, is_contention=False)
+        return radio.violations["downlink_duty_cycle"]
+
+    assert count_violations(range(3000, 3036), sender) == 0
+    assert count_violations(range(3100, 3136), 1) == 0
+    assert count_violations([6599], sender) == 1
+    assert count_violations([6602], sender) == 1
 
 
 def test_packet_within_the_guard_or_above_the_size_limit_is_lost():

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from rokstad.cli.main import app
@@ -22,6 +23,9 @@ from rokstad.formats.scenario import (
 )
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, Packet
+from rokstad.protocol.schedule import Airtime
+from rokstad.sensor.device import Sensor
+from rokstad.simulation.field import create_field
 from rokstad.simulation.runner import create_local_links
 from rokstad.simulation.simulate import build_link_configs, simulate_scenario
 from tests.support.link import START, assert_within_bound, create_values
@@ -162,3 +166,32 @@ def test_a_run_on_a_useless_radio_ends(tmp_path, monkeypatch, radio):
     path = write_scenario(tmp_path, ScenarioSettings(radio=radio), sensors, 10**9, series)
     with pytest.raises(RokstadError, match="cannot carry its sensors"):
         simulate_scenario(load_scenario(path), tmp_path / "run")
+
+
+@pytest.mark.parametrize("method_name", ["get_slot_packet", "get_granted_packets"])
+def test_a_run_fails_if_sensors_exceed_the_budget(tmp_path, monkeypatch, method_name):
+    get_packets = getattr(Sensor, method_name)
+
+    def pad_packet(packet):
+        return packet and Packet(packet.time_us, packet.payload + bytes(250))
+
+    def get_padded_packets(self, second):
+        result = get_packets(self, second)
+        return list(map(pad_packet, result)) if isinstance(result, list) else pad_packet(result)
+
+    monkeypatch.setattr(Sensor, method_name, get_padded_packets)
+    write_values(tmp_path, VALUES, ScenarioSettings())
+    with pytest.raises(RokstadError, match="exceeded the radio's bytes_per_second"):
+        simulate_scenario(load_scenario(tmp_path), tmp_path / "run")
+
+
+def test_a_run_fails_if_the_schedule_ignores_the_sensor_delay(tmp_path, monkeypatch):
+    def create_slow_field(scenario, config):
+        field = create_field(scenario, config)
+        field._airtime = Airtime(replace(config.budget, sensor_delay_ms=500))
+        return field
+
+    monkeypatch.setattr("rokstad.simulation.simulate.create_field", create_slow_field)
+    write_values(tmp_path, VALUES, ScenarioSettings())
+    with pytest.raises(RokstadError, match="exceeded the radio's sensor_delay_ms"):
+        simulate_scenario(load_scenario(tmp_path), tmp_path / "run")
