@@ -195,3 +195,10 @@ def test_a_run_fails_if_the_schedule_ignores_the_sensor_delay(tmp_path, monkeypa
     write_values(tmp_path, VALUES, ScenarioSettings())
     with pytest.raises(RokstadError, match="exceeded the radio's sensor_delay_ms"):
         simulate_scenario(load_scenario(tmp_path), tmp_path / "run")
+
+
+def test_a_beacon_that_the_radio_delays_breaks_no_rule(tmp_path, monkeypatch):
+    # A sensor accepts some of these beacons, although they arrive after its first grant begins.
+    monkeypatch.setattr("rokstad.simulation.radio._MAX_DELAY_US", 4000)
+    write_values(tmp_path, VALUES, ScenarioSettings(radio=RadioSettings(reorder=0.3)))
+    assert simulate_scenario(load_scenario(tmp_path), tmp_path / "run")["readings"] == VALUES.size

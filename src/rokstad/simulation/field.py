@@ -239,14 +239,16 @@ class LinkField:
             is_accepted = False
             for copy in draw_arrivals(arrival, path_losses.get(device.address)):
                 if copy.time_us <= latest_us:
-                    is_accepted |= self._deliver_beacon(device, copy)
+                    is_accepted |= self._deliver_beacon(device, copy, latest_us)
                 else:
-                    self._schedule_action(copy.time_us, self._deliver_beacon, device, copy)
+                    arguments = device, copy, latest_us
+                    self._schedule_action(copy.time_us, self._deliver_beacon, *arguments)
             if not is_accepted:
                 listeners.append(device)
         self._listeners = listeners
 
-    def _deliver_beacon(self, device: Device, packet: Packet) -> bool:
+    def _deliver_beacon(self, device: Device, packet: Packet, latest_us: int) -> bool:
+        """Return whether it is accepted. An arrival after `latest_us` is the radio's delay."""
         if self.second < device.on_air_from:
             return False
         sensor, settings = device.sensor, device.sensor.settings
@@ -262,7 +264,7 @@ class LinkField:
         if sensor.settings is not settings and sensor.settings.rate.limits != settings.rate.limits:
             self._watch.set_limits(device.address, sensor.settings.rate.limits)
         if reception.turns:
-            ready_us = packet.time_us + self._airtime.delay_us
+            ready_us = min(packet.time_us, latest_us) + self._airtime.delay_us
             for grant, start_us in reception.turns:
                 sample_us = self._airtime.get_ready_time(grant.end) if grant.end else ready_us
                 self._check_delay(start_us, max(ready_us, sample_us))
