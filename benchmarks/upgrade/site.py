@@ -127,7 +127,11 @@ class Site:
         return bodies
 
     def _build_options(self) -> dict:
-        variables = {"PYTHONPATH": self.source_directory, "ROKSTAD_CLUSTER": self.cluster_directory}
+        paths = filter(None, (str(self.source_directory), os.environ.get("PYTHONPATH")))
+        variables = {
+            "PYTHONPATH": os.pathsep.join(paths),
+            "ROKSTAD_CLUSTER": self.cluster_directory,
+        }
         return {
             "cwd": self.directory,
             "env": os.environ | variables,
