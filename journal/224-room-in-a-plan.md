@@ -7,3 +7,7 @@ Added sensors need readings. Exact copies would be predicted from their original
 On 40 sensors of independent noise, with the FSK radio at 150 B/s, 41% of the budget is unused, which suggests 27 more sensors. The trials find 15. With new readings, 55 sensors are on time and 65 are late.
 
 The search costs up to four more simulations per dam, and stops at twice a link's size.
+
+## A margin
+
+The largest addition that was on time had no margin. With radio format 3, a trial with 50 of those sensors had 0.38% late readings. With new readings, 49 and 51 were on time, and 50 and 52 were late. Halving the late share that a trial may have did not help, and a smaller one would give a lossy link no room at all. The plan now reports 95% of the size.

@@ -15,6 +15,8 @@ from rokstad.simulation.report.findings import MAX_LATE_FRACTION
 
 # Each simulation halves the uncertainty for all links of a dam.
 _MAX_TRIALS = 4
+# The largest link that is on time varies by a few percent between readings of the same kind.
+_SIZE_MARGIN = 0.05
 
 
 class _Bisection:
@@ -25,6 +27,7 @@ class _Bisection:
         load = max(1 - link.headroom, 0.5)
         # Sensors of the present cost would fill the budget at this count.
         full_count = math.floor(link.sensor_count * (1 - load) / load)
+        self._sensor_count = link.sensor_count
         self.on_time_count, self._late_count = 0, min(max_count, full_count) + 1
         self.next_count = max_count if max_count <= full_count else self._late_count // 2
 
@@ -35,11 +38,15 @@ class _Bisection:
             self._late_count = self.next_count
         self.next_count = (self.on_time_count + self._late_count) // 2
 
+    def compute_spare_count(self) -> int:
+        size = (self._sensor_count + self.on_time_count) * (1 - _SIZE_MARGIN)
+        return max(math.floor(size) - self._sensor_count, 0)
+
 
 def measure_spare_sensors(
     runner: TrialRunner, sensors: list[SensorInfo], links: list[LinkPlan]
 ) -> dict[str, int]:
-    """Return the most added sensors with which each of one dam's `links` was on time."""
+    """Return the sensors that each of one dam's `links` can add on time, with `_SIZE_MARGIN`."""
     searches = {link.link: _Bisection(link) for link in links}
     link_indices = defaultdict(list)
     for index, sensor in enumerate(sensors):
@@ -62,4 +69,4 @@ def measure_spare_sensors(
             description = f"more sensors, trial {trial_index + 1} of at most {_MAX_TRIALS}"
             for link in runner.measure_links(enlarged, description):
                 searches[link.link].record_trial(is_on_time=link.late_fraction <= MAX_LATE_FRACTION)
-    return {name: search.on_time_count for name, search in searches.items()}
+    return {name: search.compute_spare_count() for name, search in searches.items()}

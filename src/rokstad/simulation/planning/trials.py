@@ -24,7 +24,7 @@ class LinkPlan(msgspec.Struct, frozen=True):
     """One link's figures. `recovery_hours` is None if its backlog would not shrink.
 
     `headroom` is the unused share of the budget, and `peak_headroom` that of the busiest `max_age`.
-    `spare_sensor_count` more sensors were still on time; it is at most `sensor_count`.
+    `spare_sensor_count` more sensors are still on time; it is less than `sensor_count`.
     """
 
     link: str
