@@ -34,6 +34,10 @@ OVERLAP_SECONDS = 15
 
 
 def upgrade_cluster(site: Site, checker: Checker, *, is_first_release: bool) -> None:
+    # The nodes send their unsent events once, so a second attempt's webhook would lack them.
+    if (marker_path := site.directory / "upgrade-started").exists():
+        sys.exit(f"{site.directory} has been upgraded before; use a copy of what `fill` left")
+    marker_path.touch()
     site.source_directory = NEW_SOURCE
     site.start_nodes()
     checker.check_stored_data(site)

@@ -113,6 +113,9 @@ class Checker:
             return [row for row in rows if row[0] in ("high", "high_high")]
 
         logged = self._old["responses"]["alarms/events"]["events"]
+        sent_ids = {event["id"] for event in self._old["webhook_events"]}
+        unsent_types = {event["type"] for event in logged if event["id"] not in sent_ids}
+        self.check_equal("acknowledgements were unsent", "acknowledged" in unsent_types, True)
         changes = iterate_changes(logged, self._old["webhook_events"] + webhook_events, "events")
         self.check_equal("the webhook has received every old event", list(changes), [])
         expected = [("high", True, 1, "admin")]
