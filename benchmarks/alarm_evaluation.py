@@ -12,7 +12,12 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block
 
-SENSOR_COUNT, BLOCK_SECONDS, ROUND_COUNT = 300, 58, 100
+# The number of sensors.
+SENSOR_COUNT = 300
+# The length of a block.
+BLOCK_SECONDS = 58
+# The number of blocks per sensor.
+ROUND_COUNT = 100
 START = 1_767_225_600
 # (rules besides the defaults, blocks per call). The link yields about 5 blocks a second, and
 # without a limit or rate-of-change rule they are evaluated every 2 s.

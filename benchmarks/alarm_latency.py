@@ -26,7 +26,12 @@ from tests.support.receivers import (
     start_webhook_server,
 )
 
-SPIKE_COUNT, LINK_SENSOR_COUNT, DURATION = 100, 300, 480
+# The number of sensors that cross their HH, once each.
+SPIKE_COUNT = 100
+# The number of sensors per link.
+LINK_SENSOR_COUNT = 300
+# The length of the scenario, in seconds.
+DURATION = 480
 
 
 def measure_delays(webhook: WebhookServer, mailbox: Mailbox) -> None:

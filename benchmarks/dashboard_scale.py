@@ -21,7 +21,10 @@ from rokstad.storage.store import Store
 from tests.support.cluster import start_cluster
 from tests.support.delivery import create_block
 
-SENSOR_COUNT, KINDS = 60_000, ("strain", "seepage", "temperature")
+# The number of sensors.
+SENSOR_COUNT = 60_000
+# The kinds among which the sensors are divided.
+KINDS = ("strain", "seepage", "temperature")
 WEEK = 7 * 86_400
 ROUTES = ("links", "dam/dam-03", "link/link-007", "sensor/s-00000", "alarms", "nodes", "fleet")
 

@@ -35,7 +35,10 @@ from rokstad.simulation.synthetic.settings import FieldSettings
 RADIO = RadioSettings(loss=0.1)
 # Five times the root of the noise, rounding and factor variances of each generated kind.
 THRESHOLDS = {"strain": 0.26, "seepage": 0.22, "temperature": 0.2}
-DEADLINE_SECONDS, SUSTAINED_SECONDS = 180, 61
+# The target for the delay of a report.
+DEADLINE_SECONDS = 180
+# The window whose median deviation must reach the threshold.
+SUSTAINED_SECONDS = 61
 # (share of the link, whether every drift is a step of exactly the threshold, storm dams)
 CASES = {
     "2% at the threshold": (0.02, True, 0),

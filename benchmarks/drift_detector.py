@@ -32,7 +32,10 @@ from rokstad.simulation.synthetic.settings import DriftKind, FieldSettings, Phys
 from tests.support.drift import LINK, DailyField, DriftRun, create_sensors
 
 HOUR = 3600
-RAMP_PER_HOUR, RAMP_LIMIT = 0.1, 1.5
+# The slope of a slow ramp.
+RAMP_PER_HOUR = 0.1
+# The size before which a slow ramp should be reported.
+RAMP_LIMIT = 1.5
 # (motion, noise) of the reference scenarios' kinds.
 KINDS = {"strain": (1.5, 0.04), "seepage": (0.7, 0.03), "temperature": (0.005, 0.015)}
 # Counts, and the values whose percentiles are printed.

@@ -36,7 +36,10 @@ from tests.support.simulated_cluster.cluster import (
 )
 from tests.support.simulated_cluster.node import GATEWAY_NAME, RADIO_KEY
 
-SENSOR_COUNT, BLOCK_SECONDS = 300, 58
+# The number of sensors.
+SENSOR_COUNT = 300
+# The length of a block.
+BLOCK_SECONDS = 58
 PAYLOAD = pack_symbols(np.random.default_rng(0).integers(-20, 20, BLOCK_SECONDS).cumsum())
 PACKET = Packet(START_SECOND * 10**6, bytes(20))
 

@@ -13,7 +13,10 @@ from rokstad.codec.quantizer import quantize_values, reconstruct_values
 from tests.support.alarms import MonitorHarness
 from tests.support.delivery import create_block
 
-DURATION, SENSOR_COUNT = 60, 2
+# The length of the scenario, in seconds.
+DURATION = 60
+# The number of sensors.
+SENSOR_COUNT = 2
 SEEDS = range(60)
 LIMITS = LimitRule(name="limits", low=-10, high=10, high_high=20, hysteresis=2)
 LEVELS = [0.0, 9.0, 11.0, 15.0, 19.0, 25.0, -9.0, -12.0, math.nan, math.inf]

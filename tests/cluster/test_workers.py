@@ -42,7 +42,7 @@ def observed_blocks(monkeypatch):
     return observed
 
 
-def plant_fault(monkeypatch, fault_type, is_triggered):
+def inject_fault(monkeypatch, fault_type, is_triggered):
     advance = LinkCollector.advance
 
     def advance_or_fail(self, second, arrivals, **options):
@@ -69,7 +69,7 @@ def test_link_that_always_fails_restarts_its_sibling_at_most_once(
     with run_cluster(node_count=3, replica_count=3, link_count=2) as cluster:
         node = collect_both_links_on_one_node(cluster, start_counts)
         node.expected_failures, end_time = [], cluster.scheduler.now + 70
-        plant_fault(monkeypatch, fault_type, lambda _: cluster.scheduler.now < end_time)
+        inject_fault(monkeypatch, fault_type, lambda _: cluster.scheduler.now < end_time)
         cluster.run_for(70)
         assert {event.link for event in node.expected_failures} == {SIBLING}
         assert 2 <= len(node.expected_failures) <= 8
@@ -87,7 +87,7 @@ def test_packet_that_crashes_a_collector_is_not_offered_again(monkeypatch, start
             return bool(packets) and packets[0] in arrivals
 
         node.expected_failures = []
-        plant_fault(monkeypatch, WorkerCrash, has_first_packet)
+        inject_fault(monkeypatch, WorkerCrash, has_first_packet)
     assert len(node.expected_failures) == 1
 
 

@@ -6,7 +6,10 @@ from rokstad.delivery.views import LinkView
 from rokstad.formats.scenario import RadioOutage, RadioSettings
 from tests.support.link import LINK, LinkRun, create_values
 
-SENSOR_COUNT, MAX_AGE = 100, 60
+# The number of sensors.
+SENSOR_COUNT = 100
+# The link's target age, in seconds.
+MAX_AGE = 60
 
 
 def test_link_is_catching_up_until_the_backlog_of_an_outage_has_arrived():

@@ -19,7 +19,14 @@ from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.records import LostRange, SeriesStart
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
-FIRST, MOVE, LAST, BLOCK_SECONDS = 3570, 3605, 3640, 7
+# The first second of the series.
+FIRST = 3570
+# The second at which a sensor moves to another link.
+MOVE = 3605
+# The end of the series.
+LAST = 3640
+# The length of a block.
+BLOCK_SECONDS = 7
 SENSORS = [
     create_sensor("a", "x", 0),
     create_sensor("moved", "x", 1, valid_until=MOVE),

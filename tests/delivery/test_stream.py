@@ -21,7 +21,9 @@ from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 SENSORS = [create_sensor("a", "x", 0), create_sensor("b", "x", 1), create_sensor("c", "y", 0)]
 MOVED = [create_sensor("a", "x", 0, valid_until=10), create_sensor("a", "y", 0, valid_from=10)]
 # The series cross an hour, at which catch-up reads are cut.
-FIRST, LAST = 3580, 3620
+FIRST = 3580
+# The end of the series.
+LAST = 3620
 
 
 def open_stream(harness, start=MIN_SECOND):

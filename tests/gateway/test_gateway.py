@@ -12,7 +12,12 @@ from rokstad.protocol.rates import Epoch
 from rokstad.replication import messages
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, Outbox, decode_frame
 
-OLD_EPOCH, NEW_EPOCH, BEACON = Epoch(5, 9), Epoch(6, 1), Packet(0, b"beacon")
+# The epoch of a deposed owner.
+OLD_EPOCH = Epoch(5, 9)
+# The epoch of its successor.
+NEW_EPOCH = Epoch(6, 1)
+# The gateway does not parse a beacon.
+BEACON = Packet(0, b"beacon")
 
 
 class ScriptedNodes:

@@ -21,7 +21,12 @@ from tests.support.alarms import create_sensors
 from tests.support.cluster import start_cluster
 from tests.support.receivers import start_webhook_server
 
-START, SENSOR_COUNT, CYCLE_COUNT = 1_767_225_600, 100, 6
+# The second of the first reading.
+START = 1_767_225_600
+# The number of sensors.
+SENSOR_COUNT = 100
+# The number of times that a change of the rule cancels every alarm and another raises it again.
+CYCLE_COUNT = 6
 RULE = {"type": "limit", "name": "kind", "kind": "strain", "high": 10, "high_high": 12}
 
 

@@ -14,7 +14,12 @@ from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from tests.support.cluster import run_command, start_cluster
 from tests.support.drift import START, DailyField
 
-ONSET, DURATION, SLOPE = 600, 1500, -0.02
+# The second at which the change begins.
+ONSET = 600
+# The length of the scenario, in seconds.
+DURATION = 1500
+# The drift per second.
+SLOPE = -0.02
 SENSORS = assign_addresses(
     [
         SensorInfo(f"{link}{index}", "dam", link, "seepage", unit="L/min")

@@ -25,7 +25,10 @@ from tests.support.alarms import MonitorHarness, create_sensors
 from tests.support.cluster import wait_until
 from tests.support.receivers import HOST, start_smtp_server, start_webhook_server
 
-WARNING_VALUE, CRITICAL_VALUE = 12, 25
+# A value that reaches H only.
+WARNING_VALUE = 12
+# A value that reaches HH.
+CRITICAL_VALUE = 25
 
 
 class AlarmedLink(MonitorHarness):

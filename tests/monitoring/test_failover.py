@@ -23,7 +23,10 @@ from tests.support.receivers import (
     subscribe_to_feed,
 )
 
-START, DURATION = 1_767_225_600, 600
+# The second of the first reading.
+START = 1_767_225_600
+# The length of the scenario, in seconds.
+DURATION = 600
 SPIKE_SECONDS = range(5, DURATION - 1, 3)
 OUTAGE_SPIKE_SECOND = 300
 SENSORS = assign_addresses(

@@ -11,10 +11,13 @@ from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
 from tests.support.cluster import ProcessCluster
+from tests.support.faulty_node import START
 from tests.support.metrics import read_metric
-from tests.support.planted_node import START
 
-NODE, DURATION = "node-00", 100
+# The cluster's only node.
+NODE = "node-00"
+# The length of the scenario, in seconds.
+DURATION = 100
 EXPECTED_MESSAGES = {
     "exception": "the collector raised ZeroDivisionError",
     "crash": "the collector crashed its worker process",
@@ -38,7 +41,7 @@ def test_failing_links_raise_alarms_and_stop_neither_the_node_nor_any_link(tmp_p
             failures = [each for each in alarms if each["condition"] == "collector_failure"]
             return {each["link"]: each["message"].partition(" and was")[0] for each in failures}
 
-        command = [sys.executable, "-m", "tests.support.planted_node", "node", directory / NODE]
+        command = [sys.executable, "-m", "tests.support.faulty_node", "node", directory / NODE]
         with cluster.get_log_path(NODE).open("ab") as log:
             cluster.processes[NODE] = start_process(command, output=log, has_own_group=True)
         cluster.wait_until_healthy()
@@ -52,4 +55,4 @@ def test_failing_links_raise_alarms_and_stop_neither_the_node_nor_any_link(tmp_p
         assert any("collectors of 3 link(s)" in each for each in client.get_cluster().problems)
         assert read_metric(cluster, "node_workers") == 3
         assert read_metric(cluster, "node_event_loop_lag_seconds_count") > 0
-        assert "ZeroDivisionError: planted" in cluster.get_log_path(NODE).read_text()
+        assert "ZeroDivisionError: injected" in cluster.get_log_path(NODE).read_text()

@@ -30,7 +30,9 @@ from tests.support.cluster import start_cluster
 from tests.support.receivers import HOST, start_broker, start_smtp_server, start_webhook_server
 
 # Five minutes before an hour, so that the node seals some of the readings and logs the others.
-START, DURATION = 1_767_225_300, 1200
+START = 1_767_225_300
+# The length of the scenario, in seconds.
+DURATION = 1200
 LINK = "dam/1 '007'"
 SENSORS = assign_addresses(
     [
@@ -38,10 +40,15 @@ SENSORS = assign_addresses(
         for index in range(16)
     ]
 )
-TOKEN_SECRET, TOKEN = "fixture-secret", Token("kari", Role.OPERATOR, START)
+# The secret of `TOKEN`.
+TOKEN_SECRET = "fixture-secret"
+# A token besides the administrator's.
+TOKEN = Token("kari", Role.OPERATOR, START)
 RULE = {"type": "limit", "name": "limit", "sensor": "måler-1", "high": 50.0}
 # A short run has no lost range, pending rate or retention horizon. Another link gets them.
-RECORD_LINK, EPOCH = "records", Epoch(3, 7)
+RECORD_LINK = "records"
+# The epoch of `RECORD_LINK`.
+EPOCH = Epoch(3, 7)
 RATE = RateRecord(
     address=1,
     revision=(3, 2),
@@ -54,7 +61,10 @@ FRAGMENTS = [Block(0, second, second + 1, b"\x02") for second in range(START, ST
 CYCLED_RULE = {"type": "limit", "name": "cycled", "kind": "strain", "high": -900}
 # Enough cycles that the oldest events have left the owner's memory.
 CYCLE_COUNT = 72
-FLASH_SYMBOLS, FLASH_BOUNDS = [7, -3, 1 << 30], Bounds(START, START + 3)
+# The content of the sensor's flash. The last is `MISSING`.
+FLASH_SYMBOLS = [7, -3, 1 << 30]
+# The seconds of `FLASH_SYMBOLS`.
+FLASH_BOUNDS = Bounds(START, START + 3)
 
 
 def create_series() -> np.ndarray:

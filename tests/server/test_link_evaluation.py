@@ -105,13 +105,13 @@ def test_exception_raises_an_alarm_until_evaluation_succeeds(
     tmp_path, monkeypatch, component, monitor, method
 ):
     original = getattr(monitor, method)
-    monkeypatch.setattr(monitor, method, Mock(side_effect=AssertionError("planted")))
+    monkeypatch.setattr(monitor, method, Mock(side_effect=AssertionError("injected")))
 
     async def run_test():
         async with run_workers(tmp_path / "cluster") as node:
             alarm = await wait_for_alarm(node, lambda each: each.condition == "evaluation_failure")
             check_health = node.contexts[1].health_checks[component]
-            assert "planted" in alarm.message and "planted" in check_health()
+            assert "injected" in alarm.message and "injected" in check_health()
             assert node.served.drift.drifting_since == {0: 100}
             monkeypatch.setattr(monitor, method, original)
             await wait_for_alarm(node, lambda each: each.id == alarm.id and not each.is_active)

@@ -8,9 +8,24 @@ import numpy as np
 
 from rokstad.arrays import FloatArray
 
+# The column of an interval's least valid value.
+MINIMUM = 0
+# The column of the mean of its valid values.
+MEAN = 1
+# The column of its greatest valid value.
+MAXIMUM = 2
+# The column that counts its valid values.
+VALID_COUNT = 3
+# The column that counts its seconds without a sample.
+NO_READING_COUNT = 4
+# The column that counts its undecoded seconds.
+UNDECODED_COUNT = 5
+# The column that counts its lost seconds.
+LOST_COUNT = 6
+# The column that counts its invalid values.
+INVALID_COUNT = 7
+# The number of columns.
 COLUMN_COUNT = 8
-MINIMUM, MEAN, MAXIMUM = range(3)
-VALID_COUNT, NO_READING_COUNT, UNDECODED_COUNT, LOST_COUNT, INVALID_COUNT = range(3, COLUMN_COUNT)
 
 
 def create_intervals(row_count: int) -> FloatArray:

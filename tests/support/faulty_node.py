@@ -15,15 +15,15 @@ def install_faults():
 
     def create_with_fault(self, config, **options):
         create_collector(self, config, **options)
-        self.planted_link = config.link
+        self.faulty_link = config.link
 
     def advance_or_fail(self, second, arrivals, **options):
-        if second == FAULT_SECONDS.get(self.planted_link) and getattr(self, "tick_count", 0) > 10:
-            if self.planted_link == "crash":
+        if second == FAULT_SECONDS.get(self.faulty_link) and getattr(self, "tick_count", 0) > 10:
+            if self.faulty_link == "crash":
                 ctypes.string_at(0)
-            while self.planted_link == "loop":
+            while self.faulty_link == "loop":
                 pass
-            raise ZeroDivisionError("planted")
+            raise ZeroDivisionError("injected")
         self.tick_count = getattr(self, "tick_count", 0) + 1
         return advance(self, second, arrivals, **options)
 
