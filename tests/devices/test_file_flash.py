@@ -14,6 +14,7 @@ import pytest
 from rokstad.codec.quantizer import MISSING, OVERWRITTEN
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.machine_clocks import derive_clock_id, read_monotonic_us
 
 RELEASED_FLASH = Path(__file__).parents[1] / "release" / "node-0.1.0" / "sensor.flash"
 RNG = random.Random(1)
@@ -112,6 +113,18 @@ def test_only_the_downtime_of_an_untouched_file_is_missing(tmp_path):
             symbols[name] = flash.read_block(start + 399, start + 400).item()
     assert symbols.pop("untouched") == symbols.pop("unmarked") == MISSING
     assert set(symbols.values()) == {OVERWRITTEN}
+
+
+@pytest.mark.parametrize("owner", [OWNER, Installation("readdressed", "a")])
+def test_a_restored_file_takes_the_samples_from_before_it_was_opened(path, tmp_path, owner):
+    with open_flash(path, OWNER, RNG) as flash:
+        flash.append_symbols(0, np.arange(2))
+    copy_path, start_us = shutil.copy(path, tmp_path / "copy"), read_monotonic_us() - 5_000_000
+    with open_flash(copy_path, owner, RNG, may_reassign=True, start_us=start_us) as flash:
+        first_second, clock_id = start_us // 1_000_000 + 1, derive_clock_id()
+        flash.append_symbols(first_second, np.arange(8), clock_id)
+        flash.stamp_samples(clock_id, first_second + 8, 108)
+        assert flash.read_block(2, 108).tolist() == [OVERWRITTEN] * 98 + list(range(8))
 
 
 def test_a_wrapped_version_1_ring_keeps_its_backlog_and_first_second(path):

@@ -146,7 +146,11 @@ def start_sensor(
     installation = Installation(description, settings.sensor_id, settings.provisioning.error_bound)
     flash_path = flash or file.with_suffix(".flash")
     with open_flash(
-        flash_path, installation, random.SystemRandom(), may_reassign=reassign_flash
+        flash_path,
+        installation,
+        random.SystemRandom(),
+        may_reassign=reassign_flash,
+        start_us=start_us,
     ) as opened_flash:
         drive_sensor(settings.provisioning, opened_flash, read_sample, address, start_us=start_us)
 

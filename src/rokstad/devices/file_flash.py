@@ -117,33 +117,41 @@ class FileDevice:
 
 @contextmanager
 def open_flash(
-    path: Path, installation: Installation, rng: random.Random, *, may_reassign: bool = False
+    path: Path,
+    installation: Installation,
+    rng: random.Random,
+    *,
+    may_reassign: bool = False,
+    start_us: int | None = None,
 ) -> Iterator[Flash]:
     """Create, migrate or open the flash of `installation`, and lock it against other processes.
 
     With `may_reassign`, take over the samples of the same sensor's former address or link.
+    `start_us` is the monotonic time at which sampling began, by default now.
     """
+    start_us = read_monotonic_us() if start_us is None else start_us
     try:
         with ExitStack() as stack:
             device = FileDevice(stack.enter_context(_lock_file(path)))
-            if source := _prepare_replacement(path, device, installation, rng, may_reassign):
+            source = _prepare_replacement(path, device, installation, rng, may_reassign, start_us)
+            if source:
                 write_private_file(path.resolve(), _build_image(source, installation))
                 device = FileDevice(stack.enter_context(_lock_file(path)))
-            yield _mount_flash(device, is_new=source is not None)
+            yield _mount_flash(device, start_us, is_new=source is not None)
     except BlockingIOError as error:
         raise RokstadError(f"{path}: the flash file is locked by another process") from error
     except (OSError, UnformattedFlashError) as error:
         raise RokstadError(f"{path}: cannot use the flash file: {error}") from error
 
 
-def _mount_flash(device: FileDevice, *, is_new: bool = False) -> Flash:
-    """Mount the flash. After a restore, the seconds since its newest sample count as lost."""
+def _mount_flash(device: FileDevice, start_us: int, *, is_new: bool = False) -> Flash:
+    """Mount the flash. After a restore, its downtime until `start_us` counts as lost."""
     status = device.read_status()
     flash = Flash(device)
     newest_sample_us = flash.bounds.next_second * MICROSECONDS if flash.bounds else 0
     if not is_new and device.was_replaced(status, newest_sample_us):
         _logger.warning("the flash file was restored or changed; the downtime is reported as lost")
-        flash.record_rollback(derive_clock_id(), read_monotonic_us() // MICROSECONDS)
+        flash.record_rollback(derive_clock_id(), start_us // MICROSECONDS + 1)
     device.write_mark()
     return flash
 
@@ -185,6 +193,7 @@ def _prepare_replacement(
     installation: Installation,
     rng: random.Random,
     may_reassign: bool,
+    start_us: int,
 ) -> Flash | None:
     """Return the content of a new file at `path`, or None if `device` can be used as it is."""
     if path.stat().st_size == 0:
@@ -209,7 +218,7 @@ def _prepare_replacement(
         raise InvalidInputError(
             f"{mismatch}; use a new file, or pass --reassign-flash if a restore changed the address"
         )
-    flash = _mount_flash(device)
+    flash = _mount_flash(device, start_us)
     flash.write_settings(b"")
     return flash
 
