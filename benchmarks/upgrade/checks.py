@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from datetime import datetime
 
 import numpy as np
 
@@ -112,7 +113,13 @@ class Checker:
             rows = sorted(tuple(alarm[name] for name in fields) for alarm in alarms)
             return [row for row in rows if row[0] in ("high", "high_high")]
 
-        logged = self._old["responses"]["alarms/events"]["events"]
+        # A slow first start raises `link_unavailable` before the channel exists.
+        logged = [
+            event
+            for event in self._old["responses"]["alarms/events"]["events"]
+            if event["alarm"]["condition"] != "link_unavailable"
+            or datetime.fromisoformat(event["recorded_at"]).timestamp() > self._old["channel_time"]
+        ]
         sent_ids = {event["id"] for event in self._old["webhook_events"]}
         unsent_types = {event["type"] for event in logged if event["id"] not in sent_ids}
         self.check_equal("acknowledgements were unsent", "acknowledged" in unsent_types, True)

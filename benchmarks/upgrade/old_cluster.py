@@ -19,6 +19,7 @@ _BACKLOG_SECONDS = 10
 def fill_old_cluster(site: Site, webhook: WebhookServer, broker_port: int) -> dict:
     """Return the last snapshot. The nodes are then stopped; the gateway and three sensors run."""
     secrets = _create_cluster(site, webhook.url, broker_port)
+    channel_time = time.time()
     _collect_readings(site)
     webhook.status = 503  # The acknowledgements stay unsent until after the upgrade.
     alarms = site.call_api("GET", "alarms")["alarms"]
@@ -34,6 +35,7 @@ def fill_old_cluster(site: Site, webhook: WebhookServer, broker_port: int) -> di
     snapshot = take_snapshot(site) | {"is_first_release": site.is_first_release}
     site.stop_processes(*NODES)
     site.run_command("backup", "cluster/node-00", "--output=old/backup")
+    snapshot["channel_time"] = channel_time
     return snapshot | {"secrets": secrets, "cursor": cursor, "streamed_rows": streamed_rows}
 
 
