@@ -30,3 +30,20 @@ own test, but nothing had run them together on a cluster that 0.1.0 had filled.
 `python -m benchmarks.upgrade` at `2c7b266`: 18,423 stored rows, 11 alarms and 18 events were unchanged,
 apart from the wording of open drift alarms. None of the 27,464 readings after the upgrade was wrong,
 and only the abandoned device's were lost.
+
+## From a51c5a4, and on starved cores
+
+One trial from `a51c5a4` reported that the webhook lacked the acknowledgements that the old nodes had left unsent. Four
+trials on a large machine did not. So we ran it with `taskset` on two busy cores, and in separate stages.
+
+- **The missing acknowledgements are what a repeated stage gives.** Interrupt the stage `upgrade` once its nodes run,
+  and start it again in the same directory: exactly that check fails, for exactly those events. The first attempt's
+  webhook had received them. The failed trial's logs are gone, so this is the only cause that we could reproduce, and
+  not a proven one. The trial now refuses a second attempt. No path in the notifier moves a cursor past an unsent event.
+- **A restored flash file dropped a sensor's first two or three samples.** This was the product's fault. The copied
+  directory made each file a restored one. Its downtime was marked `lost` until the file was opened, but sampling
+  begins before the imports, and a second is written only once. The mark now ends where sampling began.
+- A slow first start of `a51c5a4` raises `link_unavailable` before the trial has created its channel. The check
+  expected those events too.
+- The drifting sensor was back for exactly the 300 s that a return takes, but returns are reviewed once a minute. Its alarm
+  cleared only if the last blocks were evaluated together. It is now back for 400 s.

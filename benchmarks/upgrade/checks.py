@@ -141,7 +141,8 @@ class Checker:
             print("skipped drift alarms: the old release raised none")
             return
         current = _select_drift_alarms(site.call_api("GET", "alarms"))
-        # The pulse of måler-2 ends five minutes before its last sample. 0.1.0 kept no reference.
+        # måler-2 is back for 400 s: a return takes 300 s, and is reviewed once a minute.
+        # 0.1.0 kept no reference.
         has_references = not self._old["is_first_release"]
         returned = {alarm for alarm in old if has_references and alarm[0] == "måler-2"}
         self.check_equal(f"of {len(old)} drift alarms, only returns clear", old - current, returned)

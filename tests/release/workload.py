@@ -50,7 +50,7 @@ def create_field_values() -> np.ndarray:
     values = np.add.outer(np.arange(len(FIELD_SENSORS)) * 0.31, seconds**2 % 97 * 0.37 - 12)
     values[0, ::100] = np.resize([np.nan, 1e300, -np.inf], NEW_DURATION // 100)
     values[1, 900:] += 100
-    values[2, 1000:1500] += 100
+    values[2, 1000:1400] += 100
     values[7, 800:] += 20
     values[6, 500:505] += 100
     return values
