@@ -27,13 +27,16 @@ _COMPLETION_TIMEOUT_SECONDS = 240
 
 @dataclass
 class ConsumerResult:
-    """`ages` is [sensors, seconds]. `progress` has a stream's (Unix time, readings so far)."""
+    """`ages` is [sensors, seconds]. `progress` has a stream's (Unix time, readings so far).
+
+    `queries` has the Unix time at which each query started, and its duration in seconds.
+    """
 
     counts: Counter[str] = field(default_factory=Counter)
     link: str | None = None
     ages: np.ndarray | None = None
     progress: list[tuple[float, int]] = field(default_factory=list)
-    query_seconds: list[float] = field(default_factory=list)
+    queries: list[tuple[float, float]] = field(default_factory=list)
 
 
 Consumer = Callable[[Workload, Client], ConsumerResult]
@@ -85,13 +88,13 @@ def repeat_queries(workload: Workload, client: Client, link: str, seed: int) -> 
     while time.monotonic() < deadline:
         time.sleep(rng.exponential(_QUERY_INTERVAL_SECONDS))
         index = indices[draw_zipf_index(len(indices), rng)]
-        start_time = time.monotonic()
+        start_time = time.time()
         try:
             readings = client.read_readings(sensor=workload.sensor_ids[index])
         except UnavailableError:
             result.counts["failed_queries"] += 1
             continue
-        result.query_seconds.append(time.monotonic() - start_time)
+        result.queries.append((start_time, time.time() - start_time))
         checker = ReadingChecker(workload, [index], start_second)
         checker.check_readings(readings, time.time())
         result.counts.update(checker.counts)

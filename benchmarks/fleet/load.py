@@ -33,7 +33,8 @@ from benchmarks.fleet.workload import Workload
 from tests.support.receivers import WebhookServer, start_webhook_server
 
 _FLEET_STREAM_COUNT, _LINK_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 3, 73, 24
-_LINK_CONSUMER_PROCESS_COUNT = 4
+# The processes for the streams of one link, and those for the queries.
+_LINK_CONSUMER_PROCESS_COUNT = 3
 # The seconds, from an event's start, in which a crossing counts as affected by its owner's loss.
 _FAILOVER_PERIOD = range(-5, 30)
 
@@ -70,8 +71,10 @@ def plan_consumers(workload: Workload, seed: int) -> list[list[consumers.Consume
             link_consumers.append(partial(consumers.follow_stream, link=link))
         else:
             link_consumers.append(partial(consumers.repeat_queries, link=link, seed=index))
+    # A query that shared its process with streams would also measure their hold on the GIL.
     step = _LINK_CONSUMER_PROCESS_COUNT
-    link_groups = [link_consumers[offset::step] for offset in range(step)]
+    parts = link_consumers[:_LINK_STREAM_COUNT], link_consumers[_LINK_STREAM_COUNT:]
+    link_groups = [part[offset::step] for part in parts for offset in range(step)]
     return [[consumers.follow_stream]] * _FLEET_STREAM_COUNT + link_groups
 
 
@@ -139,7 +142,7 @@ def write_tables(deployment: Deployment, measurements: Measurements, warm_up: in
     """Write minutes.csv, and links.csv for the period after the warm-up.
 
     seconds.npz has the largest age and the number of late readings [links, seconds], and the bytes
-    [links, directions, seconds].
+    [links, directions, seconds]. It also has each query's start and duration.
     """
     duration, link_rows = deployment.workload.duration, deployment.workload.links.values()
     np.savez_compressed(
@@ -147,6 +150,7 @@ def write_tables(deployment: Deployment, measurements: Measurements, warm_up: in
         ages=[measurements.ages[rows].max(axis=0) for rows in link_rows],
         late_counts=[(measurements.ages[rows] > MAX_AGE).sum(axis=0) for rows in link_rows],
         traffic=list(measurements.traffic.values()),
+        queries=measurements.queries - [measurements.start_second, 0],
     )
     minutes = [
         {"second": start, **measurements.summarize_period(slice(start, start + 60))}
@@ -176,10 +180,17 @@ def report_alarms(
 
 
 def report_crossings(
-    workload: Workload, start_second: int, events: list[EventRecord], webhook: WebhookServer
+    deployment: Deployment, start_second: int, events: list[EventRecord], webhook: WebhookServer
 ) -> Counter[str]:
-    """Print the delays from sample to webhook, and return the count of the missing alarms."""
+    """Print the delays from sample to webhook, write crossings.csv, and count missing alarms."""
+    workload = deployment.workload
     delays = alarms.measure_crossing_delays(workload, start_second, webhook)
+    rows = [
+        {"link": link, "sensor": name, "second": workload.crossings[name], "delay": delays[name]}
+        for link, indices in workload.links.items()
+        for name in filter(delays.__contains__, map(workload.sensor_ids.__getitem__, indices))
+    ]
+    pyarrow.csv.write_csv(pa.Table.from_pylist(rows), deployment.directory / "crossings.csv")
     orphaned_ids = {
         sensor_id
         for event in events
@@ -223,13 +234,12 @@ def measure_load(
         (query_counts if result.ages is None else stream_counts).update(result.counts)
     print_figures("streamed", stream_counts)
     print_figures("queried", query_counts)
-    latencies = 1000 * np.concatenate([result.query_seconds for result in results])
-    median, p99 = np.quantile(latencies, [0.5, 0.99])
-    print_figures("queries", {"count": len(latencies), "median_ms": median, "p99_ms": p99})
+    queries = np.array([query for result in results for query in result.queries])
     packets_path = deployment.directory / "field" / "packets.parquet"
     traffic = report.read_traffic(packets_path, workload, start_second)
     ages = report.merge_ages(workload, results, start_second)
-    measurements = Measurements(workload, start_second, ages, traffic, processes, links, metrics)
+    monitors = processes, links, metrics
+    measurements = Measurements(workload, start_second, ages, traffic, queries, *monitors)
     print_periods(measurements, options.warm_up, events)
     write_tables(deployment, measurements, options.warm_up)
     stored_counts = consumers.check_stored_readings(deployment, start_second)
@@ -239,7 +249,7 @@ def measure_load(
     print_figures("acknowledgements", acknowledged)
     alarm_counts = report_alarms(deployment, start_second, limits, webhook)
     if webhook:
-        alarm_counts += report_crossings(workload, start_second, events, webhook)
+        alarm_counts += report_crossings(deployment, start_second, events, webhook)
     deployment.cluster.check_processes()
     all_counts = stream_counts + query_counts + stored_counts + alarm_counts + Counter(acknowledged)
     return count_violations(all_counts) + (not is_acknowledged)

@@ -61,6 +61,8 @@ class Measurements:
     start_second: int
     ages: np.ndarray
     traffic: dict[str, np.ndarray]
+    # Each row has the Unix time at which a query started, and its duration in seconds.
+    queries: np.ndarray
     processes: ProcessMonitor
     links: LinkMonitor
     metrics: MetricsMonitor
@@ -100,9 +102,14 @@ class Measurements:
     def summarize_period(self, period: slice) -> dict[str, float]:
         start, end = self.start_second + period.start, self.start_second + period.stop
         drifting_ages = self.ages[self.workload.drifting_indices, period]
+        is_included = (start <= self.queries[:, 0]) & (self.queries[:, 0] < end)
+        query_ms = 1000 * self.queries[is_included, 1]
         return {
             **self.summarize_links(self.workload.links, period),
             "drifting_p99_age": float(compute_p99(drifting_ages)),
+            "queries": len(query_ms),
+            "query_median_ms": float(np.median(query_ms)) if len(query_ms) else 0.0,
+            "query_p99_ms": float(compute_p99(query_ms)),
             **self.processes.summarize_usage(start, end),
             **self.metrics.summarize_period(start, end),
             **{name: self.links.counters.get_increase(name, start, end) for name in _COUNTERS},
