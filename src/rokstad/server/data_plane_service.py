@@ -32,6 +32,11 @@ from rokstad.server.worker_processes import WorkerLauncher, WorkerProcesses, cou
 _MAX_ROUND_SECONDS = 0.025
 # A longer queue is processed without reading the sockets, which slows down its senders.
 _MAX_DEFERRED_INPUTS = 256
+# The workers are saturated if one is busy for this share of the time. Below it, waiting for their
+# batches would add up to 35 ms to each step of a query, and save little.
+_SATURATED_SHARE = 0.5
+# That share is averaged over about this many steps of the timer.
+_BUSY_STEP_COUNT = 10
 # After this long, a survey uses the previous statuses of a busy worker's collectors.
 _STATUS_TIMEOUT_SECONDS = 0.5
 
@@ -42,8 +47,8 @@ class DataPlaneService:
     """The links that this node stores and owns. Use it on the event loop only.
 
     Every input of the data plane is queued and then applied by one task, in rounds. The inputs of
-    a round share their frames and their fsync, and an exception stops the node. While a worker is
-    busy, the next round waits for its batch, so rounds grow with the load.
+    a round share their frames and their fsync, and an exception stops the node. While the workers
+    are saturated, the next round waits for their batch, so rounds grow with the load.
     """
 
     def __init__(self, context: NodeContext, launcher: WorkerLauncher) -> None:
@@ -65,7 +70,7 @@ class DataPlaneService:
         self.owned_links: dict[str, events.OwnedLink] = {}
         self._listeners: list[Callable[[events.LinkEvent], None]] = []
         self._inputs: deque[Callable[[], object]] = deque()
-        self._has_work = asyncio.Event()
+        self._has_work, self._busy_share = asyncio.Event(), 0.0
         self._requests: dict[str, set[asyncio.Future[bool]]] = {}
         self._change_committer = ChangeCommitter(context)
         self._disk = DiskThreads(
@@ -137,7 +142,7 @@ class DataPlaneService:
                 processes = WorkerProcesses(self.workers, self._launcher, tasks, self._queue_input)
                 while await self._has_work.wait():
                     self._run_round(processes)
-                    if not self._inputs:
+                    if self._busy_share > _SATURATED_SHARE and not self._inputs:
                         await processes.wait_for_batch()
                     await asyncio.sleep(0)
 
@@ -154,6 +159,7 @@ class DataPlaneService:
             self._queue_input(advance_time)
             await has_advanced.wait()
             await asyncio.sleep(TIMER_INTERVAL_SECONDS)
+            self._busy_share += (self.workers.is_busy - self._busy_share) / _BUSY_STEP_COUNT
 
     async def _prepare_ownership(self, link: str) -> bool:
         self._has_work.set()

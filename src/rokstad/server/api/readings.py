@@ -98,7 +98,7 @@ async def _answer_query(
     if last_row is not None:
         scope.restrict_selection(Selection(last_row[:1]))
         await workers.run_function(plan.skip_rows, await delivery.get_catalog(), *last_row)
-    row_count = await workers.run_function(plan.count_rows)
+    row_count = await workers.run_sized(plan.count_rows, sensor_count=len(sensors))
     if parameters.format is formats.ResultFormat.PARQUET and row_count > MAX_PARQUET_ROWS:
         raise InvalidInputError(
             f"format 'parquet' allows {MAX_PARQUET_ROWS} rows, and the result has {row_count}; "
@@ -120,7 +120,7 @@ async def _answer_query(
     headers = {} if parameters.state else {ROW_COUNT_HEADER: str(row_count)}
     if parameters.format is not formats.ResultFormat.JSON:
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
-    chunks = prefetch_chunks(_encode_result(delivery, plan, encoder), prefetch_bytes)
+    chunks = prefetch_chunks(_encode_result(delivery, plan, encoder, row_count), prefetch_bytes)
     return ChunkedResponse(chunks, encoder.media_type, headers)
 
 
@@ -159,15 +159,15 @@ async def _answer_stream(
 
 
 async def _encode_result(
-    delivery: DeliveryService, plan: QueryPlan, encoder: formats.ResultEncoder
+    delivery: DeliveryService, plan: QueryPlan, encoder: formats.ResultEncoder, row_count: int
 ) -> AsyncGenerator[formats.Chunk, None]:
     async with aclosing(delivery.execute_query(plan)) as batches:
         async for batch in batches:
             chunks = encoder.encode_batch(batch)
             del batch  # A stalled consumer must not pin both a batch and its encoding.
-            async for chunk in _iterate_in_worker(delivery.query_workers, chunks):
+            async for chunk in _iterate_in_worker(delivery.query_workers, chunks, row_count):
                 yield chunk
-    yield await delivery.query_workers.run_function(encoder.encode_end)
+    yield await delivery.query_workers.run_sized(encoder.encode_end, row_count=row_count)
 
 
 async def _encode_stream(
@@ -179,16 +179,19 @@ async def _encode_stream(
     async with aclosing(later_batches):
         while True:
             chunks = encoder.encode_batch(batch.readings, batch.checkpoint)
-            if isinstance(encoder, formats.ArrowEncoder) or not batch.readings.num_rows:
+            if isinstance(encoder, formats.ArrowEncoder):
                 yield b"".join(chunks)  # A memory copy, which costs less than a thread handoff.
             else:
-                async for chunk in _iterate_in_worker(workers, chunks):
+                async for chunk in _iterate_in_worker(workers, chunks, batch.readings.num_rows):
                     yield chunk
             batch = await anext(later_batches)
 
 
 async def _iterate_in_worker(
-    workers: WorkerPool, chunks: Iterator[formats.Chunk]
+    workers: WorkerPool, chunks: Iterator[formats.Chunk], row_count: int
 ) -> AsyncIterator[formats.Chunk]:
-    while (chunk := await workers.run_function(lambda: next(chunks, None))) is not None:
+    def get_chunk() -> formats.Chunk | None:
+        return next(chunks, None)
+
+    while (chunk := await workers.run_sized(get_chunk, row_count=row_count)) is not None:
         yield chunk

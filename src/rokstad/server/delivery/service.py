@@ -126,12 +126,13 @@ class DeliveryService:
 
         With `grid`, the rows have `INTERVAL_SCHEMA`. Otherwise `schema` and `states` apply.
         """
-        addresses = await self.query_workers.run_function(group_addresses, sensors)
+        workers, count = self.query_workers, len(sensors)
+        addresses = await workers.run_sized(group_addresses, sensors, sensor_count=count)
         request = SurveyRequest(addresses, start, end)
         extents = await calls.survey_owners(self._context, calls.EXTENTS, request)
         options = RowOptions(schema, states, self.get_annotations())
-        return await self.query_workers.run_function(
-            QueryPlan, sensors, extents, (start, end), grid, options
+        return await workers.run_sized(
+            QueryPlan, sensors, extents, (start, end), grid, options, sensor_count=count
         )
 
     async def execute_query(self, plan: QueryPlan) -> AsyncGenerator[pa.RecordBatch, None]:
@@ -147,7 +148,10 @@ class DeliveryService:
                 page, tasks = pending[0]
                 replies = {link: await task for link, task in tasks.items()}
                 pending.popleft()
-                yield await self.query_workers.run_function(page.build_batch, replies)
+                # A row takes at least one byte of a reply.
+                yield await self.query_workers.run_sized(
+                    page.build_batch, replies, row_count=sum(map(len, replies.values()))
+                )
         finally:
             calls.discard_tasks(task for _, tasks in pending for task in tasks.values())
 

@@ -10,6 +10,11 @@ from rokstad.errors import UnavailableError
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
+# Work on at most this many sensors or rows takes about a millisecond. A handoff to a thread and
+# back takes longer on a busy node, since it waits for the GIL and then for a round of replication.
+_MAX_INLINE_SENSORS = 32
+_MAX_INLINE_ROWS = 4000
+
 
 class WorkerPool:
     """A fixed number of threads that replication never waits for."""
@@ -29,6 +34,18 @@ class WorkerPool:
 
         self._require_open()
         return await asyncio.get_running_loop().run_in_executor(self._executor, run_if_open)
+
+    async def run_sized(
+        self,
+        function: Callable[[*_Arguments], _Result],
+        *arguments: *_Arguments,
+        sensor_count: int = 0,
+        row_count: int = 0,
+    ) -> _Result:
+        """Like `run_function`, but on the event loop if the counts are small. It must do no I/O."""
+        if sensor_count <= _MAX_INLINE_SENSORS and row_count <= _MAX_INLINE_ROWS:
+            return function(*arguments)
+        return await self.run_function(function, *arguments)
 
     def close(self) -> None:
         """Fail queued work, and wait for running work so that the store can be closed."""
