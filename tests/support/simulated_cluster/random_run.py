@@ -57,5 +57,8 @@ def run_seed(seed: int) -> Counter[str]:
     counts["readings_during_faults"] = delivered_count
     counts["reads"] = sum(isinstance(each, Read) and each.result is not None for each in events)
     counts["rate_commands"] = sum(isinstance(each, SentCommand) for each in events)
+    for field in cluster.site.fields.values():
+        assert not field.radio.violations, f"broken radio rules: {field.radio.violations}"
+        counts["collisions"] += field.radio.counters["collisions"]
     counts["network_bytes"] = cluster.network.byte_count
     return counts
