@@ -214,3 +214,14 @@ def test_loss_of_a_remote_neighbour_adds_at_most_five_seconds():
         for fault in ("none", "crash_without_failover")
     )
     assert degraded_age <= healthy_age + 5 <= options.max_age + 5
+
+
+def test_successor_transmits_nothing_into_the_frame_of_its_predecessor():
+    with run_cluster(sensor_count=100, sample_count=40, max_age=6) as cluster:
+        for owner in "BCDEABC":
+            cluster.run_for(5)
+            cluster.coordinator.owners[LINK] = owner
+        cluster.run_for(5)
+        radio = cluster.site.fields[LINK].radio
+        assert not (radio.counters["collisions"] or radio.violations)
+        assert cluster.get_owned_link() and count_delivered_readings(cluster)

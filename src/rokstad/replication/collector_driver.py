@@ -120,6 +120,7 @@ class CollectorDriver:
         if tick.second <= self._fault.second:
             tick = replace(tick, arrivals=[])
         can_transmit = tick.second == session.current_second and not session.ticks
+        can_transmit &= tick.second >= session.free_second
         self._has_pending_tick = True
         collector.process_tick(worker_messages.ProcessTick(tick, can_transmit), self._store_result)
 
@@ -219,7 +220,7 @@ class CollectorDriver:
         if records:
             self._submit_write(records, partial(self._confirm_tick, collector, session, records))
             self._side_information.publish_blocks(self._context.link, records)
-        session.send_reply(result.beacons)
+        session.send_reply(result.beacons, result.free_second)
         if self._overwritten:
             self._declare_losses(collector)
 

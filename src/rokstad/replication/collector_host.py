@@ -2,6 +2,7 @@
 
 import traceback
 from collections.abc import Callable
+from itertools import count
 
 import msgspec
 
@@ -41,7 +42,8 @@ class CollectorHost:
                 # An invalid block must raise here, and not in the node.
                 pack_records(step.records)
                 duplicates = collector.list_duplicate_addresses()
-                return messages.TickResult(step.records, step.beacons, duplicates)
+                free_second = next(filter(collector.scheduler.can_plan, count(tick.second + 1)))
+                return messages.TickResult(step.records, step.beacons, duplicates, free_second)
             case messages.ConfirmRecords(records):
                 self._collectors[object_id].confirm_records(records)
             case messages.ObserveBlocks(link, blocks):

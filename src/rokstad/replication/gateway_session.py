@@ -18,6 +18,8 @@ class GatewaySession:
         self.session = batch.session
         self.budget = batch.budget
         self.start_second = batch.ticks[0].second - 1
+        # An earlier collector's grants are in force during the ticks before this one.
+        self.free_second = batch.free_second
         self.start_time = self.contact_time = context.runtime.clock.now
         # The gateway's oldest unanswered tick. If it stays the same, replies do not arrive.
         self._oldest_second, self.progress_time = self.start_second, self.start_time
@@ -61,10 +63,10 @@ class GatewaySession:
         if self._reports_commits:
             self.send_reply([])
 
-    def send_reply(self, beacons: list[Packet]) -> None:
+    def send_reply(self, beacons: list[Packet], free_second: int = 0) -> None:
         uncommitted = self._uncommitted_seconds
         committed_second = uncommitted[0] - 1 if uncommitted else self._answered_second
         reply = messages.TickReply(
-            self.session, self._epoch, self._answered_second, committed_second, beacons
+            self.session, self._epoch, self._answered_second, committed_second, beacons, free_second
         )
         self._context.runtime.outbox.add_message(self._peer, self._context.link, reply)

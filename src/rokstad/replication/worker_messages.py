@@ -103,6 +103,8 @@ class TickResult(_Message):
     records: list[Record]
     beacons: list[Packet]
     duplicate_addresses: list[int]
+    # The first tick at which the collector could plan another frame.
+    free_second: int
 
 
 class StatusReport(_Message):
