@@ -82,7 +82,9 @@ def test_the_reported_room_holds_that_many_new_sensors(tmp_path):
     assert list_late_links(50 + link["spare_sensor_count"]) == ["old"]
 
 
-def test_an_import_is_planned_at_its_recorded_interval(tmp_path):
+def test_an_import_is_planned_at_its_recorded_interval(tmp_path, monkeypatch):
+    # Further trials only refine the room, which another test checks.
+    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_TRIALS", 1)
     # At one row per second, these sensors would need several links.
     lines = ["time," + ",".join(f"p{index}" for index in range(100))]
     for row, values in enumerate(1e4 * draw_noise(200, 100)):
