@@ -130,13 +130,13 @@ def test_acknowledgement_that_backfill_withdrew_is_not_restored():
 def test_failed_commit_shows_no_alarm_and_is_reported_until_a_retry_succeeds():
     harness, owned = MonitorHarness([]), OwnedLink("link", Epoch(1, 1), LinkSummary())
     write_state = AsyncMock(side_effect=[UnavailableError("the disks are full"), None])
-    collection = Mock(
+    data_plane = Mock(
         owned_links={"link": owned}, write_state=write_state, write_records=AsyncMock()
     )
     committer = StateCommitter(
-        collection,
+        data_plane,
         owned,
-        Checkpoint(collection, owned, CHECKPOINT_KEY),
+        Checkpoint(data_plane, owned, CHECKPOINT_KEY),
         harness.state,
         lambda _: None,
     )

@@ -168,12 +168,12 @@ def test_first_owner_has_the_whole_alarm_log_in_chunks(directory, responses, tmp
             store.write({link: records})
 
         owned = OwnedLink(LINK, written.EPOCH, store.get_summary(LINK))
-        collection = AsyncMock(owned_links={LINK: owned}, write_records=write_records)
+        data_plane = AsyncMock(owned_links={LINK: owned}, write_records=write_records)
         state = LinkAlarmState(
             LINK, {key: each.value for key, each in owned.summary.states.items()}
         )
-        checkpoint = Checkpoint(collection, owned, CHECKPOINT_KEY)
-        await StateCommitter(collection, owned, checkpoint, state, lambda _: None).commit_if_due()
+        checkpoint = Checkpoint(data_plane, owned, CHECKPOINT_KEY)
+        await StateCommitter(data_plane, owned, checkpoint, state, lambda _: None).commit_if_due()
         reader = LogReader(store, LINK, store.get_summary(LINK).chunks.values())
         scan = LogScan(LogQuery(Selection()))
         for header in reader.headers:

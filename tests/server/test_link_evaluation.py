@@ -19,7 +19,7 @@ from rokstad.server.alarms.service import AlarmService
 from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.delivery.owned import ServedLinks
 from rokstad.server.drift.service import DriftService
-from tests.server.test_collection import LINK, elect_owner, run_services, wait_until
+from tests.server.test_data_plane_service import LINK, elect_owner, run_services, wait_until
 from tests.support.delivery import create_block
 
 RULES = (LimitRule(name="limit", high_high=10),)
@@ -36,12 +36,12 @@ async def run_workers(directory, freshness=Freshness.RECOVERED):
     async with run_services(directory) as (contexts, services):
         await services[0].write_records(LINK, [create_block(0, 100, [0, 11, 12])])
         await services[0].write_state(LINK, STATE_KEY, encode_state([Departure(0, 100, 160)]))
-        context, collection = contexts[1], services[1]
-        delivery = SimpleNamespace(served=ServedLinks(context, collection))
-        alarms = AlarmService(context, collection, delivery)
-        drift = DriftService(context, collection, delivery, alarms)
+        context, data_plane = contexts[1], services[1]
+        delivery = SimpleNamespace(served=ServedLinks(context, data_plane))
+        alarms = AlarmService(context, data_plane, delivery)
+        drift = DriftService(context, data_plane, delivery, alarms)
         elect_owner(contexts, context.name)
-        await wait_until(lambda: collection.owned_links)
+        await wait_until(lambda: data_plane.owned_links)
         context.configuration_freshness = freshness
         tasks = [asyncio.create_task(service.run()) for service in (alarms, drift)]
         try:

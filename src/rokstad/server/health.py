@@ -22,12 +22,12 @@ class HealthReporter:
     def __init__(
         self,
         context: NodeContext,
-        collection: DataPlaneService,
+        data_plane: DataPlaneService,
         alarms: AlarmService,
         mqtt: MqttService,
     ) -> None:
         self._context = context
-        self._collection = collection
+        self._data_plane = data_plane
         self._alarms = alarms
         self._mqtt = mqtt
         # Read once, because an upgrade replaces the files before the process restarts.
@@ -59,7 +59,7 @@ class HealthReporter:
         return None
 
     def _check_disk_writes(self) -> str | None:
-        return None if self._collection.is_disk_healthy else "has disk writes that fail or stall"
+        return None if self._data_plane.is_disk_healthy else "has disk writes that fail or stall"
 
     def _check_disk_integrity(self) -> str | None:
         if count := count_checksum_failures(self._context):
@@ -67,7 +67,7 @@ class HealthReporter:
         return None
 
     def _check_replicas(self) -> str | None:
-        statuses = self._collection.get_replica_statuses().values()
+        statuses = self._data_plane.get_replica_statuses().values()
         count = sum(status.state == "recovering" for status in statuses)
         return f"is recovering {count} link(s)" if count else None
 

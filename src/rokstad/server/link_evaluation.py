@@ -95,9 +95,9 @@ class ReadingFeed:
 class Checkpoint:
     """A worker's state record. Hold `lock` from encoding a value until its result is published."""
 
-    def __init__(self, collection: DataPlaneService, owned: OwnedLink, key: str) -> None:
+    def __init__(self, data_plane: DataPlaneService, owned: OwnedLink, key: str) -> None:
         self.lock = asyncio.Lock()
-        self._collection, self._owned, self._key = collection, owned, key
+        self._data_plane, self._owned, self._key = data_plane, owned, key
         # None while the replicated value is unknown.
         self._value: bytes | None = None
 
@@ -105,8 +105,8 @@ class Checkpoint:
         """Sync `value` on a majority, unless it is there."""
         if value != self._value:
             self._value = None
-            require_ownership(self._collection, self._owned)
-            await self._collection.write_state(self._owned.link, self._key, value)
+            require_ownership(self._data_plane, self._owned)
+            await self._data_plane.write_state(self._owned.link, self._key, value)
             self._value = value
 
 
@@ -118,13 +118,13 @@ class LinkEvaluator(ABC):
     """
 
     def __init__(
-        self, context: NodeContext, collection: DataPlaneService, owned: OwnedLink, key: str
+        self, context: NodeContext, data_plane: DataPlaneService, owned: OwnedLink, key: str
     ) -> None:
         self.owned, self.feed = owned, ReadingFeed(context, owned)
         self.is_loaded = False
         # The last exception, until an evaluation has caught up with the stored readings.
         self.failure: str | None = None
-        self._context, self._checkpoint = context, Checkpoint(collection, owned, key)
+        self._context, self._checkpoint = context, Checkpoint(data_plane, owned, key)
         self._failure_count = 0
 
     async def run(self) -> None:
@@ -194,13 +194,13 @@ class LinkEvaluators(Generic[_Evaluator]):
     def __init__(
         self,
         context: NodeContext,
-        collection: DataPlaneService,
+        data_plane: DataPlaneService,
         create_worker: Callable[[OwnedLink], _Evaluator],
     ) -> None:
         self.workers: dict[str, _Evaluator] = {}
-        self._context, self._collection, self._create_worker = context, collection, create_worker
-        self._tasks = LinkTasks(collection, lambda owned: self.workers[owned.link].run())
-        collection.add_listener(self._handle_event)
+        self._context, self._data_plane, self._create_worker = context, data_plane, create_worker
+        self._tasks = LinkTasks(data_plane, lambda owned: self.workers[owned.link].run())
+        data_plane.add_listener(self._handle_event)
 
     async def run(self) -> None:
         """Run the workers until cancelled."""
@@ -214,7 +214,7 @@ class LinkEvaluators(Generic[_Evaluator]):
             for link in links
             if (worker := self.workers.get(link))
             and worker.is_loaded
-            and placements[link].is_quorum(self._collection.get_reachable_replicas(link))
+            and placements[link].is_quorum(self._data_plane.get_reachable_replicas(link))
         }
 
     def describe_failure(self, subject: str, links: Iterable[str] | None = None) -> str | None:

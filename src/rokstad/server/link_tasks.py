@@ -29,18 +29,18 @@ async def wait_for_current_state(context: NodeContext, owned: OwnedLink) -> None
         await asyncio.sleep(_POLL_SECONDS)
 
 
-def require_ownership(collection: DataPlaneService, owned: OwnedLink) -> None:
+def require_ownership(data_plane: DataPlaneService, owned: OwnedLink) -> None:
     """Raise `UnavailableError` unless `owned` is this node's current epoch of its link."""
-    if collection.owned_links.get(owned.link) is not owned:
+    if data_plane.owned_links.get(owned.link) is not owned:
         raise UnavailableError(f"epoch {owned.epoch.number} of link {owned.link!r} has ended")
 
 
 async def write_owned_state(
-    collection: DataPlaneService, owned: OwnedLink, key: str, value: bytes
+    data_plane: DataPlaneService, owned: OwnedLink, key: str, value: bytes
 ) -> None:
     """Write a state record under the epoch of `owned`, never under a later one of this node."""
-    require_ownership(collection, owned)
-    await collection.write_state(owned.link, key, value)
+    require_ownership(data_plane, owned)
+    await data_plane.write_state(owned.link, key, value)
 
 
 class LinkTasks:
@@ -48,19 +48,19 @@ class LinkTasks:
 
     def __init__(
         self,
-        collection: DataPlaneService,
+        data_plane: DataPlaneService,
         run_link: Callable[[OwnedLink], Coroutine[None, None, None]],
     ) -> None:
-        self._collection, self._run_link = collection, run_link
+        self._data_plane, self._run_link = data_plane, run_link
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._changed = asyncio.Event()
-        collection.add_listener(self._handle_event)
+        data_plane.add_listener(self._handle_event)
 
     async def run(self) -> None:
         """Start the tasks of new ownerships until cancelled."""
         async with asyncio.TaskGroup() as group:
             while True:
-                for link, owned in self._collection.owned_links.items():
+                for link, owned in self._data_plane.owned_links.items():
                     if link not in self._tasks:
                         self._tasks[link] = group.create_task(self._run_link(owned))
                 await self._changed.wait()

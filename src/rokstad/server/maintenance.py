@@ -28,10 +28,10 @@ _logger = structlog.get_logger()
 class MaintenanceService:
     """Runs the `Archiver` in its own thread, and stops the node if its database has failed."""
 
-    def __init__(self, context: NodeContext, collection: DataPlaneService) -> None:
+    def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
         self.archiver = Archiver(context.store)
         self._context = context
-        self._collection = collection
+        self._data_plane = data_plane
         self._has_pass_failed = False
         context.health_checks["archive"] = self._check_archive
         PREVIEW_RETENTION.register_handler(context.transport, self._preview_retention)
@@ -67,22 +67,22 @@ class MaintenanceService:
 
         async def preview_link(link: str) -> None:
             with suppress(UnavailableError):
-                owned = await self._collection.confirm_ownership(link)
+                owned = await self._data_plane.confirm_ownership(link)
                 previews[link] = preview_retention(owned.summary, retention_days, time.time())
 
-        await asyncio.gather(*map(preview_link, self._collection.owned_links))
+        await asyncio.gather(*map(preview_link, self._data_plane.owned_links))
         return previews
 
     async def _supervise_store(self) -> None:
         while self._context.store.log.database.fatal_error is None:
             await asyncio.sleep(_PASS_INTERVAL_SECONDS)
-            for link in list(self._collection.owned_links):
+            for link in list(self._data_plane.owned_links):
                 await self._advance_horizon(link)
         raise self._context.store.log.database.fatal_error
 
     async def _advance_horizon(self, link: str) -> None:
         retention_days = self._context.configuration.retention_days
-        owned = self._collection.owned_links.get(link)
+        owned = self._data_plane.owned_links.get(link)
         if not (
             retention_days and owned and owned.has_read_quorum and self._context.may_delete_data()
         ):
@@ -91,7 +91,7 @@ class MaintenanceService:
         if horizon is None:
             return
         try:
-            await self._collection.write_state(link, HORIZON_KEY, encode_horizon(horizon))
+            await self._data_plane.write_state(link, HORIZON_KEY, encode_horizon(horizon))
         except UnavailableError as error:
             _logger.warning("expiry_delayed", link=link, error=str(error))
         else:

@@ -66,7 +66,7 @@ class _Snapshot(Collector):
 
 def create_metrics_router(
     context: NodeContext,
-    collection: DataPlaneService,
+    data_plane: DataPlaneService,
     alarms: AlarmService,
     mqtt: MqttService,
     keys: KeyService,
@@ -84,8 +84,8 @@ def create_metrics_router(
         )
         families = [
             *process.collect(),
-            *_collect_node(context, collection, report, keys.expiry_time.timestamp()),
-            *collection.load.lag_histogram.collect(),
+            *_collect_node(context, data_plane, report, keys.expiry_time.timestamp()),
+            *data_plane.load.lag_histogram.collect(),
             *_collect_health(health.create_report()),
             *_collect_links(report.links),
             *_collect_alarms(alarms, context.configuration.links, scope),
@@ -118,7 +118,7 @@ def _create_family(
 
 
 def _collect_node(
-    context: NodeContext, collection: DataPlaneService, report: NodeReport, expiry_time: float
+    context: NodeContext, data_plane: DataPlaneService, report: NodeReport, expiry_time: float
 ) -> Iterator[Metric]:
     configuration = context.configuration
     disk = shutil.disk_usage(context.settings.data_directory)
@@ -135,9 +135,9 @@ def _collect_node(
         ("node_has_lease", "1 while this node reaches an etcd quorum.", context.has_lease()),
         ("node_served_links", "Owned links with a majority of replicas.", len(report.links)),
         ("node_recovering_links", "Replicas that are recovering.", len(report.recovering_links)),
-        ("node_workers", "Worker processes.", len(collection.workers.workers)),
-        ("node_worker_delay_seconds", "Wait for a worker.", collection.workers.get_delay()),
-        ("node_disk_healthy", "1 if writes succeed in time.", collection.is_disk_healthy),
+        ("node_workers", "Worker processes.", len(data_plane.workers.workers)),
+        ("node_worker_delay_seconds", "Wait for a worker.", data_plane.workers.get_delay()),
+        ("node_disk_healthy", "1 if writes succeed in time.", data_plane.is_disk_healthy),
         ("node_disk_free_bytes", "Free space for the data directory.", disk.free),
         ("node_disk_size_bytes", "Size of the data directory's file system.", disk.total),
         ("node_archive_bytes", "Size of the sealed Parquet files.", archive_bytes),
@@ -146,7 +146,7 @@ def _collect_node(
         ("node_certificate_expiry_timestamp_seconds", "Expiry of the certificate.", expiry_time),
     ):
         yield _create_family(name, description, [], [([], value)])
-    counts = (([event], count) for event, count in collection.counters.items())
+    counts = (([event], count) for event, count in data_plane.counters.items())
     yield _create_family("replication_events_total", "Replication events.", ["event"], counts)
 
 

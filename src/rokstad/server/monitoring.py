@@ -25,20 +25,20 @@ from rokstad.server.mqtt.service import MqttService
 
 
 def create_monitoring(
-    context: NodeContext, collection: DataPlaneService, delivery: DeliveryService
+    context: NodeContext, data_plane: DataPlaneService, delivery: DeliveryService
 ) -> tuple[list[Service], list[APIRouter]]:
     """Return the services for the node to run, and the routers for its API."""
-    alarms = AlarmService(context, collection, delivery)
+    alarms = AlarmService(context, data_plane, delivery)
     alarms.add_condition_source("clock_disagreement", ClockVoter(context).get_findings)
     alarms.add_condition_source("duplicate_device", DuplicateDevices(context).get_findings)
     alarms.add_condition_source("duplicate_gateway", find_duplicate_gateways)
-    mqtt = MqttService(context, collection, delivery)
-    drift = DriftService(context, collection, delivery, alarms)
+    mqtt = MqttService(context, data_plane, delivery)
+    drift = DriftService(context, data_plane, delivery, alarms)
     keys = KeyService(context)
     installations = InstallationService(context, delivery)
     alarms.add_condition_source("backlog_wait", installations.list_overdue_backlogs)
-    alarms.add_condition_source("collector_failure", collection.failures.get_findings)
-    health = HealthReporter(context, collection, alarms, mqtt)
+    alarms.add_condition_source("collector_failure", data_plane.failures.get_findings)
+    health = HealthReporter(context, data_plane, alarms, mqtt)
     routers = [
         create_alarm_router(context, alarms.settings, delivery),
         create_rule_router(context, alarms.settings, delivery),
@@ -47,7 +47,7 @@ def create_monitoring(
         create_drift_router(context, delivery),
         create_report_router(context, alarms.settings, delivery),
         create_token_router(context, delivery),
-        create_metrics_router(context, collection, alarms, mqtt, keys, health),
+        create_metrics_router(context, data_plane, alarms, mqtt, keys, health),
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]

@@ -43,13 +43,13 @@ _logger = structlog.get_logger()
 
 def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Service]:
     """Return the services that run beside the control plane."""
-    collection = DataPlaneService(context, launcher)
-    delivery = DeliveryService(context, collection)
-    monitoring, routers = create_monitoring(context, collection, delivery)
+    data_plane = DataPlaneService(context, launcher)
+    delivery = DeliveryService(context, data_plane)
+    monitoring, routers = create_monitoring(context, data_plane, delivery)
     return [
-        collection,
+        data_plane,
         delivery,
-        MaintenanceService(context, collection),
+        MaintenanceService(context, data_plane),
         *monitoring,
         ApiService(context, delivery, routers),
     ]

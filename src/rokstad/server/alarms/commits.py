@@ -29,7 +29,7 @@ class StateCommitter:
 
     def __init__(
         self,
-        collection: DataPlaneService,
+        data_plane: DataPlaneService,
         owned: OwnedLink,
         checkpoint: Checkpoint,
         state: LinkAlarmState,
@@ -37,7 +37,7 @@ class StateCommitter:
     ) -> None:
         self.open_alarms, self.action_id = state.table.get_open_alarms(), state.progress.action_id
         self.is_failing = self.is_closed = False
-        self._collection, self._owned, self._checkpoint = collection, owned, checkpoint
+        self._data_plane, self._owned, self._checkpoint = data_plane, owned, checkpoint
         self._state, self._on_commit = state, on_commit
         self._deadline = time.monotonic() + _CHECKPOINT_SECONDS
         self._chunk_writer = ChunkWriter(lambda: secrets.token_hex(8))
@@ -79,7 +79,7 @@ class StateCommitter:
             first_sequence, log.committed_sequence = log.committed_sequence, sequence
             self._on_commit(log.get_committed_entries(first_sequence))
             while page := log.get_next_page():
-                await write_owned_state(self._collection, self._owned, *encode_page(*page))
+                await write_owned_state(self._data_plane, self._owned, *encode_page(*page))
                 log.confirm_page(*page)
 
     async def _write_chunks(self, sequence: int) -> None:
@@ -90,7 +90,7 @@ class StateCommitter:
         unwritten.update((chunk.header.key, chunk) for chunk in chunks)
         self._chunked_sequence = sequence
         if unwritten:
-            require_ownership(self._collection, self._owned)
-            await self._collection.write_records(self._owned.link, list(unwritten.values()))
+            require_ownership(self._data_plane, self._owned)
+            await self._data_plane.write_records(self._owned.link, list(unwritten.values()))
             unwritten.clear()
         log.archived_sequence = sequence

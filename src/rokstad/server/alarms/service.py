@@ -41,18 +41,18 @@ class AlarmService:
     """Evaluates the alarms of the links that this node owns."""
 
     def __init__(
-        self, context: NodeContext, collection: DataPlaneService, delivery: DeliveryService
+        self, context: NodeContext, data_plane: DataPlaneService, delivery: DeliveryService
     ) -> None:
         self.settings = AlarmSettingsHandle(context)
         self.sender = NotificationSender()
         mailer = Mailer(context.transport, self.sender, lambda: context.live_nodes)
         self._sources: dict[Condition, ConditionSource] = {}
-        self._context, self._collection, self._delivery = context, collection, delivery
+        self._context, self._data_plane, self._delivery = context, data_plane, delivery
         resources = WorkerResources(
-            context, collection, self.settings, self.sender, mailer,
+            context, data_plane, self.settings, self.sender, mailer,
             self._estimate_second, self._list_failures, self._sources,
         )  # fmt: skip
-        self._evaluators = LinkEvaluators(context, collection, partial(LinkWorker, resources))
+        self._evaluators = LinkEvaluators(context, data_plane, partial(LinkWorker, resources))
         self.workers = self._evaluators.workers
         self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
         self.watch_evaluators("alarms", self._evaluators)
@@ -151,7 +151,7 @@ class AlarmService:
 
     async def _has_whole_log(self, worker: LinkWorker) -> bool:
         """Return whether the worker's summary has every chunk that was committed until now."""
-        owned, confirm_ownership = worker.owned, self._collection.confirm_ownership
+        owned, confirm_ownership = worker.owned, self._data_plane.confirm_ownership
         try:
             return owned.has_read_quorum and await confirm_ownership(owned.link) is owned
         except UnavailableError:

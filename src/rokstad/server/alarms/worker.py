@@ -48,7 +48,7 @@ class WorkerResources:
     """What the workers of a node share."""
 
     context: NodeContext
-    collection: DataPlaneService
+    data_plane: DataPlaneService
     settings: AlarmSettingsHandle
     sender: NotificationSender
     mailer: Mailer
@@ -62,7 +62,7 @@ class LinkWorker(LinkEvaluator):
     """Feeds the monitor. `state`, `committer` and `notifier` are valid only while `is_loaded`."""
 
     def __init__(self, resources: WorkerResources, owned: OwnedLink) -> None:
-        super().__init__(resources.context, resources.collection, owned, CHECKPOINT_KEY)
+        super().__init__(resources.context, resources.data_plane, owned, CHECKPOINT_KEY)
         self._resources, self._link = resources, owned.link
         self._monitor: LinkMonitor | None = None
         # The inventory and the rules that the monitor has.
@@ -100,7 +100,7 @@ class LinkWorker(LinkEvaluator):
         resources, states = self._resources, self.owned.summary.states
         self.state = LinkAlarmState(self._link, {key: each.value for key, each in states.items()})
         self.committer = StateCommitter(
-            resources.collection, self.owned, self._checkpoint, self.state, self._announce_entries
+            resources.data_plane, self.owned, self._checkpoint, self.state, self._announce_entries
         )
         outbox = Outbox(
             self.state.log,

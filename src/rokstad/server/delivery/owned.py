@@ -75,19 +75,19 @@ class ServedLink:
 class ServedLinks:
     """The served links by name, and the polls that are waiting for their next records."""
 
-    def __init__(self, context: NodeContext, collection: DataPlaneService) -> None:
+    def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
         self._context = context
-        self._collection = collection
+        self._data_plane = data_plane
         self.links: dict[str, ServedLink] = {}
         self._waiters: dict[str, set[asyncio.Event]] = defaultdict(set)
-        collection.add_listener(self.handle_event)
+        data_plane.add_listener(self.handle_event)
 
     def sample_links(self) -> None:
         """Update each link's clock, and whether a majority of its replicas answered recently."""
         for link, served in self.links.items():
             served.sample_idle_seconds()
             placement = self._context.configuration.placements.get(link)
-            reachable = self._collection.get_reachable_replicas(link)
+            reachable = self._data_plane.get_reachable_replicas(link)
             served.has_quorum = placement is not None and placement.is_quorum(reachable)
 
     def handle_event(self, event: LinkEvent) -> None:

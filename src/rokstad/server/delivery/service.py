@@ -52,19 +52,19 @@ class AnnotationLog(Document, frozen=True):
 class DeliveryService:
     """Answers other nodes for the links owned here, and local consumers for all links."""
 
-    def __init__(self, context: NodeContext, collection: DataPlaneService) -> None:
+    def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
         # Separate pools, so that no number of queries delays a stream.
         self.stream_workers = WorkerPool("stream", 1)
         self.query_workers = WorkerPool("query", 2)
         self._context = context
-        self.served = ServedLinks(context, collection)
+        self.served = ServedLinks(context, data_plane)
         self._catalog = Catalog({}, 0)
         self.annotation_log = DocumentHandle(context, "annotations", AnnotationLog)
         self._indexed_log, self._annotation_index = AnnotationLog(), AnnotationIndex()
         self._stream_count = 0
         self._catalog_lock = asyncio.Lock()
         ReadHandlers(context, self.served, self.stream_workers, self.query_workers)
-        SurveyHandlers(context, collection, self.served, self.stream_workers)
+        SurveyHandlers(context, data_plane, self.served, self.stream_workers)
 
     async def run(self) -> None:
         """Sample the state of the served links until cancelled."""

@@ -41,12 +41,12 @@ class SurveyHandlers:
     def __init__(
         self,
         context: NodeContext,
-        collection: DataPlaneService,
+        data_plane: DataPlaneService,
         served: ServedLinks,
         workers: WorkerPool,
     ) -> None:
         self._context = context
-        self._collection = collection
+        self._data_plane = data_plane
         self._served = served
         self._workers = workers
         calls.EXTENTS.register_handler(context.transport, self._answer_extents)
@@ -96,14 +96,14 @@ class SurveyHandlers:
         }
 
     async def _answer_sensors(self, request: SurveyRequest) -> dict[str, dict[int, SensorReport]]:
-        await self._collection.refresh_statuses(request.addresses, includes_sensors=True)
+        await self._data_plane.refresh_statuses(request.addresses, includes_sensors=True)
         return {
             link: _report_sensors(served, request.addresses[link])
             async for link, served in self._iterate_answerable(request)
         }
 
     async def _answer_node(self, dams: tuple[str, ...]) -> NodeReport:
-        await self._collection.refresh_statuses(self._served.links, includes_sensors=False)
+        await self._data_plane.refresh_statuses(self._served.links, includes_sensors=False)
         self._served.sample_links()
         links = [served for served in self._served.links.values() if served.has_quorum]
         reports = {
@@ -112,7 +112,7 @@ class SurveyHandlers:
         }
         recovering_links = [
             link
-            for link, status in self._collection.get_replica_statuses().items()
+            for link, status in self._data_plane.get_replica_statuses().items()
             if status.state == "recovering"
         ]
         return NodeReport(reports, sorted(recovering_links))
@@ -136,7 +136,7 @@ class SurveyHandlers:
             return served
         try:
             async with asyncio.timeout(_BARRIER_TIMEOUT_SECONDS):
-                owned = await self._collection.confirm_ownership(link)
+                owned = await self._data_plane.confirm_ownership(link)
         except (TimeoutError, UnavailableError):
             return None
         return served if owned is served.owned else None

@@ -30,7 +30,7 @@ class DriftService:
     def __init__(
         self,
         context: NodeContext,
-        collection: DataPlaneService,
+        data_plane: DataPlaneService,
         delivery: DeliveryService,
         alarms: AlarmService,
     ) -> None:
@@ -38,9 +38,9 @@ class DriftService:
 
         def create_worker(owned: OwnedLink) -> DriftWorker:
             served = delivery.served.links[owned.link]
-            return DriftWorker(context, collection, alarms, served, load_lock)
+            return DriftWorker(context, data_plane, alarms, served, load_lock)
 
-        self._evaluators = LinkEvaluators(context, collection, create_worker)
+        self._evaluators = LinkEvaluators(context, data_plane, create_worker)
         alarms.watch_evaluators("drift", self._evaluators)
         for condition in DRIFT_CONDITIONS:
             alarms.add_condition_source(condition, partial(self._get_findings, condition))

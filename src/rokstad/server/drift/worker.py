@@ -25,13 +25,13 @@ class DriftWorker(LinkEvaluator):
     def __init__(
         self,
         context: NodeContext,
-        collection: DataPlaneService,
+        data_plane: DataPlaneService,
         alarms: AlarmService,
         served: ServedLink,
         load_lock: asyncio.Lock,
     ) -> None:
         """History is loaded under `load_lock`."""
-        super().__init__(context, collection, served.owned, STATE_KEY)
+        super().__init__(context, data_plane, served.owned, STATE_KEY)
         self.monitor: DriftMonitor | None = None
         self._alarms, self._served, self._load_lock = alarms, served, load_lock
 

@@ -58,13 +58,13 @@ class MqttService:
     """Runs one connection per owned link. `statuses` is keyed by link."""
 
     def __init__(
-        self, context: NodeContext, collection: DataPlaneService, delivery: DeliveryService
+        self, context: NodeContext, data_plane: DataPlaneService, delivery: DeliveryService
     ) -> None:
         self.settings = DocumentHandle(context, "mqtt", FeedSettings)
         self.statuses: dict[str, FeedStatus] = {}
-        self._context, self._collection, self._delivery = context, collection, delivery
+        self._context, self._data_plane, self._delivery = context, data_plane, delivery
         self._applied_settings = self.settings.get_value()
-        self._tasks = LinkTasks(collection, self._run_feed)
+        self._tasks = LinkTasks(data_plane, self._run_feed)
         # Connecting blocks a thread of the default executor, which disk reads need too.
         self._connect_lock = asyncio.Lock()
         context.add_listener(self._apply_settings)
@@ -102,7 +102,7 @@ class MqttService:
             raise UnavailableError("this node has not yet confirmed its configuration")
         if find_position(owned.summary, settings) is None:
             # An old cursor only repeats readings, but a cursor that is overlooked skips them.
-            await self._collection.confirm_ownership(owned.link)
+            await self._data_plane.confirm_ownership(owned.link)
         if (position := find_position(owned.summary, settings)) is None:
             assert settings.broker is not None
             cursor = await self._create_cursor(owned.link, settings.broker.get_start_position())
@@ -153,7 +153,7 @@ class MqttService:
 
     async def _store_position(self, owned: OwnedLink, position: FeedPosition) -> None:
         await write_owned_state(
-            self._collection, owned, _STATE_KEY, msgspec.msgpack.encode(position)
+            self._data_plane, owned, _STATE_KEY, msgspec.msgpack.encode(position)
         )
 
 
