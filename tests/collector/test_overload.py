@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from rokstad.formats.scenario import RadioOutage, RadioSettings, WeakPath
+from rokstad.protocol.rates import Mode
 from tests.support.link import LINK, LinkRun, create_values
 
 
@@ -89,3 +90,24 @@ def test_backlog_of_large_blocks_drains_through_a_narrow_link_that_corrupts_pack
     radio = RadioSettings(64, loss=0.0, corrupt=0.15)
     run = LinkRun(1e5 * create_values(2, 900), radio=radio, events=[RadioOutage(LINK, 200, 700)])
     assert run.run_to_completion().elapsed_seconds < 2000
+
+
+def test_backlog_drains_on_a_light_link_whose_standing_grants_carry_messages():
+    values = np.random.default_rng(1).normal(0, 0.3, (1200, 100)).cumsum(axis=0)
+    radio, events = RadioSettings(loss=0.1, corrupt=0.03), [RadioOutage(LINK, 400, 300)]
+    run = LinkRun(values, radio=radio, max_age=20, events=events).run_until(400)
+    modes = [rate.coding.mode for rate in run.get_sensor_rates() if rate.coding]
+    assert modes.count(Mode.SELF_CONTAINED) > 80
+    assert (run.run_until(1200).ages[:1100] >= 0).all()
+
+
+def test_sensors_beyond_their_share_get_only_what_the_others_leave():
+    values = create_values(100, 900)
+    values[:, :20] = np.random.default_rng(1).normal(0, 1e6, (900, 20))
+    run = LinkRun(values, radio=RadioSettings(100, loss=0.0)).run_until(400)
+    block_count = len(run.blocks)
+    assert np.percentile(run.run_until(900).ages[400:830, 20:], 99) <= 60
+    assert run.ages[400:830, 20:].min() >= 0
+    excessive = [block for block in run.blocks[block_count:] if block.address < 20]
+    # Such a reading takes over three bytes.
+    assert 3 * sum(block.end - block.start for block in excessive) >= 0.3 * 100 * 500

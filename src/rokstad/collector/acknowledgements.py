@@ -6,18 +6,19 @@ from collections.abc import Sequence
 from rokstad.collector.frames import FrameBuilder
 from rokstad.collector.rate_table import RateState
 from rokstad.collector.sensor_table import SensorRow
-from rokstad.protocol.beacon import Acknowledgement, Renewal
+from rokstad.protocol.beacon import Acknowledgement, Renewal, compute_admission_id
 from rokstad.protocol.grants import CLAIM_BYTES, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import Range, add_range
+from rokstad.protocol.rates import Session
 
 # The longest time between two acknowledgements, unless no beacon is sent.
-_MAX_PERIOD_SECONDS = 38
+_MAX_PERIOD_SECONDS = 20
 # An announcement lists at most this many ranges.
 _MAX_RANGES = 16
 # This many first acknowledgements of a session follow a renewal.
 _INITIAL_RENEWALS = 4
 # After those, one acknowledgement in this many does.
-_RENEWAL_PERIOD = 7
+_RENEWAL_PERIOD = 12
 _CLAIM = Grant(0, Terms(GrantKind.CLAIM), CLAIM_BYTES)
 
 
@@ -40,6 +41,12 @@ class Acknowledger:
         """Renew the admissions with the next acknowledgements."""
         self._renewal_count = _INITIAL_RENEWALS
 
+    def renew_address(self, address: int) -> None:
+        """Renew the admission at `address` with the next beacon."""
+        renewal = Renewal(self._get_admission_id(address), ((address, address + 1),))
+        if renewal.admission_id and renewal not in self._renewals:
+            self._renewals.append(renewal)
+
     def add_announcements(self, builder: FrameBuilder) -> None:
         """Add the renewals and the acknowledgement that are due."""
         second = builder.beacon.second
@@ -50,7 +57,7 @@ class Acknowledger:
             and not self._renewals
             and (self._renewal_count or not self._round % _RENEWAL_PERIOD)
         ):
-            self._renewals = self._list_renewals(max_ranges)
+            self._renewals = self._list_renewals(builder.beacon.session, max_ranges)
             self._renewal_count = max(self._renewal_count - 1, 0)
         if self._renewals and builder.add_announcement(self._renewals[-1]):
             self._renewals.pop()
@@ -62,11 +69,19 @@ class Acknowledger:
                 is_awaited = any(row.sampled_until is not None for row in self._rows)
                 self._due_second = second + self._period // (1 + 3 * is_awaited)
 
-    def _list_renewals(self, max_ranges: int) -> list[Renewal]:
+    def _get_admission_id(self, address: int) -> int:
+        rate = self._rows[address].rate
+        return 0 if rate.state is RateState.UNKNOWN else rate.active.admission_id
+
+    def _list_renewals(self, session: Session, max_ranges: int) -> list[Renewal]:
         addresses: dict[int, list[Range]] = defaultdict(list)
-        for row in self._rows:
-            if row.rate.active.admission_id and row.rate.state is not RateState.UNKNOWN:
-                add_range(addresses[row.rate.active.admission_id], row.address, row.address + 1)
+        for address in range(len(self._rows)):
+            if admission_id := self._get_admission_id(address):
+                add_range(addresses[admission_id], address, address + 1)
+        # The devices that this session has admitted need no renewal, so it waits until it is short.
+        own_id = compute_admission_id(session.epoch, session.generation)
+        if len(addresses[own_id]) > max_ranges:
+            del addresses[own_id]
         return [
             Renewal(admission_id, tuple(ranges[index : index + max_ranges]))
             for admission_id, ranges in addresses.items()

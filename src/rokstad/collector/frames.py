@@ -13,9 +13,9 @@ from rokstad.protocol.beacon import (
     write_announcement,
     write_beacon,
 )
-from rokstad.protocol.grants import BLOCK_KINDS, Grant, GrantKind, Terms
+from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, Grant, GrantKind, Terms
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.protocol.schedule import Airtime, Rotation
+from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, Rotation
 
 # The usual bits of a grant in its beacon.
 GRANT_BITS = 14
@@ -58,7 +58,7 @@ class FrameBuilder:
         self.max_beacon_size = get_max_beacon_size(airtime, limits_us[0], beacon.copy_count)
         self._grants: list[Grant] = []
         self._header = write_beacon(beacon, rotation)
-        self._grant_bits = 0
+        self._grant_bits, self._are_short_answers_last = 0, False
         self._pack_grants(min(size, self.max_beacon_size))
         # The largest cell that the empty frame holds.
         self.max_cell_us = max(self._free_us)
@@ -73,6 +73,10 @@ class FrameBuilder:
         """Return the size of the largest packet for the block at `end` that still fits."""
         indices = range(len(self._free_us))
         return self._airtime.get_capacity(max(self._get_room(index, end) for index in indices))
+
+    def has_room(self, size: int) -> bool:
+        """Return whether the frame's airtime may hold `size` bytes."""
+        return sum(self._free_us) >= self._airtime.get_cell(size)
 
     def find_second(self, size: int) -> int:
         """Return the first second that has room for `size` bytes, or else the beacon's."""
@@ -100,7 +104,7 @@ class FrameBuilder:
 
     def add_grant(self, grant: Grant) -> bool:
         """Add `grant`, if both the airtime and the beacon have room."""
-        if self.is_beacon_full or not self._place_grant(grant):
+        if self.is_beacon_full or not (self._place_grant(grant) or self._insert_grant(grant)):
             return False
         self._grant_bits += GRANT_BITS if grant.terms.kind == GrantKind.CALL else _MAX_GRANT_BITS
         if not self._is_within_size():
@@ -113,6 +117,8 @@ class FrameBuilder:
 
     def finish_frame(self) -> PlannedFrame:
         """Return the frame, without the last grants if the beacon's final size leaves no room."""
+        if self.is_beacon_full:
+            self._trim_frame()
         while (
             size := get_beacon_size(beacon := self._build_beacon(), self._rotation)
         ) > self._size:
@@ -120,6 +126,17 @@ class FrameBuilder:
                 self._grants.pop()
             self._pack_grants(min(size, self.max_beacon_size))
         return PlannedFrame(beacon, size, list(beacon.locate_answers(size, self._airtime)))
+
+    def _trim_frame(self) -> None:
+        """End with the beacon period that gives the highest share of granted airtime."""
+        granted_us = [0] * len(self._limits_us)
+        for grant in self._grants:
+            granted_us[grant.delay] += self._airtime.get_cell(grant.size)
+        counts = range(len(granted_us), 0, -BEACON_PERIOD_SECONDS)
+        second_count = max(counts, key=lambda count: sum(granted_us[:count]) / count)
+        # The first request must be served, or smaller ones could displace it without end.
+        if self._grants and self._grants[0].delay < second_count:
+            self._grants = [grant for grant in self._grants if grant.delay < second_count]
 
     def _is_within_size(self) -> bool:
         if self.spare_bytes < 0 and self._grants:
@@ -139,8 +156,26 @@ class FrameBuilder:
         # By second: the airtime that stays idle if a packet needs that second's own sample.
         self._idle_us = [max(self._airtime.delay_us - at, 0) for at in offsets]
         grants, self._grants, self._size = self._grants, [], size
-        for grant in grants:
-            self._place_grant(grant)
+        placed = {}
+        for index in sorted(range(len(grants)), key=lambda at: self._is_placed_last(grants[at])):
+            if self._place_grant(grants[index]):
+                placed[index] = self._grants[-1]
+        self._grants = [placed[index] for index in sorted(placed)]
+
+    def _is_placed_last(self, grant: Grant) -> bool:
+        return self._are_short_answers_last and grant.terms.kind not in FIRST_PACKET_MODES
+
+    def _insert_grant(self, grant: Grant) -> bool:
+        """Pack again, with the short answers last, so that they fill the rests of the seconds."""
+        if not self.has_room(grant.size):
+            return False
+        state = self._grants, self._free_us, self._idle_us, self._are_short_answers_last
+        self._grants, self._are_short_answers_last = [*self._grants, grant], True
+        self._pack_grants(self._size)
+        if len(self._grants) > len(state[0]):
+            return True
+        self._grants, self._free_us, self._idle_us, self._are_short_answers_last = state
+        return False
 
     def _get_room(self, index: int, end: int) -> int:
         newer_count = end - self.beacon.second - index

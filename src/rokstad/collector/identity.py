@@ -13,8 +13,10 @@ _UNBOUND_TIMEOUT_BLOCKS = 8
 _SUSPICION_BLOCKS = 4
 # An unbound device takes over after this many reports that the bound one did not contest.
 _TAKEOVER_REPORTS = 3
-# An absence is such a sign only while fewer addresses than this are being checked.
-_MAX_ABSENCE_SUSPICIONS = 4
+# Empty slots are such a sign only while fewer addresses than this are being checked.
+_MAX_OUTLIER_SUSPICIONS = 4
+# They are such a sign for an address once in this many block lengths.
+_OUTLIER_PERIOD_BLOCKS = 30
 # One device never returns to an earlier boot id. This many returns show copies of one flash.
 _COPY_RETURNS = 2
 # This many changes of the boot id are remembered per address.
@@ -56,6 +58,8 @@ class UnboundDevices:
         }
         # The addresses that may have a second device, and until when that is checked.
         self._suspicions: dict[int, int] = {}
+        # By address: when its empty slots next cause a check.
+        self._outlier_seconds: dict[int, int] = {}
         # By address: the reported boot ids of the bound series, without consecutive repeats.
         self._boot_ids: dict[int, list[int]] = {}
 
@@ -76,9 +80,11 @@ class UnboundDevices:
         """Ask for several reports, since a displaced device answers only some."""
         self._suspicions[address] = second + _SUSPICION_BLOCKS * self._block_length
 
-    def record_absence(self, address: int, second: int) -> None:
-        """Note a sensor that has stopped answering, as two devices that collide would."""
-        if len(self._suspicions) < _MAX_ABSENCE_SUSPICIONS:
+    def record_outlier(self, address: int, second: int) -> None:
+        """Note a sensor whose slots are mostly empty, as those of two devices that collide are."""
+        is_due = second >= self._outlier_seconds.get(address, second)
+        if is_due and len(self._suspicions) < _MAX_OUTLIER_SUSPICIONS:
+            self._outlier_seconds[address] = second + _OUTLIER_PERIOD_BLOCKS * self._block_length
             self.record_suspicion(address, second)
 
     def judge_report(

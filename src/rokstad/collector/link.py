@@ -57,10 +57,11 @@ _OLD_MEMORY_KEY = "collector/link/1"
 
 
 class _LinkMemory(NamedTuple):
-    """What a new owner needs to avoid the standing grants, and to keep alarms raised."""
+    """What a new owner needs to avoid its predecessor's grants, and to keep alarms raised."""
 
-    is_leasing: bool = False
+    has_lease: bool = False
     duplicates: tuple[int, ...] = ()
+    frame_seconds: int = 0
 
 
 class Step(NamedTuple):
@@ -127,7 +128,8 @@ class LinkCollector:
         )
         self.scheduler = Scheduler(
             config, Session(epoch, 0, sensor_count), self._sensors, self._layout,
-            self.rate_controller, was_leasing=self._memory.is_leasing, second=second,
+            self.rate_controller, was_leasing=self._memory.has_lease,
+            frame_seconds=self._memory.frame_seconds, second=second,
         )  # fmt: skip
 
     def advance(
@@ -159,7 +161,8 @@ class LinkCollector:
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Make each sensor report at once a symbol at or beyond its (low, high), by address."""
-        self.rate_controller.set_limits(limits)
+        if self.rate_controller.set_limits(limits):
+            self._sensors.changed.update(range(len(self._series)))
 
     def set_urgent_starts(self, starts: Mapping[int, int]) -> None:
         """Request the readings of each address from its second on, ahead of any backlog."""
@@ -273,13 +276,15 @@ class LinkCollector:
                 if slot.block:
                     statistics.record_slot(slot.copy_count, is_empty=not payloads)
                 self._dispatch_events(self.receiver.receive_slot(slot, payloads))
-        # Two devices with one address collide, which looks like the absence of both.
-        for address in self._sensors.drain_departures():
-            self._unbound.record_absence(address, self.second)
+        # Two devices with one address collide, which looks like a weak path or an absence.
+        for address in self._sensors.drain_outliers():
+            self._unbound.record_outlier(address, self.second)
         can_request = scheduler.can_plan(self.second)
         self._dispatch_events(self.receiver.search_waiting(self.second, can_request=can_request))
         for payload in unmatched + (self._matcher.drain_arrivals(starts) if is_last else []):
             statistics.record_packet("unscheduled", payload)
+            # It may come from the standing grant of a device that has missed its displacement.
+            scheduler.acknowledger.repeat_renewals()
 
     def _dispatch_events(self, receiver_events: Iterable[events.ReceiverEvent]) -> None:
         for event in receiver_events:
@@ -346,8 +351,9 @@ class LinkCollector:
 
     def _plan_beacons(self) -> list[Packet]:
         scheduler = self.scheduler
-        loads = scheduler.estimate_load(), scheduler.estimate_load(is_usual=True)
-        self.rate_controller.review_rates(self.second, *loads)
+        self.rate_controller.review_rates(
+            self.second, scheduler.estimate_load(is_usual=True), is_congested=scheduler.is_congested
+        )
         for address in self._unbound.list_due(self.second):
             scheduler.request_identity(address)
         beacon = scheduler.plan_frame(self.rate_controller.list_biases())
@@ -370,6 +376,7 @@ class LinkCollector:
         if (saved_risk := self._risk.save_if_changed()) is not None:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
         duplicates = tuple(self._unbound.list_duplicates())
-        if (memory := _LinkMemory(self.scheduler.is_leasing, duplicates)) != self._memory:
+        memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
+        if memory != self._memory:
             self._memory, value = memory, msgspec.msgpack.encode(memory)
             self._records.append(StateRecord(MEMORY_KEY, self._get_revision(), value))

@@ -33,8 +33,8 @@ def choose_span(airtime: Airtime, body_size: int, room_us: int) -> int:
         size = HEADER_BYTES + span * body_size
         if size > airtime.get_capacity(room_us):
             return math.inf
-        # Smaller packets fill about half of what equal ones would leave.
-        return (airtime.get_cell(size) + room_us / (room_us // airtime.get_cell(size))) / span
+        idle_share = tuning.IDLE_CELL_SHARE * airtime.get_cell(size) / room_us
+        return airtime.get_cell(size + _FRAMING_BYTES) / span / (1 - idle_share)
 
     return min((1, 2, MAX_SPAN), key=estimate_airtime)
 

@@ -69,10 +69,9 @@ class Pacer:
 
     def choose_frame_seconds(self, *, is_leased: bool) -> int:
         """Return a frame's length. A longer one saves beacons, but delays its retries."""
-        if self.lag_seconds > self._block_length:
-            return self.max_frame_seconds
         if self.lag_seconds > BEACON_PERIOD_SECONDS or (self.queue_seconds and not is_leased):
-            return max(2 * BEACON_PERIOD_SECONDS, _round_to_period(self.max_frame_seconds // 2))
+            seconds = max(_round_to_period(self.lag_seconds / 2), 2 * BEACON_PERIOD_SECONDS)
+            return min(seconds, max(self.max_frame_seconds, 2 * BEACON_PERIOD_SECONDS))
         return BEACON_PERIOD_SECONDS * (1 + (self.wait_seconds > 2 * BEACON_PERIOD_SECONDS))
 
     def choose_shape(

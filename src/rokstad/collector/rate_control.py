@@ -34,7 +34,7 @@ _MISSED_SAVING_SHARE = 0.5
 # After this many standing grants without a verified block, the sensor's rate is in doubt.
 _MAX_UNVERIFIED_SLOTS = 4
 # A device that has no standing grant after this many reviews is admitted without one.
-_ADMISSION_REVIEWS = 3
+_ADMISSION_REVIEWS = 2
 # A shorter block is always a message.
 _MIN_SYNDROME_SECONDS = 4
 # Sensors get limits only if a beacon of this size fits a second.
@@ -69,6 +69,8 @@ class RateController:
         # None until the alarms have stated them. Until then, every sensor keeps its own.
         self._limits: Sequence[Limits] | None = None
         self._records: list[RateRecord] = []
+        # The sensors whose last message had a wrong tag. The symbol before it may be overwritten.
+        self._refused: set[int] = set()
         self._reserve_alert_cells()
 
     def drain_records(self) -> list[RateRecord]:
@@ -80,13 +82,15 @@ class RateController:
         """Return the limits that the sensor is to have."""
         return self._limits[address] if self._limits else self.table.entries[address].active.limits
 
-    def set_limits(self, limits: Sequence[Limits]) -> None:
-        """Give the sensors their critical limits, by address."""
-        if self._layout.airtime.max_size >= _MIN_LIMITS_BYTES and limits != self._limits:
-            self._limits = [(low, high) for low, high in limits]
-            self._reserve_alert_cells()
-            for address in range(len(self._series)):
-                self._update_setup(address)
+    def set_limits(self, limits: Sequence[Limits]) -> bool:
+        """Give the sensors their critical limits, by address. Return whether that is a change."""
+        if self._layout.airtime.max_size < _MIN_LIMITS_BYTES or limits == self._limits:
+            return False
+        self._limits = [(low, high) for low, high in limits]
+        self._reserve_alert_cells()
+        for address in range(len(self._series)):
+            self._update_setup(address)
+        return True
 
     def handle_event(self, event: events.ReceiverEvent) -> None:
         """Learn from what the receiver has observed."""
@@ -97,7 +101,10 @@ class RateController:
                     self._unverified_counts[block.address] = 0
                 if rate and rate is table.entries[block.address].pending:
                     self._publish_record(table.adopt_rate(block.address, rate))
+                self._refused.discard(block.address)
                 self._learn_block(event)
+            case events.PacketRefused(reason=events.Refusal.WRONG_TAG):
+                self._refused.add(event.address)
             case events.ReportVerified(report=RateReport() as report):
                 self._unverified_counts[event.address] = 0
                 self._publish_record(table.adopt_report(event.address, report))
@@ -122,7 +129,7 @@ class RateController:
         """Store the readings of no device at `address`, until one is bound again."""
         self._publish_record(self.table.revoke_admission(address))
 
-    def review_rates(self, second: int, load: float, usual_load: float) -> None:
+    def review_rates(self, second: int, usual_load: float, *, is_congested: bool) -> None:
         """Review the rates of the blocks that end soon, now that most neighbours are known."""
         self._planner.expire_plans(second)
         length = self._grid.block_length
@@ -142,7 +149,7 @@ class RateController:
             elif is_installed and self._block_counts[address]:
                 # A rate that needs no forecast can be chosen however far behind the sensor is.
                 is_current = self._learned_ends[address] >= end - 2 * length
-                is_useful = is_current and load <= tuning.MAX_LEASED_LOAD
+                is_useful = is_current and not is_congested
                 if is_useful or not self._side_information.has_model(address):
                     self._review_rate(BlockId(end, address, end - length), price)
             self._update_setup(address)
@@ -190,6 +197,7 @@ class RateController:
         kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION
         if (
             is_bound
+            and address not in self._refused
             and self._side_information.anchors.get_previous(address, block.start) is not None
         ):
             kind = GrantKind.CONTINUATION
@@ -215,6 +223,9 @@ class RateController:
         entry = self.table.entries[address]
         active, grant = entry.active, entry.active.grant
         is_admission_due |= self._review_counts[address] >= _ADMISSION_REVIEWS
+        # A report confirms a pending change sooner than the next block, so that limits can follow.
+        if entry.pending and entry.state is not RateState.REPLICATING:
+            entry.is_doubted |= entry.pending.limits != self.get_limits(address)
         if not entry.can_change:
             return
         if grant and self._layout.is_obstructing(grant):

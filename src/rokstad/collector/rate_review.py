@@ -136,7 +136,10 @@ class RateReviewer:
     def _get_use(self, costs: SensorCosts, coding: Coding) -> Demand:
         """Return the law of the bits after the tag that a standing grant must hold."""
         if coding.mode == Mode.SELF_CONTAINED:
-            return self._prices.get_message_use(costs, self._length)
+            use = self._prices.get_message_use(costs, self._length)
+            # A message that no packet holds needs fragments with any grant.
+            max_bits = 8 * self._layout.airtime.max_size - coding.tag_bits - 1
+            return use if use.median_bits < max_bits else Demand(max_bits - 8, 1.0)
         slope, kind = coding.activity_weight / WEIGHT_UNIT, costs.kind
         variance = slope**2 * costs.get_activity_variance() + kind.bias_variance
         spread = math.hypot(0.55 * math.sqrt(variance), tuning.MIN_STANDING_SPREAD_BITS)

@@ -18,6 +18,8 @@ import enum
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import RateCommand, Token, compute_admission_id
 from rokstad.protocol.link import LinkConfig
@@ -72,7 +74,17 @@ class RateEntry:
     def can_change(self) -> bool:
         """Whether the sensor has one known device, whose rate is certain."""
         is_certain = self.state is RateState.STABLE and not self.is_doubted
-        return is_certain and self.series_id != 0 and self.active != _REVOKED_RATE
+        return is_certain and self.series_id != 0 and not self.is_revoked
+
+    @property
+    def is_revoked(self) -> bool:
+        """Whether every device at the address is displaced, and only identifies itself."""
+        return self.active.admission_id == _REVOKED_RATE.admission_id
+
+    @property
+    def has_unknown_grant(self) -> bool:
+        """Whether the sensor has reported a rate that is not in the table, as after a restore."""
+        return not self.active.admission_id and self.active.version != INITIAL_RATE.version
 
     def list_accepted_rates(self) -> list[Rate]:
         """Return the rates that the sensor may be using."""
@@ -153,7 +165,8 @@ class RateTable:
 
     def adopt_report(self, address: int, report: reports.RateReport) -> RateRecord | None:
         """Take the rate that `report` names. Of any other than the two known, only its version."""
-        rates = self.entries[address].list_accepted_rates()
+        accepted = self.entries[address].list_accepted_rates()
+        rates = accepted + [replace(rate, version=report.version) for rate in accepted]
         known = (rate for rate in rates if reports.create_rate_report(rate) == report)
         return self.adopt_rate(address, next(known, Rate(report.version)))
 
@@ -169,6 +182,7 @@ class RateTable:
     def _set_active(self, address: int, rate: Rate) -> RateRecord:
         entry = self.entries[address]
         entry.state, entry.active, entry.pending = RateState.STABLE, rate, None
+        entry.is_doubted = False
         return self._record_change(address)
 
     def _record_change(self, address: int) -> RateRecord:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from rokstad.collector import tuning
 from rokstad.collector.coverage import UNBOUNDED
 from rokstad.collector.events import BlockId, MessageProgress
+from rokstad.collector.rate_table import RateState
 from rokstad.collector.sensor_table import Presence, SensorRow, SensorTable
 from rokstad.protocol.beacon import AlertAcknowledgement, RateCommand
 from rokstad.protocol.grants import MAX_SPAN, GrantKind
@@ -33,10 +34,14 @@ class Need(enum.IntEnum):
     REPORT = enum.auto()
     CALL = enum.auto()
     NEWEST_READING = enum.auto()
+    # A command that changes limits, or that a stopped sensor waits for.
+    SETUP = enum.auto()
+    # A command without which a device takes no acknowledgement.
+    ADMISSION = enum.auto()
     COMMAND = enum.auto()
     # A block or a retry near the frontier, which most sensors have reached.
     BLOCK = enum.auto()
-    # A block far behind the frontier, or of an unresponsive sensor.
+    # A block of a sensor that is behind the frontier, or unresponsive.
     BACKLOG = enum.auto()
     # A block of a sensor beyond its share of the airtime.
     EXCESS = enum.auto()
@@ -64,7 +69,8 @@ class RequestFinder:
 
     `second` is the present tick, `frontier` the time up to which a quarter of the sensors are
     decoded, and `origin` where a series probably starts. `get_max_span` returns the block lengths
-    that suit one packet of a sensor, or 0 if its blocks must end at its next boundary.
+    that suit one packet of a sensor, or 0 if its blocks must end at its next boundary. `load` is
+    the share of the airtime that the live blocks need.
     """
 
     table: SensorTable
@@ -80,6 +86,7 @@ class RequestFinder:
     urgent_starts: Mapping[int, int]
     get_max_span: Callable[[SensorRow], int]
     has_standing_grant: Callable[[SensorRow, int], bool]
+    load: float
 
     def iterate_requests(self, row: SensorRow) -> Iterator[Request]:
         """Yield all requests of a sensor, including some that are not ready."""
@@ -90,7 +97,7 @@ class RequestFinder:
             yield self._create_request(Need.REPORT, row, kind)
         if row.presence is Presence.ABSENT or row.sampled_until is not None:
             yield self._create_call(row)
-        if not row.is_reachable:
+        if not row.is_reachable or row.rate.is_revoked:
             return
         if row.rate.command:
             yield self._create_command(row, row.rate.command)
@@ -129,16 +136,16 @@ class RequestFinder:
         if end > self.second and (end > self.horizon or self.has_standing_grant(row, end)):
             return None
         span = self.get_max_span(row) if end + length <= self.second else 0
-        while span > 1 and end + length * (-sum(divmod(end, length)) % span) > self.second:
-            span //= 2
-        end += length * (-sum(divmod(end, length)) % (span or 1))
+        if span:
+            end += length * min(-sum(divmod(end, length)) % span, (self.second - end) // length)
         block = self.create_block(row, start, end)
         return self._create_block_request(row, block, max(end, start + length))
 
     def can_reach(self, row: SensorRow, start: int, end: int) -> bool:
         """Return whether one packet of the sensor may cover `[start, end)`."""
         max_seconds = tuning.MAX_EXTENDED_BLOCKS * self.grid.block_length
-        return end - start <= max_seconds and self.get_max_span(row) > 0
+        is_worthwhile = self.load >= tuning.MIN_EXTENSION_LOAD
+        return is_worthwhile and end - start <= max_seconds and self.get_max_span(row) > 1
 
     def create_block(self, row: SensorRow, start: int, end: int) -> BlockId:
         """Return the block from `start` to the last second before `end` that is still needed."""
@@ -148,23 +155,28 @@ class RequestFinder:
         return BlockId(end, row.address, start)
 
     def _iterate_block_requests(self, row: SensorRow) -> Iterator[Request]:
-        """Yield the retries, and the next seconds of the oldest gap and after the newest block."""
+        """Yield the retries, and the next seconds of the oldest gap, and the urgent ones."""
+        row.is_behind = self._is_behind(row)
         for block, state in row.blocks.items():
             if not (state.slot_count or state.is_held):
                 ready_second = min(block.end, block.start + self.grid.block_length)
                 yield self._create_block_request(row, block, ready_second)
-        firsts, known = [-UNBOUNDED], row.series.known
-        if known and known[-1][1] < self.frontier + self.grid.block_length:
-            firsts.append(known[-1][1])
-        if row.address in self.urgent_starts:
-            firsts.append(self.urgent_starts[row.address])
-        previous_start = -UNBOUNDED - 1
-        for first in sorted(firsts):
-            if first > previous_start:
-                if not ((request := self.find_block_request(row, first)) and request.block):
-                    return
-                previous_start = request.block.end - 1
-                yield request
+        if (request := self.find_block_request(row, -UNBOUNDED)) and request.block:
+            yield request
+            first = self.urgent_starts.get(row.address, -UNBOUNDED)
+            if first >= request.block.end and (urgent := self.find_block_request(row, first)):
+                yield urgent
+
+    def _is_behind(self, row: SensorRow) -> bool:
+        """A retry does not put a sensor behind, but a backlog lasts until it is decoded."""
+        if (start := row.series.start) is None:
+            return False
+        if row.is_behind:
+            first, block_count = row.series.find_next_unknown(start), MAX_SPAN
+        else:
+            first, block_count = self._find_unrequested(row, start), _FRONTIER_BLOCKS
+        is_sampled = row.sampled_until is None or first < row.sampled_until
+        return is_sampled and first < self.frontier - block_count * self.grid.block_length
 
     def _find_unrequested(self, row: SensorRow, first: int) -> int:
         first = row.series.find_next_unknown(first)
@@ -181,10 +193,7 @@ class RequestFinder:
             need = Need.URGENT_BLOCK
         elif not self.table.can_afford(row, missing_us, self.second):
             need = Need.EXCESS
-        elif (
-            row.presence is Presence.UNRESPONSIVE
-            or block.start < self.frontier - _FRONTIER_BLOCKS * self.grid.block_length
-        ):
+        elif row.presence is Presence.UNRESPONSIVE or row.is_behind:
             need = Need.BACKLOG
         # A lost packet's retry is rarely the last chance of a punctual block, so it waits longest.
         wait_seconds = self.wait_seconds
@@ -198,7 +207,7 @@ class RequestFinder:
         series, has_stopped = row.series, row.sampled_until is not None
         if row.needed_report == GrantKind.IDENTITY_REPORT:
             return row.needed_report
-        if not row.is_reachable or row.sampled_until == NEVER_SAMPLED:
+        if not row.is_reachable or row.sampled_until == NEVER_SAMPLED or row.rate.is_revoked:
             return None
         lacks_start = series.start is None and (self.origin is None or series.known or has_stopped)
         # A device that has stopped sends no block that could introduce it. Neither may one whose
@@ -206,7 +215,8 @@ class RequestFinder:
         lacks_id = not row.rate.series_id and (has_stopped or series.start is not None)
         if row.needed_report or lacks_start or lacks_id:
             return GrantKind.SERIES_REPORT
-        if row.rate.is_doubted:
+        # A stopped device sends no block that shows whether it took an earlier owner's command.
+        if row.rate.is_doubted or (has_stopped and row.rate.state is RateState.INHERITED):
             return GrantKind.RATE_REPORT if row.rate.series_id else GrantKind.SERIES_REPORT
         return None
 
@@ -232,6 +242,7 @@ class RequestFinder:
         """The next block confirms a command. Limits cannot wait for that, so a report does."""
         length, second = self.grid.block_length, self.second
         needs_report = command.limits is not None or row.sampled_until is not None
+        need = Need.SETUP if needs_report else Need.ADMISSION if command.token else Need.COMMAND
         ready_second = deadline = min(row.command_second, second)
         if not needs_report and command is row.sent_command:
             ready_second = deadline = row.command_second + _FRONTIER_BLOCKS * length
@@ -239,7 +250,7 @@ class RequestFinder:
         elif not needs_report:
             deadline = self.grid.get_boundary(row.address, second + length + 2) - 3
         kind = GrantKind.RATE_REPORT if needs_report else None
-        request = self._create_request(Need.COMMAND, row, kind, ready_second)
+        request = self._create_request(need, row, kind, ready_second)
         return request._replace(deadline=deadline, announcement=command)
 
     def _create_request(

@@ -50,18 +50,21 @@ _SHARES = {
     Need.URGENT_BLOCK: 0.25,
     Need.REPORT: 0.5,
     Need.NEWEST_READING: 1.0,
+    Need.SETUP: 0.08,
+    Need.ADMISSION: 0.08,
 }
 
 
 class Scheduler:
     """Plans the airtime of one link from `second` on.
 
-    If the previous owner `was_leasing`, its lease may still be in force.
+    If the previous owner `was_leasing`, its lease may still be in force. So may its last frame,
+    of `frame_seconds`.
     """
 
     def __init__(
         self, config: LinkConfig, session: Session, table: SensorTable, layout: StandingLayout,
-        sizer: GrantSizer, *, was_leasing: bool, second: int,
+        sizer: GrantSizer, *, was_leasing: bool, frame_seconds: int, second: int,
     ) -> None:  # fmt: skip
         self.session, self.table, self.is_leasing = session, table, was_leasing
         self.urgent_starts: Mapping[int, int] = {}
@@ -74,18 +77,22 @@ class Scheduler:
         self.rotation, length, count = self._grid.rotation, self._grid.block_length, len(table.rows)
         self._load = LoadEstimator(self._airtime, count, length)
         self._pacer = Pacer(self._airtime, config.max_age, count)
-        self._acknowledger = Acknowledger(table.rows, length, second)
+        self.acknowledger = Acknowledger(table.rows, length, second)
         self._duty = DutyCredit(config.budget, second, has_credit=True)
         self._credits_us = dict.fromkeys(Need, 0.0)
         self._lease_seconds = get_lease_seconds(count, length)
         # The seconds of the last two leases.
         self._lease = range(second, second + was_leasing * (self._lease_seconds + 4))
-        self._previous_lease = self._lease
+        self._previous_lease, self._has_inherited_lease = self._lease, was_leasing
         self._granted: dict[int, list[Slot]] = defaultdict(list)
         self._frame_end = self._beacon_second = self._session_second = self._sync_second = second
+        # The previous owner may have just begun another frame as long as its last one.
+        self.frame_seconds = frame_seconds
+        self._frame_end += second % BEACON_PERIOD_SECONDS + frame_seconds
         self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
         self._frontier, self._frontier_second = second, -UNBOUNDED
         self._skipped_boundaries, self._answered_us = range(0), 0
+        self._overflow_second = -UNBOUNDED
         # On a young link, a sensor that has not delivered has probably begun with the others.
         known = [row.series.known for row in table.rows if row.series.known]
         self._origin: int | None = min((each[0][0] for each in known), default=second)
@@ -96,17 +103,28 @@ class Scheduler:
                 if row.series.known_end < newest - 2 * MAX_SPAN * length:
                     table.set_presence(row, Presence.ABSENT, second)
 
+    @property
+    def has_lease(self) -> bool:
+        """Whether sensors may use their standing grants, although the lease is not renewed."""
+        return self.is_leasing or self._second < self._lease.stop
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether the airtime is too scarce for a lease, so that new rates would not be used."""
+        has_queue = not self.is_leasing and self._pacer.queue_seconds > tuning.MAX_QUEUE_SECONDS
+        return has_queue or self.estimate_load() > tuning.MAX_LEASED_LOAD
+
     def start_generation(self) -> None:
         """Start a new session, in which only the devices that the rates name are admitted."""
         self.session = self.session._replace(generation=self.session.generation + 1)
         self._sync_count, self._session_second = _INITIAL_SYNC_BEACONS, self._second
-        self._acknowledger.repeat_renewals()
+        self.acknowledger.repeat_renewals()
 
     def request_identity(self, address: int) -> None:
         """Ask the devices at `address` once who they are."""
         self.table.rows[address].needed_report = GrantKind.IDENTITY_REPORT
         self.table.changed.add(address)
-        self._acknowledger.repeat_renewals()
+        self.acknowledger.renew_address(address)
 
     def resume_sensor(self, address: int) -> None:
         """Request the blocks of a sensor that had stopped."""
@@ -200,8 +218,11 @@ class Scheduler:
                 (row := rows[event.address]).alert_second = event.reading.second
             case events.ReportVerified(report=reports.Reading()):
                 (row := rows[event.address]).newest_second = self._second - BEACON_PERIOD_SECONDS
-            case events.ReportVerified(report=reports.SeriesReport()):
+            case events.ReportVerified(report=reports.SeriesReport() as report):
                 (row := rows[event.address]).needed_report = None
+                if report.oldest_second > report.first_second:
+                    for block in [each for each in row.blocks if each.start < report.oldest_second]:
+                        del row.blocks[block]
             case events.ReportVerified() | events.CommandMissed():
                 (row := rows[event.address]).sent_command = None
             case events.PacketRefused(reason=events.Refusal.WRONG_TAG):
@@ -224,6 +245,10 @@ class Scheduler:
         second, pacer = self._second + 1, self._pacer
         if not self.can_plan(self._second) or self._duty.get_credit(second) <= 0:
             return None
+        if self._has_inherited_lease:
+            # The previous owner may have renewed it throughout the ticks that were replayed.
+            end = max(self._lease.stop, second + 1 + self._lease_seconds)
+            self._lease, self._has_inherited_lease = range(self._lease.start, end), False
         free_us = self._layout.get_free_airtime(second, is_leased=self._is_leased(second))
         if get_max_beacon_size(self._airtime, free_us, 1) < SYNC_BEACON_BYTES:
             return None
@@ -247,7 +272,7 @@ class Scheduler:
             pacer.record_lags([])
             return None
         builder = self._start_frame(range(second, second + second_count), requests)
-        self._acknowledger.add_announcements(builder)
+        self.acknowledger.add_announcements(builder)
         for bias in biases if self.is_leasing else ():
             builder.add_announcement(bias)
         miss_probability = self.table.get_miss_probability(builder.beacon.copy_count)
@@ -261,10 +286,13 @@ class Scheduler:
         self._accrue_credits(requests, second_count)
         service = FrameService(builder, finder, self._sizer, context, self._credits_us)
         pacer.record_lags(service.serve_requests(requests))
+        if pacer.lag_seconds > BEACON_PERIOD_SECONDS:
+            self._overflow_second = second
         # Blocks that are on time but out of phase with the standing grants skip one boundary.
         if pacer.has_steady_lag(second) and self.estimate_load() <= tuning.MAX_LEASED_LOAD:
             self._skipped_boundaries = range(second - 1 - pacer.lag_seconds, second + second_count)
         self._commit_frame(frame := builder.finish_frame())
+        self.frame_seconds = second_count
         return frame.beacon
 
     # Events
@@ -315,25 +343,30 @@ class Scheduler:
 
     def _should_lease(self) -> bool:
         """Standing grants save beacons, but they would overtake blocks that wait for airtime."""
-        lag_seconds, length = self._pacer.lag_seconds, self._grid.block_length
+        table, second, length = self.table, self._second, self._grid.block_length
+        changed = [row for address in table.changed if (row := table.rows[address]).is_reachable]
+        # A backlog needs twice the airtime of its sensors' live blocks to drain at real time.
+        behind_share = sum(row.is_behind for row in changed) / max(table.reachable_count, 1)
         if (
-            not self.table.reachable_count
-            or (load := self.estimate_load()) > tuning.MAX_LEASED_LOAD
+            not table.reachable_count
+            or self.estimate_load() * (1 + 2 * behind_share) > tuning.MAX_LEASED_LOAD
+            or any(row.rate.has_unknown_grant for row in changed)
+            or second < self._skipped_boundaries.stop + length * bool(self._skipped_boundaries)
         ):
             return False
-        if self._skipped_boundaries and self._second < self._skipped_boundaries.stop + length:
+        if self.is_leasing:
+            has_queue = self._pacer.queue_seconds > tuning.MAX_QUEUE_SECONDS
+            return not has_queue and self._pacer.lag_seconds <= length // 2
+        if second < self._overflow_second + length:
             return False
-        # A long backlog needs the live readings beside it, unless that would make it older.
-        if lag_seconds > tuning.LONG_BACKLOG_BLOCKS * length:
-            return load <= tuning.MAX_BACKLOG_LOAD
-        if self._is_leased(self._second + 1):
-            return (
-                lag_seconds <= max(length // 2, tuning.MAX_QUEUE_SECONDS)
-                and self._pacer.queue_seconds <= tuning.MAX_QUEUE_SECONDS
-            )
-        rows = self.table.rows
-        return lag_seconds <= BEACON_PERIOD_SECONDS and any(
-            self._is_standing(row) and row.series.known_end >= self._second - length for row in rows
+        # A lease also reserves the cells of unsent commands, whose sensors still need grants.
+        standing = [row for row in table.rows if self._is_standing(row)]
+        waiting_count = sum(
+            bool(row.rate.pending and row.rate.pending.grant) and not self._is_standing(row)
+            for row in changed
+        )
+        return waiting_count <= tuning.MAX_UNSENT_CELL_SHARE * len(standing) and any(
+            row.series.known_end >= second - length for row in standing
         )
 
     def _is_standing(self, row: SensorRow) -> bool:
@@ -366,7 +399,11 @@ class Scheduler:
     def _update_frontier(self) -> None:
         if self._second - self._frontier_second >= self._grid.block_length / 8:
             series = [row.series for row in self.table.rows if row.presence is not Presence.RETIRED]
-            ends = sorted(each.known[-1][1] for each in series if each.known) or [self._second]
+            ends = sorted(
+                min(each.find_next_unknown(each.start), each.known_end)
+                for each in series
+                if each.start is not None and each.known
+            ) or [self._second]
             self._frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
 
     def _get_max_span(self, row: SensorRow) -> int:
@@ -394,7 +431,7 @@ class Scheduler:
             self.table, self._grid, self._airtime, self._second, horizon, self._frontier,
             self._origin, self._skipped_boundaries, self._pacer.wait_seconds,
             self._get_newest_interval(),
-            self.urgent_starts, self._get_max_span, self._has_standing_grant,
+            self.urgent_starts, self._get_max_span, self._has_standing_grant, self.estimate_load(),
         )  # fmt: skip
 
     def _list_requests(self, finder: RequestFinder) -> list[Request]:
@@ -422,10 +459,12 @@ class Scheduler:
     def _accrue_credits(self, requests: Sequence[Request], second_count: int) -> None:
         """Calls and blocks behind the frontier get one equal share for each of their sensors."""
         shares = dict.fromkeys(Need, 0.0) | _SHARES | {Need.COMMAND: tuning.COMMAND_SHARE}
+        if self._pacer.lag_seconds >= self._grid.block_length:
+            shares[Need.ADMISSION] = tuning.COMMAND_SHARE
         # Until the frontier overflows its frames, it leaves more than that.
         needs = (
             (Need.BACKLOG, Need.EXCESS)
-            if self._pacer.lag_seconds > tuning.MAX_QUEUE_SECONDS
+            if self._pacer.lag_seconds > self._grid.block_length // 2
             else ()
         )
         for need in (Need.CALL, *needs):
@@ -452,7 +491,8 @@ class Scheduler:
         header_size = SYNC_BEACON_BYTES - 3 if is_sync else EMPTY_BEACON_BYTES
         has_backlog = any(each.boundary < second - 2 * self._grid.block_length for each in requests)
         request_count = UNBOUNDED if has_backlog else len(requests)
-        extra_size = _COMMAND_ROOM_BYTES * any(each.need is Need.COMMAND for each in requests)
+        has_commands = any(isinstance(each.announcement, RateCommand) for each in requests)
+        extra_size = _COMMAND_ROOM_BYTES * has_commands
         copy_count, size = self._pacer.choose_shape(
             limits_us, request_count, header_size + extra_size, self.table.loss
         )

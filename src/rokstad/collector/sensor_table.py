@@ -84,6 +84,8 @@ class SensorRow:
     # Where its series ends, if it has stopped sampling.
     sampled_until: int | None = None
     blocks: dict[BlockId, OpenBlock] = field(default_factory=dict)
+    # Whether it has been far behind the frontier, and has not reached it since.
+    is_behind: bool = False
     # By kind of report or call: the second in which the last one was due.
     answer_seconds: dict[GrantKind, int] = field(default_factory=dict)
     # A report that is needed although the state of `series` and `rate` does not show it.
@@ -158,12 +160,12 @@ class SensorTable:
         self._block_length, self._slot_count = block_length, _INITIAL_LOSS_SLOTS
         self._heard_count = sum(row.answer_count for row in self.rows)
         self._miss_count, self._miss_second = 0, second
-        self._departures: list[int] = []
+        self._outliers: list[int] = []
 
-    def drain_departures(self) -> list[int]:
-        """Return the sensors that have become absent by themselves since the previous call."""
-        departures, self._departures = self._departures, []
-        return departures
+    def drain_outliers(self) -> list[int]:
+        """Return the sensors with far more empty slots than the link's loss explains."""
+        outliers, self._outliers = self._outliers, []
+        return outliers
 
     def set_presence(self, row: SensorRow, presence: Presence, second: int) -> None:
         """Move `row` to `presence`."""
@@ -221,6 +223,8 @@ class SensorTable:
         row.answer_count = min(row.answer_count + 1, _MEMORY_BLOCKS)
         row.mean_misses += (miss_count - row.mean_misses) / (row.answer_count + 1)
         row.miss_count = self._miss_count = 0
+        if row.answer_count == _MEMORY_BLOCKS and row.loss > (1 + miss_probability) / 2:
+            self._outliers.append(row.address)
         row.has_heard_session |= slot.copy_count > 0
         if row.presence is not Presence.PRESENT:
             self.set_presence(row, Presence.PRESENT, frame_second)
@@ -247,7 +251,7 @@ class SensorTable:
         elif row.miss_count >= self._get_miss_limit(row, miss_probability):
             has_lasted = second - row.miss_second >= tuning.SILENCE_SECONDS
             self.set_presence(row, Presence.ABSENT if has_lasted else Presence.UNRESPONSIVE, second)
-            self._departures += [row.address] * has_lasted
+            self._outliers += [row.address] * has_lasted
         if not self._miss_count:
             self._miss_second = second
         self._miss_count += 1

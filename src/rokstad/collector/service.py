@@ -60,6 +60,8 @@ class FrameService:
         # By address: the airtime in this frame.
         self._granted_us: Counter[int] = Counter()
         self._blocks: dict[int, list[BlockId]] = {}
+        # The sensors whose duty cycle allows no further block in this frame.
+        self._exhausted: set[int] = set()
 
     def serve_requests(self, requests: Iterable[Request]) -> list[int]:
         """Return for how long each block of the frontier that did not fit has been due."""
@@ -78,6 +80,8 @@ class FrameService:
             if request.block and not self._is_servable(row, request.block):
                 continue
             if refusals[need] >= _MAX_REFUSALS or not self._serve_request(row, request):
+                if row.address in self._exhausted:
+                    continue
                 refusals[need] += request.boundary < finder.horizon - 1 or not request.block
                 if need is Need.BLOCK:
                     lags.append(finder.second - request.boundary)
@@ -94,7 +98,7 @@ class FrameService:
     def _is_servable(self, row: SensorRow, block: BlockId) -> bool:
         """Return whether `block` is still needed, and within its sensor's duty cycle."""
         granted = self._blocks.get(row.address, ())
-        return row.duty.get_credit(self._context.second) > self._granted_us[row.address] and (
+        return row.address not in self._exhausted and (
             block in row.blocks or not any(each.start <= block.start < each.end for each in granted)
         )
 
@@ -127,6 +131,11 @@ class FrameService:
         return Grant(row.address, terms, size)
 
     def _add_grant(self, grant: Grant) -> bool:
+        duty = self._finder.table.rows[grant.address].duty
+        total_us = self._granted_us[grant.address] + self._airtime.get_duration(grant.size)
+        if grant.end and not duty.covers_packet(self._context.second, total_us):
+            self._exhausted.add(grant.address)
+            return False
         is_added = self._builder.add_grant(grant)
         self._granted_us[grant.address] += is_added * self._airtime.get_cell(grant.size)
         return is_added
@@ -138,7 +147,10 @@ class FrameService:
         progress, max_size = state.progress if state else None, builder.get_max_size(block.end)
         if isinstance(progress, MessageProgress):
             return self._add_fragments(block, progress)
-        if max_size < (1 if progress else HEADER_BYTES + 2):
+        if (
+            not builder.has_room(1 if progress else HEADER_BYTES + 2)
+            or block.end > self._finder.horizon
+        ):
             return False
         grant = self._sizer.plan_grant(block, progress, self._context, is_urgent=is_urgent)
         # A packet that few seconds can hold is cut, and increments or fragments complete it.

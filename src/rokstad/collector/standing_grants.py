@@ -1,4 +1,4 @@
-"""Where the standing grants lie. They are stacked from the end of their second towards its start."""
+"""Where the standing grants lie. They are stacked backwards from the end of their second."""
 
 from collections.abc import Callable, Iterator, Sequence
 

@@ -5,31 +5,33 @@
 # The longest that a retry waits for a beacon that it can share, in seconds.
 MAX_WAIT_SECONDS = 12
 # Retries stop waiting when this share of the recent readings is late.
-LATE_SHARE = 0.01
+LATE_SHARE = 0.006
 # Retries make no reading late by waiting once this share of the last hours' readings was late.
 LASTING_LATE_SHARE = 0.004
 # A beacon follows the previous one after at most this share of a lease.
 KEEPALIVE_SHARE = 0.5
 # The lease is not renewed while the blocks of more seconds than this wait for airtime.
-MAX_QUEUE_SECONDS = 5
+MAX_QUEUE_SECONDS = 2
 # The lease is not renewed while the live blocks need more than this share of the airtime.
 MAX_LEASED_LOAD = 1.0
-# A backlog of more block lengths than this runs beside the standing grants.
-LONG_BACKLOG_BLOCKS = 12
-# It does so only if they need at most this share of the airtime.
-MAX_BACKLOG_LOAD = 0.45
+# No lease starts while the cells of unsent commands exceed this share of the standing grants.
+MAX_UNSENT_CELL_SHARE = 0.25
 # The share of the airtime up to which a link stays on time.
 USABLE_LOAD = 0.9
 # A delayed block reaches the present if it then has at most this many block lengths.
-MAX_EXTENDED_BLOCKS = 4
+MAX_EXTENDED_BLOCKS = 2
+# It does so only if the live blocks need at least this share of the airtime.
+MIN_EXTENSION_LOAD = 0.85
+# This share of a cell is expected to stay idle at the end of each second.
+IDLE_CELL_SHARE = 0.7
 # A backlog's frames are long enough for about this many bytes.
 BACKLOG_FRAME_BYTES = 1400
 # What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
-COPY_PRICE = 2.0
+COPY_PRICE = 1.5
 # A sensor that takes more than this many equal shares of the airtime is served last.
 MAX_AIRTIME_SHARES = 3.0
 # Commands go before blocks in this share of the airtime.
-COMMAND_SHARE = 0.08
+COMMAND_SHARE = 0.02
 # Calls, and the blocks behind the frontier, get at least this share of the airtime.
 MIN_SHARE = 0.05
 # A sensor is unresponsive once its run of empty slots has less than this probability.
