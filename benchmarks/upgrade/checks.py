@@ -59,13 +59,13 @@ class Checker:
         accepted = [name for name, secret in old["secrets"].items() if _is_accepted(site, secret)]
         self.check_equal("accepted tokens", accepted, ["kari"])
 
-    def check_readings(self, site: Site) -> None:
+    def check_readings(self, site: Site, *, may_be_copy: bool) -> None:
+        """Compare with the samples. The unsampled downtime of a copied flash file is `lost`."""
         rows, samples = read_rows(site), workload.list_samples(site.directory / "old/devices")
         values = {(row[0], row[1]): row[2] for row in rows if row[3] == "ok"}
         lost = {(row[0], row[1]) for row in rows if row[3] in ("lost", "undecoded")}
-        self.check_equal(
-            "only the abandoned device has gaps", {key[0] for key in lost}, {"destroyed"}
-        )
+        lost_ids = {key[0] for key in lost if key in samples or not may_be_copy}
+        self.check_equal("only the abandoned device has gaps", lost_ids, {"destroyed"})
         self.check_equal("no sample is missing", sorted(samples.keys() - values.keys() - lost), [])
         addresses = {sensor_id: address for address, sensor_id in enumerate(workload.DEVICE_IDS)}
         for sensor_id, address in addresses.items():
