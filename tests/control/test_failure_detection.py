@@ -12,7 +12,7 @@ from rokstad.server.context import NodeContext
 from rokstad.server.control import membership
 from rokstad.server.control.etcd_client import EtcdEntry
 from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY
-from rokstad.server.control.failure_detection import LeaseTracker, StallDetector
+from rokstad.server.control.failure_detection import ForkDetector, LeaseTracker, StallDetector
 from tests.support.simulated_cluster.cluster import ClusterOptions, build_configuration
 
 OWNERS = {"link-0": "A", "link-1": "B", "link-2": "C"}
@@ -136,3 +136,27 @@ def test_stall_without_enough_logs_is_detected_at_the_second_check():
     detector = StallDetector(now=0)
     assert not detector.record_check(is_successful=False, is_quorum_possible=False, now=1)
     assert detector.record_check(is_successful=False, is_quorum_possible=False, now=2)
+
+
+@pytest.mark.parametrize(
+    ("own_ids", "other_ids", "expected"),
+    [
+        ((1, 2), [(1, 2, 3), (1, 2, 3)], True),
+        ((1, 2), [(1, 2), (1, 2, 3)], False),
+        ((1,), [(2,)], True),
+        ((2,), [(1,)], False),
+        ((1,), [(), ()], False),
+        ((), [(1, 2), (1, 2)], False),
+    ],
+)
+def test_exactly_one_side_of_a_lasting_fork_yields(own_ids, other_ids, expected):
+    detector, all_ids = ForkDetector(), [own_ids, *other_ids]
+    actual = [detector.record_check(own_ids, all_ids, now=now) for now in (100, 110, 115)]
+    assert actual == [False, False, expected]
+
+
+def test_changing_voters_are_no_fork():
+    detector = ForkDetector()
+    for index in range(20):
+        stale_ids, own_ids = (0, index), (0, index + 1)
+        assert not detector.record_check(own_ids, [own_ids, stale_ids, stale_ids], now=3 * index)

@@ -2,7 +2,9 @@
 
 import shutil
 import signal
+import subprocess
 
+import httpx
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -14,9 +16,11 @@ from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator
+from rokstad.server.admin.local_cluster import find_base_port
+from rokstad.server.control.etcd_binary import build_etcd_environment, find_etcd
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_keys import VERSION_KEY
-from tests.support.cluster import ProcessCluster, start_cluster
+from tests.support.cluster import ProcessCluster, start_cluster, wait_until
 
 A, B, C = NODES = ("node-00", "node-01", "node-02")
 TOKEN = Token("successor", Role.ADMIN)
@@ -95,3 +99,45 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
             change_configuration(cluster, ChangeSettings(retention_days=1), timeout_seconds=2)
         forced = change_configuration(cluster, ChangeSettings(retention_days=1), is_forced=True)
         assert (forced.generation, forced.tokens) == (confirmed.generation + 1, {"hash": TOKEN})
+
+
+def remove_other_etcd_members(cluster: ProcessCluster, name: str) -> None:
+    """Make a stopped node's member a quorum by itself, with the same cluster id."""
+    port = find_base_port(1)
+    url, directory = f"http://127.0.0.1:{port}", cluster.get_data_directory(name) / "etcd/raft"
+    command = [
+        *(find_etcd().path, "--force-new-cluster", f"--name={name}", f"--data-dir={directory}"),
+        *(f"--listen-client-urls={url}", f"--advertise-client-urls={url}"),
+        f"--listen-peer-urls=http://127.0.0.1:{port + 1}",
+    ]
+
+    def has_quorum() -> bool:
+        try:
+            return httpx.get(f"{url}/health", trust_env=False).is_success
+        except httpx.TransportError:
+            return False
+
+    with subprocess.Popen(command, env=build_etcd_environment()) as process:
+        try:
+            wait_until(has_quorum)
+        finally:
+            process.terminate()
+
+
+def test_two_quorums_of_one_etcd_cluster_merge(tmp_path):
+    def list_voters(name):
+        members = cluster.call_etcd(EtcdClient.list_members, name)
+        return {member.member_id for member in members if not member.is_learner}
+
+    with start_cluster(tmp_path / "cluster", SENSORS, node_count=3) as cluster:
+        cluster.stop_nodes(*NODES)
+        for name in (B, C):
+            remove_other_etcd_members(cluster, name)
+            cluster.start_nodes(name)
+            cluster.wait_until(lambda name=name: len(list_voters(name)) == 1)
+            cluster.signal_nodes(signal.SIGSTOP, name)
+        cluster.signal_nodes(signal.SIGCONT, B, C)
+        cluster.start_nodes(A)
+        cluster.wait_until(lambda: len(list_voters(B)) == 3 and list_voters(B) == list_voters(C))
+        cluster.wait_until_healthy()
+        assert any("another quorum" in cluster.get_log_path(name).read_text() for name in (B, C))

@@ -6,8 +6,9 @@
 | have none | a voter's log | resume |
 | have none | empty | wait; if a majority is empty, bootstrap a new cluster with a new token |
 
-A voter discards its log if a majority of the nodes is reachable and still forms no quorum.
-That is safe because etcd holds nothing that cannot be written back from the nodes.
+A voter discards its log if a majority of the nodes is reachable and still forms no quorum, or if
+more members are in another quorum. That is safe because etcd holds nothing that cannot be written
+back from the nodes.
 """
 
 import asyncio
@@ -26,7 +27,7 @@ from rokstad.net.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_process import EtcdProcess, get_peer_url
-from rokstad.server.control.failure_detection import StallDetector
+from rokstad.server.control.failure_detection import ForkDetector, StallDetector, VoterIds
 
 _RETRY_SECONDS = 0.25
 _HEALTH_CHECK_SECONDS = 3.0
@@ -48,6 +49,7 @@ class _MemberStatus(msgspec.Struct):
     is_running: bool
     bootstrap_token: str
     cluster_id: int | None
+    voter_ids: VoterIds = ()
 
 
 _MEMBER_STATUS = Call("etcd.status", type(None), _MemberStatus)
@@ -69,6 +71,7 @@ class EtcdSupervisor:
         )
         self._bootstrap_token = ""
         self._cluster_id: int | None = None
+        self._voter_ids: VoterIds = ()
         self._learner_id: int | None = None
         self._failed_start_count = 0
         # By peer URL, because a learner that keeps crashing gets a new id at each start.
@@ -192,7 +195,7 @@ class EtcdSupervisor:
 
     async def _monitor_member(self) -> str:
         """Return the reason why the member must stop."""
-        stall = StallDetector(time.monotonic())
+        stall, fork = StallDetector(time.monotonic()), ForkDetector()
         while self._process.is_running:
             await self._process.follow_revocations()
             await self._process.follow_authorities()
@@ -213,6 +216,10 @@ class EtcdSupervisor:
             if self._is_superseded(statuses):
                 await self._process.discard_data()
                 return "the other members belong to another etcd cluster"
+            all_ids = [status.voter_ids for status in statuses.values() if status.cluster_id]
+            if fork.record_check(self._voter_ids, all_ids, now=time.monotonic()):
+                await self._process.discard_data()
+                return "the other members belong to another quorum of this etcd cluster"
             await asyncio.sleep(_HEALTH_CHECK_SECONDS if self._cluster_id else _RETRY_SECONDS)
         return "the process exited"
 
@@ -226,6 +233,11 @@ class EtcdSupervisor:
             self._process.mark_voter(self._cluster_id)
             self._bootstrap_token, self._learner_id, self._failed_start_count = "", None, 0
             _logger.info("etcd_voting")
+        members = []
+        if self._cluster_id:
+            with contextlib.suppress(UnavailableError):
+                members = await self._local.list_members()
+        self._voter_ids = tuple(sorted(each.member_id for each in members if not each.is_learner))
 
     def _is_superseded(self, statuses: dict[str, _MemberStatus]) -> bool:
         cluster_sizes = Counter(status.cluster_id for status in statuses.values())
@@ -248,7 +260,11 @@ class EtcdSupervisor:
     async def _answer_status(self, _request: None) -> _MemberStatus:
         process = self._process
         return _MemberStatus(
-            process.has_voter_data, process.is_running, self._bootstrap_token, self._cluster_id
+            process.has_voter_data,
+            process.is_running,
+            self._bootstrap_token,
+            self._cluster_id,
+            self._voter_ids,
         )
 
 

@@ -4,7 +4,8 @@ All times are seconds of the machine's monotonic clock.
 """
 
 import math
-from collections.abc import Collection, Mapping
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
 
 # A firewall can refuse connections too. This bounds the failovers that it causes.
 _REVOCATION_INTERVAL_SECONDS = 60.0
@@ -16,6 +17,11 @@ _MAX_FAILED_CHECKS = 60
 _MAX_STALL_SECONDS = 25.0
 # The failed checks that suffice after _MAX_STALL_SECONDS.
 _MIN_STALLED_CHECKS = 6
+# The members' reports of one quorum differ for a few seconds after its voters have changed.
+_FORK_SECONDS = 15.0
+
+# The sorted ids of the voting members of an etcd cluster.
+VoterIds = tuple[int, ...]
 
 
 class LeaseTracker:
@@ -90,3 +96,24 @@ class StallDetector:
         return self.failed_check_count >= (
             _MIN_STALLED_CHECKS if is_overdue else _MAX_FAILED_CHECKS
         )
+
+
+class ForkDetector:
+    """Finds that a member's quorum is the smaller of two with one cluster id.
+
+    A rolled-back member can form a second quorum with members whose removal it has forgotten.
+    Simultaneous quorums have different voters.
+    """
+
+    def __init__(self) -> None:
+        self._conflict: tuple[VoterIds, VoterIds] | None = None
+        self._conflict_time = 0.0
+
+    def record_check(self, own_ids: VoterIds, all_ids: Iterable[VoterIds], *, now: float) -> bool:
+        """Return whether the member should discard its log. Without a quorum, ids are empty."""
+        counts = Counter(filter(None, all_ids))
+        prevailing_ids = max(counts, key=lambda ids: (counts[ids], ids), default=own_ids)
+        conflict = (own_ids, prevailing_ids) if own_ids and own_ids != prevailing_ids else None
+        if conflict != self._conflict:
+            self._conflict, self._conflict_time = conflict, now
+        return conflict is not None and now - self._conflict_time >= _FORK_SECONDS
