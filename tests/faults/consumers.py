@@ -141,7 +141,11 @@ class Consumers:
             now = int(time.time()) - devices.history.workload.start
             with contextlib.suppress(*REQUEST_ERRORS):
                 devices.api.query_latest(node, None)
-                devices.api.query_readings(node, None, max(0, now - 10 * MAX_AGE), None)
+                query = devices.api.query_readings(node, None, max(0, now - 10 * MAX_AGE), None)
+                # Link time is wrong by hours. Repeating such results would exhaust the memory.
+                if not devices.history.is_in_workload(query.readings).all():
+                    devices.history.failures.append(f"{node} returned rows beyond the run's end")
+                    return
 
     def _repeat_summaries(self, node: str) -> None:
         api = self._api
