@@ -11,3 +11,7 @@ The search costs up to four more simulations per dam, and stops at twice a link'
 ## A margin
 
 The largest addition that was on time had no margin. With radio format 3, a trial with 50 of those sensors had 0.38% late readings. With new readings, 49 and 51 were on time, and 50 and 52 were late. Halving the late share that a trial may have did not help, and a smaller one would give a lossy link no room at all. The plan now reports 95% of the size.
+
+## Slow instruments
+
+100 sensors at one sample per 15 minutes have 100 samples in a short trial. Two late ones made `plan` report that no number of links suffices, at 11% load; other trials had 0 of 100, 3 of 200 and 0 of 187. Counting all seconds instead would hide a delay of only the blocks that hold a sample. Their late share is now a prior, worth 1,000 samples.

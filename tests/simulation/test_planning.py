@@ -1,4 +1,5 @@
 import json
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from rokstad.formats.scenario import (
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.simulation.planning.assignment import LinkAssigner
+from rokstad.simulation.planning.trials import estimate_late_fractions
 from rokstad.simulation.planning.workload import write_workload
 
 START = 1_798_761_600
@@ -105,6 +107,18 @@ def test_an_import_is_planned_at_its_recorded_interval(tmp_path, monkeypatch):
     assert {sensor.interval_seconds for sensor in scenario.sensors} == {900}
     seconds = np.flatnonzero(np.isfinite(np.vstack(list(scenario.iterate_readings(["p0"])))))
     assert {(scenario.start + second - START) % 900 for second in seconds} == {0}
+
+
+def test_few_samples_make_a_link_late_only_beyond_chance():
+    # By link: slow sensors with 2 and with 20 of 100 samples late, and sensors at 1 Hz.
+    timeline = SimpleNamespace(
+        reading_counts=np.array([[100], [100], [90_000]]),
+        late_counts=np.array([[2], [20], [990]]),
+        second_counts=np.full((3, 1), 90_000),
+        late_second_counts=np.array([[450], [450], [990]]),
+    )
+    by_chance, beyond_chance, exact = estimate_late_fractions(timeline, np.ones(1))
+    assert by_chance < 0.01 < beyond_chance and exact == pytest.approx(0.011)
 
 
 def test_a_loss_that_no_number_of_links_overcomes_is_reported(tmp_path):

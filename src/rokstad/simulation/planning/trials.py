@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from rokstad.arrays import FloatArray
 from rokstad.formats.scenario import RadioOutage
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.simulation.planning.workload import Workload
@@ -18,6 +19,9 @@ from rokstad.simulation.simulate import simulate_scenario
 
 # Gets a run's description and number of rows. Its result gets each count of delivered rows.
 ProgressFactory = Callable[[str, int], Callable[[int], None]]
+
+# The late share of all seconds counts as this many samples in the estimate of that of the samples.
+_PRIOR_SAMPLE_COUNT = 1000
 
 
 class LinkPlan(msgspec.Struct, frozen=True):
@@ -38,6 +42,17 @@ class LinkPlan(msgspec.Struct, frozen=True):
     spare_sensor_count: int = 0
 
 
+def estimate_late_fractions(timeline: Timeline, weights: FloatArray) -> FloatArray:
+    """Return each link's late share of the samples, with `weights` for the bins.
+
+    Slow instruments have too few samples to measure a share of 1%. The seconds between them arrive
+    in the same way, and supply the prior. Without slow instruments, both shares are equal.
+    """
+    prior = timeline.late_second_counts @ weights / (timeline.second_counts @ weights)
+    late_counts = timeline.late_counts @ weights + _PRIOR_SAMPLE_COUNT * prior
+    return late_counts / (timeline.reading_counts @ weights + _PRIOR_SAMPLE_COUNT)
+
+
 @dataclasses.dataclass(frozen=True)
 class TrialRunner:
     """Simulates the sensors of one dam on `workload`, from a cold start."""
@@ -53,13 +68,7 @@ class TrialRunner:
         bin_starts = np.arange(timeline.late_counts.shape[1]) * timeline.bin_seconds
         is_warm_up = bin_starts + timeline.bin_seconds <= self.workload.warm_up_seconds
         weights = np.where(is_warm_up, self.workload.share, 1)
-        late_fractions = timeline.late_counts @ weights
-        np.divide(
-            late_fractions,
-            timeline.reading_counts @ weights,
-            out=late_fractions,
-            where=late_fractions > 0,
-        )
+        late_fractions = estimate_late_fractions(timeline, weights)
         peak_loads = timeline.budget_used[:, ~is_warm_up].max(axis=1)
         sensor_counts = Counter(sensor.link for sensor in sensors)
         return [

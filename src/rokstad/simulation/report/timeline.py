@@ -38,8 +38,9 @@ class Timeline:
     """Arrays are [links, bins of `bin_seconds`]. Times are seconds from the first reading.
 
     Readings are binned by sample time, and the seconds between a slow instrument's samples are
-    none. `is_normal` excludes outages and their recovery. `loads` has each link's traffic as a
-    share of its budget for the scenario's duration, and exceeds 1 in an overload.
+    none. `second_counts` and `late_second_counts` include them. `is_normal` excludes outages and
+    their recovery. `loads` has each link's traffic as a share of its budget for the scenario's
+    duration, and exceeds 1 in an overload.
     """
 
     links: list[str]
@@ -48,6 +49,8 @@ class Timeline:
     budget_used: FloatArray
     reading_counts: IntArray
     late_counts: IntArray
+    second_counts: IntArray
+    late_second_counts: IntArray
     missing_counts: IntArray
     max_ages: IntArray
     is_normal: BoolArray
@@ -66,6 +69,8 @@ def read_timeline(scenario: Scenario, output_directory: Path, max_age: int) -> T
         budget_used=np.zeros(shape),
         reading_counts=np.zeros(shape, np.int64),
         late_counts=np.zeros(shape, np.int64),
+        second_counts=np.zeros(shape, np.int64),
+        late_second_counts=np.zeros(shape, np.int64),
         missing_counts=np.zeros(shape, np.int64),
         max_ages=np.zeros(shape, np.int64),
         is_normal=np.ones(shape, bool),
@@ -121,15 +126,23 @@ def _add_readings(
         recoveries[link_indices[recovery.link]].append(recovery)
     for batch in _iterate_batches(path, "sensor_id", "timestamp", "delivered_at", "value"):
         sensor_indices = pc.index_in(batch["sensor_id"], sensor_ids).to_numpy()
-        is_reading = ~is_slow[sensor_indices] | np.array(batch["value"].is_valid())
-        batch, links = batch.filter(is_reading), sensor_links[sensor_indices[is_reading]]
+        links = sensor_links[sensor_indices]
         sampled_at = _convert_to_seconds(batch["timestamp"], scenario)
         delivered_at = _convert_to_seconds(batch["delivered_at"], scenario)
-        ages = delivered_at - sampled_at
         cells = links * timeline.max_ages.shape[1] + sampled_at // timeline.bin_seconds
+        np.add.at(timeline.second_counts.ravel(), cells, 1)
+        np.add.at(
+            timeline.late_second_counts.ravel(), cells[delivered_at - sampled_at > max_age], 1
+        )
+        is_missing = np.array(batch["value"].is_null())
+        is_reading = ~(is_slow[sensor_indices] & is_missing)
+        links, sampled_at, delivered_at, cells, is_missing = (
+            each[is_reading] for each in (links, sampled_at, delivered_at, cells, is_missing)
+        )
+        ages = delivered_at - sampled_at
         np.add.at(timeline.reading_counts.ravel(), cells, 1)
         np.add.at(timeline.late_counts.ravel(), cells[ages > max_age], 1)
-        np.add.at(timeline.missing_counts.ravel(), cells[np.array(batch["value"].is_null())], 1)
+        np.add.at(timeline.missing_counts.ravel(), cells[is_missing], 1)
         np.maximum.at(timeline.max_ages.ravel(), cells, ages)
         for link_index, link_recoveries in recoveries.items():
             rows = np.flatnonzero(links == link_index)
