@@ -103,11 +103,9 @@ def test_backlog_drains_on_a_light_link_whose_standing_grants_carry_messages():
 
 def test_sensors_beyond_their_share_get_only_what_the_others_leave():
     values = create_values(100, 900)
-    values[:, :20] = np.random.default_rng(1).normal(0, 1e6, (900, 20))
+    values[:, :10] = np.random.default_rng(1).normal(0, 1e12, (900, 10))
     run = LinkRun(values, radio=RadioSettings(100, loss=0.0)).run_until(400)
-    block_count = len(run.blocks)
-    assert np.percentile(run.run_until(900).ages[400:830, 20:], 99) <= 60
-    assert run.ages[400:830, 20:].min() >= 0
-    excessive = [block for block in run.blocks[block_count:] if block.address < 20]
-    # Such a reading takes over three bytes.
-    assert 3 * sum(block.end - block.start for block in excessive) >= 0.3 * 100 * 500
+    byte_count = run.counters["granted_self_contained_bytes"]
+    ages = run.run_until(900).ages[400:830, 10:]
+    assert ages.min() >= 0 and np.percentile(ages, 99) <= 60
+    assert run.counters["granted_self_contained_bytes"] - byte_count >= 0.4 * 100 * 500

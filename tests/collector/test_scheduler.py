@@ -27,20 +27,21 @@ def test_lease_lapses_in_an_outage_and_resumes_after_its_backlog():
 
 def test_backlog_advances_along_one_frontier_in_long_staggered_blocks():
     radio, events = RadioSettings(loss=0.0), [RadioOutage(LINK, 400, 1500)]
-    run = LinkRun(create_values(60, 2200), radio=radio, events=events).run_until(2200)
+    # Constant values need no retries, which would reorder the blocks.
+    run = LinkRun(np.zeros((2200, 200)), radio=radio, events=events).run_until(2200)
     blocks = [each for each in run.blocks if 700 < each.start - run.start < 1500]
     ends = np.array([block.end for block in blocks])
-    assert np.percentile(np.maximum.accumulate(ends) - ends, 80) <= 56
+    assert (np.maximum.accumulate(ends) - ends).max() <= 56
     assert {block.end - block.start for block in blocks} == {4 * 56}
-    assert max(Counter(ends.tolist()).values()) <= 2
+    assert max(Counter(ends.tolist()).values()) <= 4
 
 
-def test_delayed_blocks_reach_the_present_so_that_delays_do_not_accumulate():
-    radio = RadioSettings(64, packet_overhead_bytes=12, loss=0.0)
-    run = LinkRun(create_values(130, 1500), radio=radio).run_until(1500)
-    assert not run.collector.scheduler.is_leasing
-    assert run.ages[1100:1300].min() > 0 and run.ages[1100:1300].max() <= 200
-    assert any(run.grid.get_boundary(each.address, each.end) != each.end for each in run.blocks)
+def test_double_blocks_drain_the_lag_of_a_nearly_full_link():
+    radio = RadioSettings(130, packet_overhead_bytes=12, loss=0.0)
+    run = LinkRun(create_values(200, 1200), radio=radio).run_until(1200)
+    assert sum(block.end - block.start == 2 * 56 for block in run.blocks) >= 150
+    assert run.collector.scheduler.is_leasing
+    assert run.ages[900:1100].min() > 0 and np.percentile(run.ages[900:1100], 99) <= 60
 
 
 def test_throughput_stays_at_capacity_under_overload():

@@ -11,8 +11,9 @@ from rokstad.protocol.inventory import SensorInfo
 
 # The bits of a body that do not grow with its length.
 _BODY_HEADER_BITS = 8
-# The magnitude of a symbol that is assumed before a sensor has delivered one.
-_INITIAL_MAGNITUDE = 4000
+# The magnitude of a symbol that is assumed before a sensor has delivered one. It leaves room for
+# the marker that precedes a series.
+_INITIAL_MAGNITUDE = 1 << 32
 # The size of a body that is assumed before any is known.
 _INITIAL_BITS_PER_SYMBOL = 6.0
 # The mean absolute deviation of a block's code length under a correct model, over the square

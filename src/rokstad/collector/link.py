@@ -272,7 +272,7 @@ class LinkCollector:
                     statistics.record_packet("malformed", payload)
         for slot in sorted(slots, key=lambda each: each.block or ()):
             payloads = [each for at in set(slot.starts_us) for each in matched.get(at, ())]
-            if scheduler.record_slot(slot, is_answered=bool(payloads)):
+            if scheduler.record_slot(slot, len(payloads[0]) if payloads else 0):
                 if slot.block:
                     statistics.record_slot(slot.copy_count, is_empty=not payloads)
                 self._dispatch_events(self.receiver.receive_slot(slot, payloads))

@@ -19,8 +19,8 @@ from rokstad.protocol.schedule import (
 _LATENESS_BLOCKS = 3
 # The lasting late share is averaged over about this many.
 _LASTING_LATENESS_BLOCKS = 150
-# A link keeps pace while less than this share of its readings is late.
-_STEADY_LATE_SHARE = 0.03
+# A lag is steady if more than this share of it remains after a block length.
+_STEADY_LAG_SHARE = 0.6
 # The running averages over frames have this gain.
 _FRAME_GAIN = 0.25
 # A beacon that fewer sensors than this share would miss gets no further copy.
@@ -46,7 +46,7 @@ class Pacer:
         self.airtime_price, self.lag_seconds = min(max(cold_load, _MIN_AIRTIME_PRICE), 1.0), 0
         frame_seconds = tuning.BACKLOG_FRAME_BYTES / airtime.budget.bytes_per_second
         self.max_frame_seconds = min(_round_to_period(frame_seconds), MAX_FRAME_SECONDS)
-        self._earlier_lag, self._late_count = (0, 0), 0.0
+        self._earlier_lag = (0, 0)
         self.queue_seconds, self._block_rate = 0.0, sensor_count / length
         self._late_share = tuning.LATE_SHARE / 2
         self._lasting_late_share = 0.0
@@ -90,8 +90,8 @@ class Pacer:
                 break
             size = round(header_size + count * self._grant_size)
             overhead_us = tuning.COPY_PRICE * copy_count * airtime.get_cell(size)
-            # A full beacon ends its frame early, and the rest of a beacon period stays idle.
-            overhead_us += min((target_count - count) * share_us, MICROSECONDS)
+            # A full beacon ends its frame early, and a part of a beacon period stays idle.
+            overhead_us += min((target_count - count) * share_us, MICROSECONDS / 2)
             cost_us = (self._grant_us + overhead_us / count) / (1 - loss**copy_count)
             options.append((cost_us, copy_count, size))
         return min(options)[1:]
@@ -100,7 +100,6 @@ class Pacer:
         """Note a decoded block. A reading of exactly `max_age` is late once it is replicated."""
         late_share = (second + 1 - self._max_age - block.start) / (block.end - block.start)
         late_share = min(max(late_share, 0.0), 1.0)
-        self._late_count += late_share
         self._lasting_late_share += self._lasting_gain * (late_share - self._lasting_late_share)
         self._late_share += self._late_gain * (late_share - self._late_share)
         self._late_share = min(self._late_share, 2 * tuning.LATE_SHARE)
@@ -114,15 +113,13 @@ class Pacer:
         self.airtime_price += (price - self.airtime_price) * (0.5 if has_overflowed else 0.03)
 
     def has_steady_lag(self, second: int) -> bool:
-        """Return, once per block length, whether the link keeps pace but does not catch up."""
+        """Return, once per block length, whether a lag below a block length drains too slowly."""
         earlier_second, earlier_lag = self._earlier_lag
         if abs(second - earlier_second) < self._block_length:
             return False
         self._earlier_lag, lag = (second, self.lag_seconds), self.lag_seconds
-        late_count, self._late_count = self._late_count, 0.0
-        is_steady = late_count < _STEADY_LATE_SHARE * self._block_rate * self._block_length
-        is_steady &= 3 * earlier_lag / 4 < lag <= earlier_lag + BEACON_PERIOD_SECONDS
-        return is_steady and tuning.MAX_QUEUE_SECONDS < lag < self._block_length
+        length = self._block_length
+        return _STEADY_LAG_SHARE * earlier_lag < lag and length // 4 < lag < length
 
     def record_frame(self, frame: PlannedFrame) -> None:
         """Learn the sizes of grants from a beacon that has nothing else."""

@@ -118,7 +118,10 @@ class RateTable:
                 if record.pending and record.pending.admission_id:
                     entry.pending = record.pending
                     entry.state = RateState.INHERITED if is_complete else state
-            if is_complete:
+            elif address in summary.covered:
+                # Its readings have outlived its record, so the device may have any rate.
+                entry.state = RateState.UNKNOWN
+            if entry.state is not RateState.UNKNOWN:
                 entry.durable_version = entry.active.version
 
     def bind_series(self, address: int, series_id: int) -> RateRecord | None:

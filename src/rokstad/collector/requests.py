@@ -41,8 +41,10 @@ class Need(enum.IntEnum):
     COMMAND = enum.auto()
     # A block or a retry near the frontier, which most sensors have reached.
     BLOCK = enum.auto()
-    # A block of a sensor that is behind the frontier, or unresponsive.
+    # A block of a sensor that is behind the frontier.
     BACKLOG = enum.auto()
+    # A block of a sensor that will probably not answer.
+    PROBE = enum.auto()
     # A block of a sensor beyond its share of the airtime.
     EXCESS = enum.auto()
 
@@ -69,8 +71,7 @@ class RequestFinder:
 
     `second` is the present tick, `frontier` the time up to which a quarter of the sensors are
     decoded, and `origin` where a series probably starts. `get_max_span` returns the block lengths
-    that suit one packet of a sensor, or 0 if its blocks must end at its next boundary. `load` is
-    the share of the airtime that the live blocks need.
+    that suit one packet of a sensor, or 0 if its blocks must end at its next boundary.
     """
 
     table: SensorTable
@@ -86,7 +87,6 @@ class RequestFinder:
     urgent_starts: Mapping[int, int]
     get_max_span: Callable[[SensorRow], int]
     has_standing_grant: Callable[[SensorRow, int], bool]
-    load: float
 
     def iterate_requests(self, row: SensorRow) -> Iterator[Request]:
         """Yield all requests of a sensor, including some that are not ready."""
@@ -109,6 +109,7 @@ class RequestFinder:
         if (
             self.second - max(series.known_end, row.newest_second) >= self.newest_interval
             and row.sampled_until is None
+            and row.presence is Presence.PRESENT
             and row.rate.series_id
             and self.second < series.valid_until
         ):
@@ -130,22 +131,17 @@ class RequestFinder:
         end = self.grid.get_boundary(row.address, start) + length
         if row.sampled_until is not None and start >= row.sampled_until:
             return None
-        end += length * (end in self.skipped_boundaries)
+        is_skipped = end in self.skipped_boundaries
+        span = self.get_max_span(row) if is_skipped or end + length <= self.second else 0
+        if span:
+            count = min(-sum(divmod(end, length)) % span, (self.second - end) // length)
+            end += length * max(count, is_skipped and span > 1)
         if (urgent_start := self.urgent_starts.get(row.address, UNBOUNDED)) <= start:
             end = min(end, start + max(start - urgent_start, _MIN_URGENT_SECONDS))
         if end > self.second and (end > self.horizon or self.has_standing_grant(row, end)):
             return None
-        span = self.get_max_span(row) if end + length <= self.second else 0
-        if span:
-            end += length * min(-sum(divmod(end, length)) % span, (self.second - end) // length)
         block = self.create_block(row, start, end)
         return self._create_block_request(row, block, max(end, start + length))
-
-    def can_reach(self, row: SensorRow, start: int, end: int) -> bool:
-        """Return whether one packet of the sensor may cover `[start, end)`."""
-        max_seconds = tuning.MAX_EXTENDED_BLOCKS * self.grid.block_length
-        is_worthwhile = self.load >= tuning.MIN_EXTENSION_LOAD
-        return is_worthwhile and end - start <= max_seconds and self.get_max_span(row) > 1
 
     def create_block(self, row: SensorRow, start: int, end: int) -> BlockId:
         """Return the block from `start` to the last second before `end` that is still needed."""
@@ -193,7 +189,9 @@ class RequestFinder:
             need = Need.URGENT_BLOCK
         elif not self.table.can_afford(row, missing_us, self.second):
             need = Need.EXCESS
-        elif row.presence is Presence.UNRESPONSIVE or row.is_behind:
+        elif self.table.is_unlikely_to_answer(row):
+            need = Need.PROBE
+        elif row.is_behind:
             need = Need.BACKLOG
         # A lost packet's retry is rarely the last chance of a punctual block, so it waits longest.
         wait_seconds = self.wait_seconds
@@ -239,15 +237,16 @@ class RequestFinder:
         return request._replace(deadline=ready_second + backoff // 2)
 
     def _create_command(self, row: SensorRow, command: RateCommand) -> Request:
-        """The next block confirms a command. Limits cannot wait for that, so a report does."""
+        """The next block confirms a command. Changed limits cannot wait, so a report does."""
         length, second = self.grid.block_length, self.second
-        needs_report = command.limits is not None or row.sampled_until is not None
-        need = Need.SETUP if needs_report else Need.ADMISSION if command.token else Need.COMMAND
+        is_setup = command.limits is not None or row.sampled_until is not None
+        need = Need.SETUP if is_setup else Need.ADMISSION if command.token else Need.COMMAND
+        needs_report = row.sampled_until is not None or (is_setup and not command.token)
         ready_second = deadline = min(row.command_second, second)
         if not needs_report and command is row.sent_command:
             ready_second = deadline = row.command_second + _FRONTIER_BLOCKS * length
             needs_report = True
-        elif not needs_report:
+        elif not is_setup:
             deadline = self.grid.get_boundary(row.address, second + length + 2) - 3
         kind = GrantKind.RATE_REPORT if needs_report else None
         request = self._create_request(need, row, kind, ready_second)

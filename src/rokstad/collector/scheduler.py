@@ -179,9 +179,10 @@ class Scheduler:
                 state.slot_count = 0
         self._second = second
 
-    def record_slot(self, slot: Slot, *, is_answered: bool) -> bool:
-        """Note whether `slot` had a packet. Return False if the receiver can ignore it."""
+    def record_slot(self, slot: Slot, size: int) -> bool:
+        """Note the `size` of the packet in `slot`, or 0. Return whether the receiver needs it."""
         row, grant, block = self.table.rows[slot.address], slot.grant, slot.block
+        is_answered, used_us = size > 0, self._airtime.get_duration(size or slot.size)
         if grant and grant.terms.kind == GrantKind.CLAIM:
             return is_answered
         is_due = grant.terms.kind != GrantKind.IDENTITY_REPORT if grant else self._is_standing(row)
@@ -192,8 +193,10 @@ class Scheduler:
             self.table.record_slot(row, slot, self._second, is_answered=is_answered)
         if grant:
             self.table.changed.add(row.address)
+            row.duty.spend_credit(self._second, used_us - self._airtime.get_duration(slot.size))
         elif is_due or is_answered:
-            row.duty.spend_credit(self._second, self._airtime.get_duration(slot.size))
+            usual_us = self._airtime.get_duration(HEADER_BYTES + round(row.body_size))
+            row.duty.spend_credit(self._second, used_us if is_answered else usual_us)
             if block and row.is_reachable:
                 row.blocks[block] = OpenBlock(slot_count=1, packet_count=1)
         if block and (state := row.blocks.get(block)):
@@ -288,7 +291,7 @@ class Scheduler:
         pacer.record_lags(service.serve_requests(requests))
         if pacer.lag_seconds > BEACON_PERIOD_SECONDS:
             self._overflow_second = second
-        # Blocks that are on time but out of phase with the standing grants skip one boundary.
+        # One round of double blocks saves a packet per sensor, which drains such a lag.
         if pacer.has_steady_lag(second) and self.estimate_load() <= tuning.MAX_LEASED_LOAD:
             self._skipped_boundaries = range(second - 1 - pacer.lag_seconds, second + second_count)
         self._commit_frame(frame := builder.finish_frame())
@@ -350,6 +353,7 @@ class Scheduler:
         if (
             not table.reachable_count
             or self.estimate_load() * (1 + 2 * behind_share) > tuning.MAX_LEASED_LOAD
+            or self._frontier < second - length - self._max_age
             or any(row.rate.has_unknown_grant for row in changed)
             or second < self._skipped_boundaries.stop + length * bool(self._skipped_boundaries)
         ):
@@ -360,14 +364,12 @@ class Scheduler:
         if second < self._overflow_second + length:
             return False
         # A lease also reserves the cells of unsent commands, whose sensors still need grants.
-        standing = [row for row in table.rows if self._is_standing(row)]
+        standing_count = sum(map(self._is_standing, table.rows))
         waiting_count = sum(
             bool(row.rate.pending and row.rate.pending.grant) and not self._is_standing(row)
             for row in changed
         )
-        return waiting_count <= tuning.MAX_UNSENT_CELL_SHARE * len(standing) and any(
-            row.series.known_end >= second - length for row in standing
-        )
+        return standing_count > 0 and waiting_count <= tuning.MAX_UNSENT_CELL_SHARE * standing_count
 
     def _is_standing(self, row: SensorRow) -> bool:
         """Return whether the sensor is expected to use a standing grant while the lease lasts."""
@@ -398,12 +400,12 @@ class Scheduler:
 
     def _update_frontier(self) -> None:
         if self._second - self._frontier_second >= self._grid.block_length / 8:
-            series = [row.series for row in self.table.rows if row.presence is not Presence.RETIRED]
+            series = [row.series for row in self.table.rows if row.is_reachable]
             ends = sorted(
                 min(each.find_next_unknown(each.start), each.known_end)
                 for each in series
                 if each.start is not None and each.known
-            ) or [self._second]
+            ) or [self._frontier]
             self._frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
 
     def _get_max_span(self, row: SensorRow) -> int:
@@ -431,7 +433,7 @@ class Scheduler:
             self.table, self._grid, self._airtime, self._second, horizon, self._frontier,
             self._origin, self._skipped_boundaries, self._pacer.wait_seconds,
             self._get_newest_interval(),
-            self.urgent_starts, self._get_max_span, self._has_standing_grant, self.estimate_load(),
+            self.urgent_starts, self._get_max_span, self._has_standing_grant,
         )  # fmt: skip
 
     def _list_requests(self, finder: RequestFinder) -> list[Request]:
@@ -459,6 +461,7 @@ class Scheduler:
     def _accrue_credits(self, requests: Sequence[Request], second_count: int) -> None:
         """Calls and blocks behind the frontier get one equal share for each of their sensors."""
         shares = dict.fromkeys(Need, 0.0) | _SHARES | {Need.COMMAND: tuning.COMMAND_SHARE}
+        shares[Need.PROBE] = tuning.MIN_SHARE * (self._pacer.lag_seconds > BEACON_PERIOD_SECONDS)
         if self._pacer.lag_seconds >= self._grid.block_length:
             shares[Need.ADMISSION] = tuning.COMMAND_SHARE
         # Until the frontier overflows its frames, it leaves more than that.

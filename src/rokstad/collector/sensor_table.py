@@ -26,6 +26,8 @@ from rokstad.protocol.link import MICROSECONDS, RadioBudget
 _MIN_UNRESPONSIVE_SLOTS = 4
 # A shorter run of empty slots never makes a link silent.
 _MIN_SILENT_SLOTS = 8
+# This many consecutive answers end a link's silence for all of its sensors.
+_RECOVERY_ANSWERS = 6
 # The link's loss is averaged over about this many slots.
 _LOSS_MEMORY_SLOTS = 300
 # A sensor's own figures are averaged over about this many of its answers or blocks.
@@ -78,6 +80,8 @@ class SensorRow:
     miss_count: int = 0
     miss_second: int = 0
     mean_misses: float = 0.0
+    # The share of its slots that stayed empty while other sensors were heard.
+    own_loss: float = 0.0
     # The frame of the last counted slot. A lost beacon empties all the slots that it grants.
     frame_second: int | None = None
     has_heard_session: bool = False
@@ -159,8 +163,11 @@ class SensorTable:
         self.loss, self.reachable_count, self.reachable_second = _INITIAL_LOSS, len(series), second
         self._block_length, self._slot_count = block_length, _INITIAL_LOSS_SLOTS
         self._heard_count = sum(row.answer_count for row in self.rows)
-        self._miss_count, self._miss_second = 0, second
+        # The link's current run of empty slots, its start, and its run of answered ones.
+        self._miss_count, self._miss_second, self._answer_count = 0, second, 0
         self._outliers: list[int] = []
+        # The sensors that became absent with the whole link, until it has recovered.
+        self._silenced_rows: list[SensorRow] = []
 
     def drain_outliers(self) -> list[int]:
         """Return the sensors with far more empty slots than the link's loss explains."""
@@ -190,6 +197,11 @@ class SensorTable:
         """Return the probability that a slot stays empty. A standing one has no `copy_count`."""
         return 1 - (1 - self.loss) * (1 - (self.loss**copy_count if copy_count else 0.0))
 
+    def is_unlikely_to_answer(self, row: SensorRow) -> bool:
+        """While nearly all slots stay empty, the sensors that have missed none are tried first."""
+        is_suspect = row.miss_count > 0 and self._miss_count >= _MIN_SILENT_SLOTS
+        return is_suspect or row.presence is Presence.UNRESPONSIVE
+
     def charge_airtime(self, row: SensorRow, cell_us: int, second: int) -> None:
         """Charge a single grant to the sensor's share."""
         burst_us, now_us = _BURST_BLOCKS * self._block_length * MICROSECONDS, second * MICROSECONDS
@@ -213,7 +225,12 @@ class SensorTable:
             self._slot_count = min(self._slot_count + 1, _LOSS_MEMORY_SLOTS)
             self.loss += ((not is_answered) - miss_probability) / self._slot_count
             self.loss = min(max(self.loss, 0.0), _MAX_LOSS)
+        # A run of the whole link's empty slots says nothing about one sensor.
+        if row.answer_count and self._miss_count <= row.miss_count and self.reachable_count:
+            row.own_loss += ((not is_answered) - row.own_loss) / _MEMORY_BLOCKS
+            self._outliers += [row.address] * (row.own_loss > (1 + miss_probability) / 2)
         if not is_answered:
+            self._answer_count = 0
             self._record_miss(row, second, miss_probability)
             return
         miss_count: float = row.miss_count
@@ -223,11 +240,15 @@ class SensorTable:
         row.answer_count = min(row.answer_count + 1, _MEMORY_BLOCKS)
         row.mean_misses += (miss_count - row.mean_misses) / (row.answer_count + 1)
         row.miss_count = self._miss_count = 0
-        if row.answer_count == _MEMORY_BLOCKS and row.loss > (1 + miss_probability) / 2:
-            self._outliers.append(row.address)
         row.has_heard_session |= slot.copy_count > 0
-        if row.presence is not Presence.PRESENT:
-            self.set_presence(row, Presence.PRESENT, frame_second)
+        rows, self._answer_count = [row], self._answer_count + 1
+        # Consecutive answers show that the radio has recovered, so the others need no call.
+        if self._answer_count == _RECOVERY_ANSWERS:
+            rows += (each for each in self._silenced_rows if each.presence is Presence.ABSENT)
+            self._silenced_rows = []
+        for each in rows:
+            if each.presence is not Presence.PRESENT:
+                self.set_presence(each, Presence.PRESENT, frame_second)
 
     def _get_payment_time(self, cell_us: int) -> float:
         return cell_us * self.reachable_count / tuning.MAX_AIRTIME_SHARES
@@ -251,7 +272,6 @@ class SensorTable:
         elif row.miss_count >= self._get_miss_limit(row, miss_probability):
             has_lasted = second - row.miss_second >= tuning.SILENCE_SECONDS
             self.set_presence(row, Presence.ABSENT if has_lasted else Presence.UNRESPONSIVE, second)
-            self._outliers += [row.address] * has_lasted
         if not self._miss_count:
             self._miss_second = second
         self._miss_count += 1
@@ -260,7 +280,7 @@ class SensorTable:
             and self._miss_count >= _MIN_SILENT_SLOTS
             and miss_probability**self._miss_count < tuning.ABSENCE_PROBABILITY
         ):
-            for each in self.rows:
-                if each.is_reachable:
-                    each.miss_count, each.miss_second = 0, second
-                    self.set_presence(each, Presence.ABSENT, second)
+            self._silenced_rows = [each for each in self.rows if each.is_reachable]
+            for each in self._silenced_rows:
+                each.miss_count, each.miss_second = 0, second
+                self.set_presence(each, Presence.ABSENT, second)

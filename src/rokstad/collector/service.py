@@ -142,8 +142,8 @@ class FrameService:
 
     def _add_block(self, row: SensorRow, block: BlockId, *, is_urgent: bool) -> bool:
         builder, state = self._builder, row.blocks.get(block)
-        if state is None:
-            block = self._extend_block(row, block, is_urgent=is_urgent)
+        if is_urgent and state is None:
+            block = self._extend_block(row, block)
         progress, max_size = state.progress if state else None, builder.get_max_size(block.end)
         if isinstance(progress, MessageProgress):
             return self._add_fragments(block, progress)
@@ -161,14 +161,11 @@ class FrameService:
             self._blocks.setdefault(row.address, []).append(block)
         return is_added
 
-    def _extend_block(self, row: SensorRow, block: BlockId, *, is_urgent: bool) -> BlockId:
-        """Let a delayed block reach the present, so that its delay does not pass to the next."""
+    def _extend_block(self, row: SensorRow, block: BlockId) -> BlockId:
+        """Let an urgent block reach the present."""
         finder = self._finder
         end = self._builder.find_second(HEADER_BYTES + round(row.body_size))
-        if is_urgent:
-            end = min(end, block.start + finder.grid.block_length)
-        elif self._builder.beacon.renews_lease or not finder.can_reach(row, block.start, end):
-            return block
+        end = min(end, block.start + finder.grid.block_length)
         if end <= block.end + RETRY_SECONDS or row.sampled_until is not None:
             return block
         later_starts = (each.start for each in self._blocks.get(row.address, ()))

@@ -18,12 +18,8 @@ MAX_LEASED_LOAD = 1.0
 MAX_UNSENT_CELL_SHARE = 0.25
 # The share of the airtime up to which a link stays on time.
 USABLE_LOAD = 0.9
-# A delayed block reaches the present if it then has at most this many block lengths.
-MAX_EXTENDED_BLOCKS = 2
-# It does so only if the live blocks need at least this share of the airtime.
-MIN_EXTENSION_LOAD = 0.85
 # This share of a cell is expected to stay idle at the end of each second.
-IDLE_CELL_SHARE = 0.7
+IDLE_CELL_SHARE = 0.5
 # A backlog's frames are long enough for about this many bytes.
 BACKLOG_FRAME_BYTES = 1400
 # What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
