@@ -4,6 +4,7 @@ from itertools import product
 
 import pytest
 
+from rokstad.collector.link import LinkCollector
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.protocol.records import Block, SeriesStart
 from rokstad.replication.coverage import count_readings
@@ -225,3 +226,14 @@ def test_successor_transmits_nothing_into_the_frame_of_its_predecessor():
         radio = cluster.site.fields[LINK].radio
         assert not (radio.counters["collisions"] or radio.violations)
         assert cluster.get_owned_link() and count_delivered_readings(cluster)
+
+
+def test_successor_avoids_a_lease_whose_record_was_not_yet_durable(monkeypatch):
+    monkeypatch.setattr(LinkCollector, "_save_state", lambda _: None)
+    with run_cluster(sensor_count=100, sample_count=170, max_age=10) as cluster:
+        cluster.run_for(150)
+        sensors = [device.sensor for device in cluster.site.fields[LINK].devices]
+        assert sum(each._lease_end > START_SECOND + 155 for each in sensors) > 50
+        cluster.kill_nodes("A")
+        cluster.run_for(20)
+        assert not cluster.site.fields[LINK].radio.counters["collisions"]

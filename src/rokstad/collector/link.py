@@ -76,7 +76,8 @@ class LinkCollector:
 
     `summary` holds what is on a majority of replicas. `repairing` holds ranges that are on fewer:
     they are neither requested nor acknowledged. Unless `is_rate_table_complete`, each sensor is
-    asked for its rate before the packets of its standing grant are accepted.
+    asked for its rate before the packets of its standing grant are accepted. `has_lease` tells of
+    a lease that an earlier collector began, and that `summary` may lack.
     """
 
     def __init__(
@@ -89,6 +90,7 @@ class LinkCollector:
         neighbourhood: Neighbourhood | None,
         second: int,
         repairing: Mapping[int, Sequence[Range]] | None = None,
+        has_lease: bool = False,
     ) -> None:
         self.second, self._config, self._epoch = second, config, epoch
         sensor_count, length = len(config.sensors), get_block_length(config.max_age)
@@ -128,7 +130,7 @@ class LinkCollector:
         )
         self.scheduler = Scheduler(
             config, Session(epoch, 0, sensor_count), self._sensors, self._layout,
-            self.rate_controller, was_leasing=self._memory.has_lease,
+            self.rate_controller, was_leasing=has_lease or self._memory.has_lease,
             frame_seconds=self._memory.frame_seconds, second=second,
         )  # fmt: skip
 

@@ -52,7 +52,7 @@ class Gateway:
         # The incarnations that have neither answered the ticks nor reported their epoch's end.
         self._silent_owners: set[int] = set()
         self._newest_second: int | None = None
-        self._free_second = 0
+        self._open_grants = messages.OpenGrants()
         self._packet_counts: deque[int] = deque(maxlen=messages.RECENT_TICKS)
         self._progress_time = clock.now
         self._resend_timer = RetryTimer(clock, 0.4, 1.6)
@@ -116,7 +116,7 @@ class Gateway:
         while self._answered and self._answered[0].second <= reply.committed_second:
             self._answered.popleft()
         if reply.beacons:
-            self._free_second = reply.free_second
+            self._open_grants = reply.open_grants
         self._send_ticks()
         return reply.beacons
 
@@ -193,6 +193,6 @@ class Gateway:
                 reports_commits=self._reports_commits,
                 gateway_name=self._name,
                 recent_packet_count=sum(self._packet_counts),
-                free_second=self._free_second,
+                open_grants=self._open_grants,
             )
             self._outbox.add_message(owner, self._link, batch)

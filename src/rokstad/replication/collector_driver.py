@@ -120,7 +120,7 @@ class CollectorDriver:
         if tick.second <= self._fault.second:
             tick = replace(tick, arrivals=[])
         can_transmit = tick.second == session.current_second and not session.ticks
-        can_transmit &= tick.second >= session.free_second
+        can_transmit &= tick.second >= session.inherited_grants.free_second
         self._has_pending_tick = True
         collector.process_tick(worker_messages.ProcessTick(tick, can_transmit), self._store_result)
 
@@ -167,6 +167,7 @@ class CollectorDriver:
             repairing=self._repairing,
             is_rate_table_complete=self._is_rate_table_complete,
             second=session.start_second,
+            has_lease=session.inherited_grants.has_lease,
         )
         remote = self._context.runtime.workers.create_object(
             predictor.remote.worker,
@@ -220,7 +221,7 @@ class CollectorDriver:
         if records:
             self._submit_write(records, partial(self._confirm_tick, collector, session, records))
             self._side_information.publish_blocks(self._context.link, records)
-        session.send_reply(result.beacons, result.free_second)
+        session.send_reply(result.beacons, result.open_grants)
         if self._overwritten:
             self._declare_losses(collector)
 

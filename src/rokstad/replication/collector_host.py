@@ -9,6 +9,7 @@ import msgspec
 from rokstad.collector.link import LinkCollector
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.replication import worker_messages as messages
+from rokstad.replication.messages import OpenGrants
 from rokstad.storage.batches import pack_records
 
 
@@ -43,7 +44,8 @@ class CollectorHost:
                 pack_records(step.records)
                 duplicates = collector.list_duplicate_addresses()
                 free_second = next(filter(collector.scheduler.can_plan, count(tick.second + 1)))
-                return messages.TickResult(step.records, step.beacons, duplicates, free_second)
+                grants = OpenGrants(free_second, collector.scheduler.has_lease)
+                return messages.TickResult(step.records, step.beacons, duplicates, grants)
             case messages.ConfirmRecords(records):
                 self._collectors[object_id].confirm_records(records)
             case messages.ObserveBlocks(link, blocks):
@@ -73,6 +75,7 @@ class CollectorHost:
                     is_rate_table_complete=request.is_rate_table_complete,
                     neighbourhood=self._predictors[request.predictor_id],
                     second=request.second,
+                    has_lease=request.has_lease,
                 )
                 return self._route_request(object_id, messages.ReportStatus(includes_sensors=True))
             case messages.Release():

@@ -18,8 +18,7 @@ class GatewaySession:
         self.session = batch.session
         self.budget = batch.budget
         self.start_second = batch.ticks[0].second - 1
-        # An earlier collector's grants are in force during the ticks before this one.
-        self.free_second = batch.free_second
+        self.inherited_grants = self._open_grants = batch.open_grants
         self.start_time = self.contact_time = context.runtime.clock.now
         # The gateway's oldest unanswered tick. If it stays the same, replies do not arrive.
         self._oldest_second, self.progress_time = self.start_second, self.start_time
@@ -63,10 +62,16 @@ class GatewaySession:
         if self._reports_commits:
             self.send_reply([])
 
-    def send_reply(self, beacons: list[Packet], free_second: int = 0) -> None:
+    def send_reply(self, beacons: list[Packet], grants: messages.OpenGrants | None = None) -> None:
+        self._open_grants = grants or self._open_grants
         uncommitted = self._uncommitted_seconds
         committed_second = uncommitted[0] - 1 if uncommitted else self._answered_second
         reply = messages.TickReply(
-            self.session, self._epoch, self._answered_second, committed_second, beacons, free_second
+            self.session,
+            self._epoch,
+            self._answered_second,
+            committed_second,
+            beacons,
+            self._open_grants,
         )
         self._context.runtime.outbox.add_message(self._peer, self._context.link, reply)

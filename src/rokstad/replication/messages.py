@@ -195,13 +195,20 @@ class Tick(_Message, frozen=True):
     arrivals: list[Packet]
 
 
+class OpenGrants(_Message, frozen=True):
+    """What a beacon leaves in force. The answer to a tick before `free_second` could overlap it."""
+
+    free_second: int = 0
+    has_lease: bool = False
+
+
 class TickBatch(_GatewayRequest, frozen=True, tag=18):
     """Consecutive ticks.
 
     `previous_second` is that of the preceding tick, or None if these are the gateway's oldest
     unanswered ticks. `is_current` tells whether the last one is the gateway's newest.
     `recent_packet_count` covers the gateway's newest `RECENT_TICKS` ticks, sent or not.
-    `free_second` is that of the newest beacons that it has accepted from any owner.
+    `open_grants` are those of the newest beacons that it has accepted from any owner.
     """
 
     budget: RadioBudget
@@ -211,7 +218,7 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
     reports_commits: bool
     gateway_name: Annotated[str, msgspec.Meta(max_length=100)]
     recent_packet_count: int
-    free_second: int = 0
+    open_grants: OpenGrants = OpenGrants()
 
     def __post_init__(self) -> None:
         _GatewayRequest.__post_init__(self)
@@ -219,17 +226,14 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
 
 
 class TickReply(_Message, frozen=True, tag=19):
-    """The newest tick that the owner has processed, and the newest whose records are durable.
-
-    The answer to a tick before `free_second` could overlap what `beacons` grant.
-    """
+    """The newest tick that the owner has processed, and the newest whose records are durable."""
 
     session: int
     epoch: Epoch
     answered_second: int
     committed_second: int
     beacons: list[Packet]
-    free_second: int = 0
+    open_grants: OpenGrants = OpenGrants()
 
 
 # From a node to a node.

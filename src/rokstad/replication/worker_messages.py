@@ -11,7 +11,7 @@ from rokstad.configuration.model import Inventory
 from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import Block, LinkSummary, Record
-from rokstad.replication.messages import Tick
+from rokstad.replication.messages import OpenGrants, Tick
 from rokstad.storage.coverage import Coverage
 
 
@@ -54,6 +54,7 @@ class CreateCollector(_Message):
     repairing: Coverage
     is_rate_table_complete: bool
     second: int
+    has_lease: bool
 
 
 class ProcessTick(_Message):
@@ -103,8 +104,7 @@ class TickResult(_Message):
     records: list[Record]
     beacons: list[Packet]
     duplicate_addresses: list[int]
-    # The first tick at which the collector could plan another frame.
-    free_second: int
+    open_grants: OpenGrants
 
 
 class StatusReport(_Message):
