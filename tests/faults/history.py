@@ -181,7 +181,7 @@ class Device:
     acknowledgements: list[Acknowledgement] = field(default_factory=list)
     end: float = math.inf
     is_abandoned: bool = False
-    # The start of a restore of backups that precede `end`.
+    # When backups that precede `end` had been restored, and no node had started from them.
     end_undone_at: float | None = None
 
     @property

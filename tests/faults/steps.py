@@ -86,14 +86,16 @@ def back_up_nodes(cluster: Cluster, nodes: list[str], directory_name: str) -> di
     return backups
 
 
-def restore_cluster(cluster: Cluster, rng: random.Random, backups: dict[str, Path]) -> None:
-    """Erase all disks, and restore the nodes of `backups`."""
+def restore_cluster(cluster: Cluster, rng: random.Random, backups: dict[str, Path]) -> float:
+    """Erase all disks, and restore the nodes of `backups`. Return a time when no node ran."""
     cluster.kill_nodes(NODES)
     for node in NODES:
         damage_disk(cluster, rng, node, "empty")
     for node, path in backups.items():
         cluster.processes.run_command("restore", path, cluster.directory / node)
+    restored_at = time.monotonic()
     cluster.start_nodes(NODES)
+    return restored_at
 
 
 def save_old_disks(cluster: Cluster) -> None:
