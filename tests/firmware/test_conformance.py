@@ -93,7 +93,7 @@ def draw_announcement(rng, own, session, second):
         address,
         RateVersion(session.epoch, second - START + rng.randrange(9)),
         coding,
-        coding and rng.choice([None, standing, standing]),
+        coding and standing,
         rng.choice([None, (None, None), (-900, 900), (None, 0), (-3, None)]),
         rng.choice([None, token]),
     )

@@ -90,7 +90,7 @@ def draw_grant(draw):
 @st.composite
 def draw_command(draw, epoch):
     version, coding = RateVersion(epoch, draw(st.integers(0, 2**39))), draw(st.none() | codings)
-    grant = draw(st.none() | STANDING_GRANTS) if coding else None
+    grant = draw(STANDING_GRANTS) if coding else None
     limits, token = draw(st.none() | LIMITS), draw(st.none() | st.builds(Token, WORDS, WORDS))
     return RateCommand(draw(ADDRESSES), version, coding, grant, limits, token)
 

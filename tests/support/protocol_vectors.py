@@ -109,7 +109,10 @@ BEACONS = dict((
         Grant(3, Terms(GrantKind.RATE_REPORT, 32), 20),
         Grant(3, Terms(GrantKind.IDENTITY_REPORT, 32), 20),
     ),
-    _describe_beacon(34, "rate 4: message", _command_rate(4, Coding(Mode.SELF_CONTAINED, 0, 32))),
+    _describe_beacon(
+        34, "rate 4: message, in the same cell",
+        _command_rate(4, Coding(Mode.SELF_CONTAINED, 0, 32), StandingGrant(600, 24, 2)),
+    ),
     _describe_beacon(
         48, "second of two copies; acknowledges `[1, 9)` until `S + 32`",
         Acknowledgement(START + 32, ((1, 9),)), copy_count=2, copy_index=1,

@@ -46,10 +46,7 @@ static void read_command(BitReader *bits, Command *command) {
     int code = read_unary(bits, CODE_NO_CODING);
     if (code != CODE_NO_CODING) {
         read_coding(bits, code == CODE_SYNDROME, &command->coding);
-        command->keeps_standing = !read_unsigned(bits, 1);
-        if (!command->keeps_standing) {
-            read_standing_grant(bits, command->coding.tag_bits, &command->standing);
-        }
+        read_standing_grant(bits, command->coding.tag_bits, &command->standing);
     }
     int flags = read_unary(bits, 3);
     command->has_token = flags & 1;

@@ -19,7 +19,7 @@ typedef struct {
     Coding coding;
     StandingGrant standing;
     uint32_t token;
-    bool keeps_standing, has_token, has_limits;
+    bool has_token, has_limits;
 } Command;
 
 /* A field that `kind` does not use is 0. */

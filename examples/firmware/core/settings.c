@@ -71,8 +71,8 @@ void apply_command(Settings *settings, const Provisioning *own, const Flash *fla
     if (!rate->admission_id) return;
     rate->epoch = epoch;
     rate->counter = command->counter;
-    if (!command->keeps_standing) rate->standing = command->standing;
-    rate->coding = rate->standing.size ? command->coding : (Coding){0};
+    rate->standing = command->standing;
+    rate->coding = command->coding;
     if (command->has_limits) {
         rate->low = command->low;
         rate->high = command->high;

@@ -152,8 +152,7 @@ class RateTable:
         # A device whose rate is not in this table may have any limits.
         knows_limits = active.admission_id or active == INITIAL_RATE
         entry.proposal = RateCommand(
-            address, RateVersion(self._epoch, counter), coding,
-            None if grant == active.grant else grant,
+            address, RateVersion(self._epoch, counter), coding, grant,
             None if knows_limits and limits == active.limits else limits, token,
         )  # fmt: skip
         entry.pending, entry.state = entry.proposal.apply_to(active), RateState.REPLICATING

@@ -5,7 +5,7 @@
 # The longest that a retry waits for a beacon that it can share, in seconds.
 MAX_WAIT_SECONDS = 12
 # Retries stop waiting when this share of the recent readings is late.
-LATE_SHARE = 0.006
+LATE_SHARE = 0.005
 # Retries make no reading late by waiting once this share of the last hours' readings was late.
 LASTING_LATE_SHARE = 0.004
 # A beacon follows the previous one after at most this share of a lease.
@@ -21,7 +21,7 @@ USABLE_LOAD = 0.9
 # This share of a cell is expected to stay idle at the end of each second.
 IDLE_CELL_SHARE = 0.5
 # A backlog's frames are long enough for about this many bytes.
-BACKLOG_FRAME_BYTES = 1400
+BACKLOG_FRAME_BYTES = 1200
 # What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
 COPY_PRICE = 1.5
 # A sensor that takes more than this many equal shares of the airtime is served last.

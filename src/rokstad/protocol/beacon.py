@@ -51,7 +51,10 @@ def compute_admission_id(epoch: Epoch, generation: int) -> int:
 
 
 class RateCommand(msgspec.Struct, frozen=True, gc=False):
-    """The next rate of the sensor at `address`. A `grant` or `limits` of None stays as it is."""
+    """The next rate of the sensor at `address`. It has a `grant` if it has a `coding`.
+
+    `limits` of None stay as they are, and so does the admission without a `token`.
+    """
 
     address: int
     version: RateVersion
@@ -62,12 +65,12 @@ class RateCommand(msgspec.Struct, frozen=True, gc=False):
 
     def apply_to(self, rate: Rate) -> Rate:
         """Return the rate that follows `rate`."""
-        grant, admission_id = (self.grant or rate.grant) if self.coding else None, rate.admission_id
+        admission_id, limits = rate.admission_id, self.limits or rate.limits
         if self.token:
             admission_id = compute_admission_id(self.version.epoch, self.token.generation)
-        limits = self.limits or rate.limits
-        coding = self.coding if grant else None
-        return Rate(self.version, coding, grant=grant, limits=limits, admission_id=admission_id)
+        return Rate(
+            self.version, self.coding, grant=self.grant, limits=limits, admission_id=admission_id
+        )
 
 
 class Bias(msgspec.Struct, frozen=True, gc=False):
@@ -205,11 +208,11 @@ def _write_command(writer: BitWriter, command: RateCommand) -> None:
     writer.write_number(command.version.counter, 2)
     fields.write_coding(writer, command.coding)
     if command.coding:
-        writer.write_bits(command.grant is not None, 1)
-        if grant := command.grant:
-            writer.write_bits(grant.start_ms, _START_BITS)
-            writer.write_number(grant.size - fields.get_min_packet_size(command.coding.tag_bits), 4)
-            writer.write_bits(grant.bias_group, BIAS_GROUP_BITS)
+        grant = command.grant
+        assert grant is not None
+        writer.write_bits(grant.start_ms, _START_BITS)
+        writer.write_number(grant.size - fields.get_min_packet_size(command.coding.tag_bits), 4)
+        writer.write_bits(grant.bias_group, BIAS_GROUP_BITS)
     writer.write_unary(bool(command.token) + 2 * bool(command.limits), 3)
     if command.token:
         writer.write_number(command.token.generation)
@@ -281,7 +284,7 @@ def _read_announcement(reader: BitReader, beacon: Beacon) -> Announcement | None
 def _read_command(reader: BitReader, address: int, epoch: Epoch) -> RateCommand:
     version, coding = RateVersion(epoch, reader.read_number(2)), fields.read_coding(reader)
     grant = token = limits = None
-    if coding and reader.read_bits(1):
+    if coding:
         start_ms = fields.validate_field("start_ms", reader.read_bits(_START_BITS), 0, 999)
         size = fields.get_min_packet_size(coding.tag_bits) + reader.read_number(4)
         fields.validate_field("size", size, 1)
