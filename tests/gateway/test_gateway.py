@@ -159,3 +159,9 @@ def test_beacon_is_dropped_if_its_frame_also_reveals_a_higher_epoch(nodes):
     for reply in messages.TickReply(nodes.session, OLD_EPOCH, 1, 1, [BEACON]), report:
         outbox.add_message("gateway", "link", reply)
     assert nodes.host.receive_frame("A", outbox.drain_frames()[0][1]) == []
+
+
+def test_duplicated_reply_is_transmitted_once(nodes):
+    nodes.attach_old_owner(2)
+    actual = [nodes.answer_ticks("A", OLD_EPOCH, second, 0) for second in (1, 1, 2)]
+    assert actual == [[("link", BEACON)], [], [("link", BEACON)]]

@@ -53,6 +53,8 @@ class Gateway:
         self._silent_owners: set[int] = set()
         self._newest_second: int | None = None
         self._open_grants = messages.OpenGrants()
+        # The last reply with beacons. A duplicate of it must not go on air.
+        self._beacon_reply: messages.TickReply | None = None
         self._packet_counts: deque[int] = deque(maxlen=messages.RECENT_TICKS)
         self._progress_time = clock.now
         self._resend_timer = RetryTimer(clock, 0.4, 1.6)
@@ -115,9 +117,10 @@ class Gateway:
             self._record_progress()
         while self._answered and self._answered[0].second <= reply.committed_second:
             self._answered.popleft()
-        if reply.beacons:
-            self._open_grants = reply.open_grants
         self._send_ticks()
+        if not reply.beacons or reply == self._beacon_reply:
+            return []
+        self._beacon_reply, self._open_grants = reply, reply.open_grants
         return reply.beacons
 
     def advance_time(self, nodes: Sequence[str]) -> None:
