@@ -3,7 +3,6 @@
 from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from itertools import groupby
-from operator import itemgetter
 
 import numpy as np
 
@@ -88,9 +87,9 @@ class Series:
 
     def find_next_unknown(self, second: int) -> int:
         """Return the installation's first unknown second from `second` on, or UNBOUNDED."""
-        second = max(second, self.valid_from)
-        if index := bisect_right(self.known, second, key=itemgetter(0)):
-            second = max(second, self.known[index - 1][1])
+        known, second = self.known, max(second, self.valid_from)
+        if (index := bisect_right(known, (second, UNBOUNDED))) and second < known[index - 1][1]:
+            second = known[index - 1][1]
         return second if second < self.valid_until else UNBOUNDED
 
     def is_durable(self, second: int) -> bool:
@@ -152,7 +151,7 @@ class Series:
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""
         add_range(self.durable, start, end)
-        self._add_known(find_gaps(self.known, start, end))
+        self._add_known(start, end)
 
     def confirm_start(self, start: int) -> None:
         """Note that the series start `start` is on a majority of replicas."""
@@ -171,14 +170,15 @@ class Series:
 
     def _claim_unknown(self, start: int, end: int) -> list[Range]:
         """Mark `[start, end)` as known, and return the parts that were not."""
-        gaps = self.find_unknown(start if self.start is None else max(start, self.start), end)
-        self._add_known(gaps)
-        return gaps
+        first = self.valid_from if self.start is None else max(self.start, self.valid_from)
+        return self._add_known(max(start, first), min(end, self.valid_until))
 
-    def _add_known(self, gaps: Sequence[Range]) -> None:
-        for start, end in gaps:
-            add_range(self.known, start, end)
-            self._known_count += end - start
+    def _add_known(self, start: int, end: int) -> list[Range]:
+        gaps = find_gaps(self.known, start, end)
+        for low, high in gaps:
+            add_range(self.known, low, high)
+            self._known_count += high - low
+        return gaps
 
 
 def load_series(

@@ -1,6 +1,6 @@
 """The receiver: it keeps every received bit until its block decodes, and reports the outcomes."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from rokstad.arrays import IntArray
@@ -59,7 +59,9 @@ class Receiver:
         decoder: Decoder,
         statistics: LinkStatistics,
     ) -> None:
-        self._keys = [config.derive_sensor_key(address) for address in range(len(rates))]
+        self._identities = [
+            uplink.Identity(config.derive_sensor_key(address), 0) for address in range(len(rates))
+        ]
         self._intervals = [sensor.interval_seconds for sensor in config.sensors]
         self._rates, self._side_information = rates, side_information
         self._decoder, self._statistics = decoder, statistics
@@ -95,7 +97,7 @@ class Receiver:
             tag, reading = reports.decode_alert(payload, second)
         except MalformedPacketError:
             return None
-        if address >= len(self._keys) or not self._decoder.can_test(tag_bits):
+        if address >= len(self._identities) or not self._decoder.can_test(tag_bits):
             return None
         expected = reports.compute_alert_tag(self._get_identity(address), reading)
         if not self._decoder.check_tag(Mode.SYNDROME, tag_bits, expected, tag):
@@ -116,7 +118,7 @@ class Receiver:
 
         If the scheduler `can_request` more bits now, those that have waited enough are reported.
         """
-        failure_counts: Counter[Group] = Counter()
+        failure_counts: dict[Group, int] = defaultdict(int)
         for block in sorted(self._receptions):
             if not self._receptions[block].lanes:
                 continue
@@ -133,7 +135,10 @@ class Receiver:
         self._updated_groups.clear()
 
     def _get_identity(self, address: int) -> uplink.Identity:
-        return uplink.Identity(self._keys[address], self._rates[address].series_id)
+        identity, series_id = self._identities[address], self._rates[address].series_id
+        if identity.series_id != series_id:
+            identity = self._identities[address] = identity._replace(series_id=series_id)
+        return identity
 
     def _receive_packet(self, slot: Slot, payload: bytes) -> Iterator[ReceiverEvent]:
         grant, block = slot.grant, slot.block
@@ -149,7 +154,9 @@ class Receiver:
         elif slot.beacon_second is not None and len(payload) == 1:
             yield self._receive_presence(slot, slot.beacon_second, payload)
         elif grant and grant.terms.kind == GrantKind.CLAIM:
-            address = validate_field("address", int.from_bytes(payload), 0, len(self._keys) - 1)
+            address = validate_field(
+                "address", int.from_bytes(payload), 0, len(self._identities) - 1
+            )
             self._statistics.record_packet("status", payload)
             yield events.PacketRefused(address, Refusal.SECOND_DEVICE)
         elif grant and slot.beacon_second is not None and not block:
@@ -178,7 +185,7 @@ class Receiver:
         if slot.block:
             self._discard_block(slot.block)
         has_new_samples = slot.sampled_until is not None and payload != reports.encode_presence(
-            self._keys[slot.address], second, slot.sampled_until, is_displaced=False
+            self._identities[slot.address].key, second, slot.sampled_until, is_displaced=False
         )
         return events.PresenceReceived(slot, has_new_samples)
 
@@ -199,8 +206,9 @@ class Receiver:
 
     def _match_rate(self, address: int, payload: bytes) -> Rate | None:
         """Return the current rate whose version bit `payload` has."""
+        version_bit = uplink.read_version_bit(payload)
         for rate in self._rates[address].list_accepted_rates():
-            if uplink.get_version_bit(rate.version) == uplink.read_version_bit(payload):
+            if uplink.get_version_bit(rate.version) == version_bit:
                 return rate
         return None
 
@@ -347,8 +355,9 @@ class Receiver:
         )  # fmt: skip
 
     def _discard_block(self, block: BlockId) -> None:
-        for table in (self._receptions, self._transfers, self._search_seconds):
-            table.pop(block, None)
+        self._receptions.pop(block, None)
+        self._transfers.pop(block, None)
+        self._search_seconds.pop(block, None)
 
     def _report_progress(self, block: BlockId | None) -> Iterator[ReceiverEvent]:
         """Say what an undecoded block has. A reception that can never verify is dropped."""

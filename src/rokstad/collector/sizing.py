@@ -6,7 +6,7 @@ from functools import lru_cache
 import msgspec
 import numpy as np
 
-from rokstad.arrays import FloatArray, kernel
+from rokstad.arrays import FloatArray, allocation_free_kernel
 from rokstad.codec.hash_tree import PROFILE_COUNT, TERMINAL_BITS, get_cumulative_weights
 from rokstad.collector import tuning
 from rokstad.protocol.fields import get_min_packet_size
@@ -63,15 +63,17 @@ def _get_shares(length: int) -> FloatArray:
     return np.ascontiguousarray((np.diff(weights) / weights[:, -1:]).T)
 
 
-@kernel
-def _compute_penalties(needs: FloatArray, bit_count: float, shares: FloatArray) -> FloatArray:
+@allocation_free_kernel
+def _fill_penalties(
+    needs: FloatArray, bit_count: float, shares: FloatArray, rows: FloatArray
+) -> None:
     margin = bit_count
     for need in needs:
         margin -= need
     growing = min(max(margin, 0.0), _GROWING_MARGIN_BITS)
     even, slope = (margin - growing) / needs.size, growing / (needs.size * (needs.size + 1) / 2)
     # Walking back from the end, `surplus` is what a profile emits in excess of the ideal.
-    surplus, penalties = np.zeros(PROFILE_COUNT), np.zeros(PROFILE_COUNT)
+    surplus, penalties = rows[0], rows[1]
     for index in range(needs.size - 1, -1, -1):
         ideal = needs[index] + even + slope * (index + 1)
         for profile in range(PROFILE_COUNT):
@@ -79,9 +81,11 @@ def _compute_penalties(needs: FloatArray, bit_count: float, shares: FloatArray) 
             penalties[profile] = max(penalties[profile], abs(surplus[profile]))
     for profile in range(PROFILE_COUNT):
         penalties[profile] = penalties[profile] ** 2 / (penalties[profile] + _TOLERATED_BITS)
-    return penalties
 
 
 def compute_penalties(needs: FloatArray, bit_count: int) -> FloatArray:
     """Return how many of `bit_count` bits each profile wastes on symbols that need `needs`."""
-    return _compute_penalties(needs, float(bit_count - TERMINAL_BITS), _get_shares(len(needs)))
+    rows = np.zeros((2, PROFILE_COUNT))
+    _fill_penalties(needs, float(bit_count - TERMINAL_BITS), _get_shares(len(needs)), rows)
+    penalties: FloatArray = rows[1]
+    return penalties

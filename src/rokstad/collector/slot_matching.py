@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Sequence
+from operator import itemgetter
 
 from rokstad.protocol.link import Packet
 from rokstad.protocol.schedule import Airtime
@@ -36,7 +37,7 @@ class SlotMatcher:
         starts = [
             (each.time_us - get_duration(len(each.payload)), each.payload) for each in arrivals
         ]
-        self._arrivals.extend(sorted(starts, key=lambda arrival: arrival[0]))
+        self._arrivals.extend(sorted(starts, key=itemgetter(0)))
 
     def match_slots(self, starts: Sequence[int]) -> tuple[dict[int, list[bytes]], list[bytes]]:
         """Return the distinct payloads by slot start, and the unmatched ones before the last."""
@@ -61,8 +62,10 @@ class SlotMatcher:
 
     def _find_slot(self, time_us: int, starts: Sequence[int]) -> int | None:
         corrected_us = time_us - round(self.offset_us)
-        index = bisect_left(starts, corrected_us)
-        nearest = min(starts[max(index - 1, 0) : index + 1], key=lambda at: abs(at - corrected_us))
+        index = bisect_left(starts, corrected_us, 0, len(starts) - 1)
+        nearest = starts[index]
+        if index and corrected_us - starts[index - 1] <= nearest - corrected_us:
+            nearest = starts[index - 1]
         if abs(corrected_us - nearest) > self._tolerance_us:
             self._acquire_offset(time_us, starts)
             return None

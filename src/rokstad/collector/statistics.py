@@ -80,7 +80,8 @@ class LinkStatistics:
         self.counters["readings"] += length
         self._readings += length / interval
         self._recent_readings += length / interval
-        self._late_readings += min(max(second - self._max_age - block.start, 0), length) / interval
+        if (late_seconds := second - self._max_age - block.start) > 0:
+            self._late_readings += min(late_seconds, length) / interval
 
     def get_loss(self) -> float:
         """Return the share of the uplink packets that were lost."""

@@ -20,12 +20,14 @@ class Anchors:
     def record_symbols(self, address: int, start: int, symbols: IntArray) -> None:
         """Note verified `symbols`."""
         anchors, end = self._symbols[address], start + len(symbols)
+        oldest = start - self._grid.block_length
         for second in list(anchors):
-            if start - self._grid.block_length < second < end or len(anchors) > _MAX_ANCHORS:
+            if oldest < second < end or len(anchors) > _MAX_ANCHORS:
                 del anchors[second]
-        for second in (self._grid.get_boundary(address, end), end):
-            if second > start:
-                anchors[second] = symbols.item(second - start - 1)
+        if start < (boundary := self._grid.get_boundary(address, end)) < end:
+            anchors[boundary] = symbols.item(boundary - start - 1)
+        if start < end:
+            anchors[end] = symbols.item(-1)
 
     def get_previous(self, address: int, start: int) -> int | None:
         """Return the symbol before the second `start`, if it is known."""

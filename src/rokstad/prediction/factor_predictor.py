@@ -204,10 +204,8 @@ class FactorPredictor:
         growth: float = 1.0,
         is_pooled: bool = False,
     ) -> FloatArray:
-        activity, side = (
-            self._history.activity,
-            np.empty((moments.shape[1], factor_path.SIDE_COLUMNS)),
-        )
+        activity = self._history.activity
+        side = np.empty((moments.shape[1], factor_path.SIDE_COLUMNS))
         statistics, offset = self.sensors.statistics[index], start - activity.origin
         sensor_model.build_side(
             moments, growth, statistics, activity.values, offset, is_pooled, side

@@ -127,7 +127,8 @@ class Group:
             return None
         self._faulty.discard(index)
         end = start + len(symbols)
-        self._extend_to(end)
+        if estimate is None:
+            self._extend_to(end)
         predictor = self._regressions if self._trials.uses_regression[index] else self._factors
         prediction = estimate.prediction if estimate and not estimate.is_adaptive else None
         prediction = prediction or predictor.predict_block(index, start, end)

@@ -28,6 +28,8 @@ _STORED_FIT_SECONDS = 600
 # Of the recent seconds. It is three blocks per sensor, unless blocks are short.
 _REPLAYED_SHARE = 0.43
 _MAX_TRACKS = 3
+# A block of this length is fetched far ahead of a backlog, and has no model.
+_NEWEST_READING_SECONDS = 1
 # A backlog's model may be replaced after this many look-ups per sensor that did not use it.
 _IDLE_LOOKUPS = 4
 
@@ -105,7 +107,7 @@ class _Tracks:
 
     def find_track(self, start: int, end: int) -> _Track | None:
         self._lookup_count += 1
-        if end - start > self._open_seconds or _is_single_reading(start, end):
+        if end - start > self._open_seconds or end - start == _NEWEST_READING_SECONDS:
             return None
         # Where two tracks could serve, the newer one does, so that they never split the sensors.
         for track in self._newest_first:
@@ -134,11 +136,6 @@ class _Tracks:
         if len(self._last_uses) >= _MAX_TRACKS and head < newest.readings.head:
             return None
         return source.copy_to(head)
-
-
-def _is_single_reading(start: int, end: int) -> bool:
-    """Return whether a block is one reading, as is fetched far ahead of a backlog."""
-    return end - start == 1
 
 
 def get_history_seconds(max_age: int) -> int:
@@ -187,7 +184,7 @@ class Neighbourhood:
             (link, block)
             for block in blocks
             if block.address in self._members[link]
-            and not _is_single_reading(block.start, block.end)
+            and block.end - block.start != _NEWEST_READING_SECONDS
         ]
 
     def fit_history(self) -> None:

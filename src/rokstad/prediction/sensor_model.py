@@ -10,7 +10,6 @@ from rokstad.arrays import (
     IntArray,
     allocation_free_kernel,
     inline_kernel,
-    kernel,
 )
 from rokstad.codec import factor_path
 from rokstad.codec import path_model as path
@@ -119,7 +118,6 @@ def build_side(
             side[time, path.MARKER_COST] = get_marker_cost(activity, offset + time)
 
 
-@kernel
 def compute_entropies(side: FloatArray, table: Float32Array, level: float) -> FloatArray:
     """Return the expected code length in bits of each symbol.
 
@@ -127,6 +125,14 @@ def compute_entropies(side: FloatArray, table: Float32Array, level: float) -> Fl
     `level` of NaN says that this is unknown.
     """
     entropies = np.zeros(len(side))
+    _fill_entropies(side, table, level, entropies)
+    return entropies
+
+
+@allocation_free_kernel
+def _fill_entropies(
+    side: FloatArray, table: Float32Array, level: float, entropies: FloatArray
+) -> None:
     for time in range(len(side)):
         row = path.get_table_row(side[time, path.SCALE_INDEX])
         if row > _MAX_SHARP_ROW or math.isnan(level):
@@ -136,7 +142,6 @@ def compute_entropies(side: FloatArray, table: Float32Array, level: float) -> Fl
         for index in range(-1, 2):
             cost = path.get_error_cost(table, row, index - offset)
             entropies[time] += cost * 2.0**-cost
-    return entropies
 
 
 @inline_kernel
