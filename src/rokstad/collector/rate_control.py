@@ -9,7 +9,7 @@ from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.codec.self_contained import encode_block
 from rokstad.collector import events, tuning
 from rokstad.collector.cost_history import create_costs
-from rokstad.collector.coverage import Series, has_markers
+from rokstad.collector.coverage import Series, has_markers, has_raw_symbols
 from rokstad.collector.events import BlockId
 from rokstad.collector.grants import FrameContext, GrantPlanner
 from rokstad.collector.load import HEADER_BYTES
@@ -265,7 +265,7 @@ class RateController:
         if costs.interval_seconds > 1 and len(values := samples[samples != MISSING]):
             costs.magnitude = int(np.abs(values).max())
         if event.body_size is not None:
-            costs.has_raw_symbols = bool(samples.min() < -MISSING or samples.max() > MISSING)
+            costs.has_raw_symbols = has_raw_symbols(samples)
             costs.record_body_size(event.body_size, len(samples), activity)
         elif (
             (self._block_counts[address] + address) % _COMPARISON_PERIOD == 0

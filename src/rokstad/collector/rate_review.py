@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from operator import itemgetter
 
 import msgspec
 
@@ -113,14 +114,17 @@ class RateReviewer:
         costs, review, current = self._costs[address], self._reviews[address], rate.coding
         cost_model = None if entropies is None else self._create_cost_model(costs, entropies)
         best, best_cost = self._find_best_coding(costs, cost_model)
-        grant, grant_cost = self._find_best_grant(address, best, rate.grant, airtime_price)
+        use, tag_bits = self._get_use(costs, best), best.tag_bits
+        grant, grant_cost = self._find_best_grant(address, use, tag_bits, rate.grant, airtime_price)
         earlier_blocks, review.unreviewed_blocks = review.unreviewed_blocks - 1, 0
         if current is None:
             return (best, grant) if grant else None
         # A short tag spends risk that longer tags elsewhere must save.
         shortfall_bits = self._risk.get_required_bits(current.mode) - current.tag_bits
         loss_bits = self._estimate_cost(costs, current, cost_model) - best_cost
-        loss_bits += self._estimate_grant_cost(costs, best, rate.grant, airtime_price) - grant_cost
+        loss_bits += (
+            self._estimate_grant_cost(use, tag_bits, rate.grant, airtime_price) - grant_cost
+        )
         loss_bits += max(2**shortfall_bits - 1, 0.0) - tuning.IGNORED_LOSS * costs.get_deviation()
         earlier_bits = earlier_blocks * min(loss_bits, max(review.loss_bits, _ADEQUATE_LOSS_BITS))
         review.regret_bits = max(review.regret_bits + earlier_bits + loss_bits, 0.0)
@@ -147,24 +151,22 @@ class RateReviewer:
         return Demand(bit_count - tuning.TOLERATED_CUT_BITS, spread)
 
     def _estimate_grant_cost(
-        self, costs: SensorCosts, coding: Coding, grant: StandingGrant | None, airtime_price: float
+        self, use: Demand, tag_bits: int, grant: StandingGrant | None, airtime_price: float
     ) -> float:
         """Return the bits per block that unused airtime and overflows cost, or single grants."""
         if grant is None:
             return self._prices.retry_framing_bits
-        use, bit_count = self._get_use(costs, coding), 8 * grant.size - coding.tag_bits - 1
+        bit_count = 8 * grant.size - tag_bits - 1
         retry_bits = _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
         unused_bits = max(bit_count - use.median_bits, 0.0)
         return airtime_price * unused_bits + use.estimate_retry_cost(bit_count, retry_bits)
 
     def _find_best_grant(
-        self, address: int, coding: Coding, current: StandingGrant | None, airtime_price: float
-    ) -> tuple[StandingGrant | None, float]:
-        costs, layout, tag_bits = self._costs[address], self._layout, coding.tag_bits
-        use, retry_bits = (
-            self._get_use(costs, coding),
-            _OVERFLOW_RETRY_SHARE * self._prices.retry_bits,
-        )
+        self, address: int, use: Demand, tag_bits: int, current: StandingGrant | None,
+        airtime_price: float,
+    ) -> tuple[StandingGrant | None, float]:  # fmt: skip
+        costs, layout = self._costs[address], self._layout
+        retry_bits = _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
         size = self._prices.choose_max_size(use, tag_bits, airtime_price, retry_bits)
         min_size = get_packet_size(use.median_bits, tag_bits)
         extra_bits: dict[StandingGrant | None, float] = {None: 0.0}
@@ -178,11 +180,11 @@ class RateReviewer:
                 shift_size = shift_ms * layout.airtime.budget.bytes_per_second / 1000
                 move_bits = _MOVE_BITS - 8 * airtime_price * min(max(shift_size, -size / 4), size)
             extra_bits.setdefault(grant, move_bits)
-        options = (
-            (each, bit_count + self._estimate_grant_cost(costs, coding, each, airtime_price))
+        options = [
+            (each, bit_count + self._estimate_grant_cost(use, tag_bits, each, airtime_price))
             for each, bit_count in extra_bits.items()
-        )
-        return min(options, key=lambda option: option[1])
+        ]
+        return min(options, key=itemgetter(1))
 
     def _create_cost_model(self, costs: SensorCosts, entropies: FloatArray) -> _CostModel:
         forecast = float(entropies.sum())
@@ -221,8 +223,8 @@ class RateReviewer:
             bit_count -= costs.kind.announced_bias
             offset = round(bit_count - weight / WEIGHT_UNIT * costs.mean_activity)
             codings.append(Coding(Mode.SYNDROME, 0, tag_bits, profile, weight, offset))
-        options = ((coding, self._estimate_cost(costs, coding, cost_model)) for coding in codings)
-        return min(options, key=lambda option: option[1])
+        options = [(coding, self._estimate_cost(costs, coding, cost_model)) for coding in codings]
+        return min(options, key=itemgetter(1))
 
     def _estimate_cost(
         self, costs: SensorCosts, coding: Coding, cost_model: _CostModel | None

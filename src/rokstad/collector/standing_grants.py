@@ -1,11 +1,11 @@
 """Where the standing grants lie. They are stacked backwards from the end of their second."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
+from functools import cache
 
 from rokstad.collector.rate_table import RateEntry
 from rokstad.protocol.beacon import SYNC_BEACON_BYTES
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.rates import StandingGrant
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, AlertCells, BlockGrid
 
@@ -22,6 +22,7 @@ class StandingLayout:
     ) -> None:  # fmt: skip
         self.has_alerts, self.airtime = False, airtime
         self._grid, self._rates, self._is_gone = grid, rates, is_gone
+        self._get_width_ms = cache(lambda size: -(-airtime.get_cell(size) // 1000))
         self._alert_cells = AlertCells(airtime, len(rates), grid.block_length)
 
     @property
@@ -39,9 +40,8 @@ class StandingLayout:
         limit_us = MICROSECONDS
         if self.list_alert_starts(second):
             limit_us -= self._alert_cells.duration_us
-        for address in self._grid.get_addresses(second + 1) if is_leased else ():
-            for grant in self._iterate_grants(address):
-                limit_us = min(limit_us, 1000 * grant.start_ms)
+        for grant in self._list_grants(second + 1) if is_leased else ():
+            limit_us = min(limit_us, 1000 * grant.start_ms)
         return limit_us
 
     def get_end_ms(self, grant: StandingGrant) -> int:
@@ -54,27 +54,30 @@ class StandingLayout:
 
     def find_cell(self, address: int, size: int, min_size: int) -> tuple[int, int] | None:
         """Return the start and size of the latest free cell of `size`, or else of the largest."""
-        phase, reserved = self._grid.positions[address].phase, list[Range]()
-        for other in self._grid.get_addresses(phase):
-            for grant in self._iterate_grants(other) if other != address else ():
-                add_range(reserved, grant.start_ms, self.get_end_ms(grant))
+        phase, limit_ms = self._grid.positions[address].phase, self._get_limit_ms()
+        cells = [(each.start_ms, each.size) for each in self._list_grants(phase, address)]
         has_beacons = (phase | self._grid.block_length) % BEACON_PERIOD_SECONDS
         first_us = self.airtime.delay_us + has_beacons * self.airtime.get_cell(SYNC_BEACON_BYTES)
-        gaps = find_gaps(reserved, -(-first_us // 1000), self._get_limit_ms())
-        size, end_ms = max(
-            ((min(size, self.airtime.get_capacity(1000 * (end - at))), end) for at, end in gaps),
-            default=(0, 0),
-        )
+        best, gap_start = (0, 0), -(-first_us // 1000)
+        for start_ms, cell_size in [*sorted(cells), (limit_ms, 0)]:
+            if (gap_end := min(start_ms, limit_ms)) > gap_start:
+                capacity = self.airtime.get_capacity(1000 * (gap_end - gap_start))
+                best = max(best, (min(size, capacity), gap_end))
+            gap_start = max(gap_start, start_ms + self._get_width_ms(cell_size))
+        size, end_ms = best
         return (end_ms - self._get_width_ms(size), size) if size >= min_size else None
 
     def _get_limit_ms(self) -> int:
         return (MICROSECONDS - self.has_alerts * self._alert_cells.duration_us) // 1000
 
-    def _get_width_ms(self, size: int) -> int:
-        return -(-self.airtime.get_cell(size) // 1000)
-
-    def _iterate_grants(self, address: int) -> Iterator[StandingGrant]:
-        entry = self._rates[address]
-        for rate in (entry.active, entry.pending):
-            if rate and rate.grant and not self._is_gone(address):
-                yield rate.grant
+    def _list_grants(self, end: int, excluded_address: int | None = None) -> list[StandingGrant]:
+        """Return the active and pending grants of the blocks that end at `end`."""
+        grants = []
+        for address in self._grid.get_addresses(end):
+            if address != excluded_address and not self._is_gone(address):
+                entry = self._rates[address]
+                if entry.active.grant:
+                    grants.append(entry.active.grant)
+                if entry.pending and entry.pending.grant:
+                    grants.append(entry.pending.grant)
+        return grants

@@ -122,7 +122,7 @@ class Airtime:
 
     def get_cell(self, size: int) -> int:
         """Return the airtime to reserve for a packet of `size` bytes."""
-        return self.get_duration(size) + 2 * self.margin_us
+        return 2 * self.margin_us - (-(size + self._overhead) * MICROSECONDS // self._rate)
 
     def get_capacity(self, cell_us: int) -> int:
         """Return the size in bytes of the largest packet that fits a cell of `cell_us`."""
