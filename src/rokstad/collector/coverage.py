@@ -56,11 +56,12 @@ def _count_seconds(ranges: Sequence[Range]) -> int:
 class Series:
     """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
 
-    `start` is the device's first second, which may precede the installation.
+    `start` is the device's first second, which may precede the installation. `prefix_end` is the
+    end of the known seconds that follow it without a gap, or None if either is missing.
     """
 
     __slots__ = (
-        "_known_count", "durable", "is_start_durable", "known", "newest", "start",
+        "_known_count", "durable", "is_start_durable", "known", "newest", "prefix_end", "start",
         "valid_from", "valid_until",
     )  # fmt: skip
 
@@ -81,6 +82,7 @@ class Series:
         for repairing_range in repairing:
             add_range(self.known, *repairing_range)
         self._known_count = _count_seconds(self.known)
+        self._update_prefix_end()
 
     @property
     def known_end(self) -> int:
@@ -122,6 +124,7 @@ class Series:
         if self.start is None:
             self.start = min(first_second, self.known[0][0]) if self.known else first_second
             records.append(SeriesStart(address, self.start))
+            self._update_prefix_end()
         lost = self._claim_unknown(self.start, oldest_second)
         return records + [LostRange(address, *each) for each in lost]
 
@@ -151,6 +154,7 @@ class Series:
         if not is_new or reading.symbol in (ABSENT, OVERWRITTEN):
             return []
         self.newest = reading
+        self._update_prefix_end()
         was_critical = previous and previous.end == end and _is_critical(previous.symbol, limits)
         if was_critical or not _is_critical(reading.symbol, limits):
             return [reading]
@@ -166,6 +170,7 @@ class Series:
         """Note that the series start `start` is on a majority of replicas."""
         if self.start is None or start <= self.start:
             self.start, self.is_start_durable = start, True
+            self._update_prefix_end()
 
     def get_durable_end(self) -> int | None:
         """Return the end of the durable prefix of the series, or None if it is empty."""
@@ -187,7 +192,14 @@ class Series:
         for low, high in gaps:
             add_range(self.known, low, high)
             self._known_count += high - low
+        if gaps:
+            self._update_prefix_end()
         return gaps
+
+    def _update_prefix_end(self) -> None:
+        self.prefix_end: int | None = None
+        if self.start is not None and self.known:
+            self.prefix_end = min(self.find_next_unknown(self.start), self.known_end)
 
 
 def load_series(

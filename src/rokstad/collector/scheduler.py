@@ -400,12 +400,8 @@ class Scheduler:
 
     def _update_frontier(self) -> None:
         if self._second - self._frontier_second >= self._grid.block_length / 8:
-            series = [row.series for row in self.table.rows if row.is_reachable]
-            ends = sorted(
-                min(each.find_next_unknown(each.start), each.known_end)
-                for each in series
-                if each.start is not None and each.known
-            ) or [self._frontier]
+            prefix_ends = [row.series.prefix_end for row in self.table.rows if row.is_reachable]
+            ends = sorted([end for end in prefix_ends if end is not None]) or [self._frontier]
             self._frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
 
     def _get_max_span(self, row: SensorRow) -> int:
