@@ -13,7 +13,8 @@ KEEPALIVE_SHARE = 0.5
 # The lease is not renewed while the blocks of more seconds than this wait for airtime.
 MAX_QUEUE_SECONDS = 2
 # The lease is not renewed while the live blocks need more than this share of the airtime.
-MAX_LEASED_LOAD = 1.0
+# The estimate includes a single grant per block, which a lease saves.
+MAX_LEASED_LOAD = 1.1
 # No lease starts while the cells of unsent commands exceed this share of the standing grants.
 MAX_UNSENT_CELL_SHARE = 0.25
 # The share of the airtime up to which a link stays on time.
