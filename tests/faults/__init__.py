@@ -1,5 +1,5 @@
 """Black-box fault runs on real processes. See docs/testing.md.
 
-Only `plants`, `faulty_field`, `stale_sensors`, `schedules` and `sensor_log` patch the product. The
+Only `defects`, `faulty_field`, `stale_sensors`, `schedules` and `sensor_log` patch the product. The
 other modules use its commands, files, HTTP API and Python client.
 """

@@ -12,16 +12,16 @@ import time
 from pathlib import Path
 
 from tests.faults.checkers import CHECKERS, DEVICE_CHECKERS, find_violations
-from tests.faults.plants import PLANTS
+from tests.faults.defects import DEFECTS
 from tests.faults.run import FAULTS, run_faults
 
 
-def check_run(seed: int, faults: list[str], plant: str = "", expected_checker: str = "") -> bool:
+def check_run(seed: int, faults: list[str], defect: str = "", expected_checker: str = "") -> bool:
     """Return whether `expected_checker` fails or, without one, whether every checker passes."""
     directory = Path(tempfile.mkdtemp(prefix="rokstad-faults-"))
-    print(f"Seed {seed}, planted fault: {plant or 'none'}, directory: {directory}", flush=True)
+    print(f"Seed {seed}, injected defect: {defect or 'none'}, directory: {directory}", flush=True)
     started_at = time.monotonic()
-    history = run_faults(directory, seed=seed, faults=faults, plant=plant, has_feed=not plant)
+    history = run_faults(directory, seed=seed, faults=faults, defect=defect, has_feed=not defect)
     violations = find_violations(history)
     print(
         f"Recorded {len(history.acknowledgements)} acknowledgements, {len(history.schedules)} "
@@ -46,7 +46,7 @@ def check_run(seed: int, faults: list[str], plant: str = "", expected_checker: s
         print(f"{name}: {len(messages)} violations", *messages[:3], sep="\n    ")
     has_passed = expected_checker in violations if expected_checker else not violations
     if has_passed:
-        print(f"PASS: {expected_checker} detected {plant}" if plant else "PASS", flush=True)
+        print(f"PASS: {expected_checker} detected {defect}" if defect else "PASS", flush=True)
         shutil.rmtree(directory)
     else:
         (directory / "history.pickle").write_bytes(pickle.dumps(history))
@@ -65,22 +65,22 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault", action="append", choices=FAULTS, help="default: all, shuffled")
     parser.add_argument(
-        "--plant", choices=[*PLANTS, "all"], help="succeed only if this defect is detected"
+        "--defect", choices=[*DEFECTS, "all"], help="succeed only if this defect is detected"
     )
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, exit_on_signal)
     logging.basicConfig(format="%(asctime)s %(message)s", stream=sys.stdout)
     logging.getLogger("tests.faults").setLevel(logging.INFO)
-    if arguments.plant:
+    if arguments.defect:
         results = [
             check_run(
                 arguments.seed,
-                arguments.fault or list(plant.required_faults),
+                arguments.fault or list(defect.required_faults),
                 name,
-                plant.expected_checker,
+                defect.expected_checker,
             )
-            for name, plant in PLANTS.items()
-            if arguments.plant in (name, "all")
+            for name, defect in DEFECTS.items()
+            if arguments.defect in (name, "all")
         ]
         return 0 if all(results) else 1
     faults = arguments.fault or random.Random(arguments.seed).sample(list(FAULTS), len(FAULTS))

@@ -16,7 +16,7 @@ from tests.faults.api import REQUEST_ERRORS, Api, create_tls_context
 from tests.faults.devices import GATEWAYS, Devices
 from tests.faults.faulty_field import COMMANDS_FILE
 from tests.faults.history import History, Query
-from tests.faults.launcher import CLOCK_VARIABLE, DISK_VARIABLE, PLANT_VARIABLE
+from tests.faults.launcher import CLOCK_VARIABLE, DEFECT_VARIABLE, DISK_VARIABLE
 from tests.faults.network import NODES, Network
 from tests.faults.processes import Processes, wait_until
 from tests.faults.workload import parse_second
@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 
 class Cluster:
-    def __init__(self, run_directory: Path, inventory: Path, history: History, plant: str) -> None:
+    def __init__(self, run_directory: Path, inventory: Path, history: History, defect: str) -> None:
         self.run_directory = run_directory
         self.directory = run_directory / "cluster"
         self.history = history
@@ -38,7 +38,7 @@ class Cluster:
         self.corrupted_nodes: set[str] = set()
         # The processes that may exit with status 0.
         self.finishing_processes: set[str] = set()
-        self._plant = plant
+        self._defect = defect
         # The files through which the field process gets commands and reports what it did.
         self.control_directory = run_directory / "control"
         self.control_directory.mkdir()
@@ -73,9 +73,9 @@ class Cluster:
             self.network.open_ports(node)
 
     def launch_process(self, name: str, *arguments: object, **variables: str) -> None:
-        """Start a node or a gateway, with its own wall clock and the planted defect."""
+        """Start a node or a gateway, with its own wall clock and the injected defect."""
         variables[CLOCK_VARIABLE] = str(self._get_clock_offset(name).filename)
-        variables[PLANT_VARIABLE] = self._plant
+        variables[DEFECT_VARIABLE] = self._defect
         self.processes.start_process(name, *arguments, module="tests.faults.launcher", **variables)
 
     def kill_nodes(self, nodes: list[str]) -> None:

@@ -13,7 +13,7 @@ DISK_VARIABLE = "FAULT_RUN_DISK"
 CLOCK_VARIABLE = "FAULT_RUN_CLOCK"
 FIELD_VARIABLE = "FAULT_RUN_FIELD"
 SENSOR_VARIABLE = "FAULT_RUN_SENSOR"
-PLANT_VARIABLE = "FAULT_RUN_PLANT"
+DEFECT_VARIABLE = "FAULT_RUN_DEFECT"
 
 
 def install_clock_offset(path: Path) -> None:
@@ -40,8 +40,8 @@ if __name__ == "__main__":
         from tests.faults.sensor_log import install_sensor_log
 
         install_sensor_log(Path(path))
-    if plant := os.environ.get(PLANT_VARIABLE):
-        from tests.faults.plants import PLANTS
+    if defect := os.environ.get(DEFECT_VARIABLE):
+        from tests.faults.defects import DEFECTS
 
-        PLANTS[plant].install()
+        DEFECTS[defect].install()
     runpy.run_module("rokstad", run_name="__main__")

@@ -58,7 +58,7 @@ logger = logging.getLogger(__name__)
 
 
 def run_faults(
-    directory: Path, *, seed: int, faults: list[str], plant: str = "", has_feed: bool = False
+    directory: Path, *, seed: int, faults: list[str], defect: str = "", has_feed: bool = False
 ) -> History:
     """With `has_feed`, also record the MQTT feed, which needs Mosquitto.
 
@@ -76,7 +76,7 @@ def run_faults(
     with (
         start_webhook_server() as webhook,
         _start_feed(directory) if has_feed else nullcontext((None, None)) as (port, feed_messages),
-        closing(Cluster(directory, directory / "sensors.csv", history, plant)) as cluster,
+        closing(Cluster(directory, directory / "sensors.csv", history, defect)) as cluster,
         closing(Consumers(cluster, seed, feed_messages)),
     ):
         control_directory = cluster.control_directory
@@ -101,15 +101,15 @@ def run_faults(
             if cluster.devices:
                 cluster.devices.start_devices()
             _inject_faults(cluster, webhook, random.Random(seed), faults)
-            if plant in ("", "stale-version"):
+            if defect in ("", "stale-version"):
                 cluster.wait_for_response(
                     lambda: (
                         len(read_stale_packets(control_directory, workload)) >= MIN_STALE_PACKETS
                     ),
                     f"sensors have sent {MIN_STALE_PACKETS} stale packets",
                 )
-            _finish_collection(cluster, checks_liveness=not plant)
-            if not plant:
+            _finish_collection(cluster, checks_liveness=not defect)
+            if not defect:
                 wait_for_notifications(cluster, webhook)
         except (TimeoutError, ChildProcessError) as error:
             history.failures.append(str(error))

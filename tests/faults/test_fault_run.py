@@ -1,4 +1,4 @@
-"""The short fault run. `python -m tests.faults` runs every fault, and the planted defects."""
+"""The short fault run. `python -m tests.faults` runs every fault, and the injected defects."""
 
 import sys
 

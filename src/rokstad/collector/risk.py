@@ -1,7 +1,7 @@
 """The budget that bounds the rate of undetected errors.
 
 A wrong candidate passes a tag of `b` bits with probability `2**-b`, so the sum of `2**-b` over
-the wrong candidates tested is the expected number of undetected blocks. A link earns its share
+the wrong candidates tested is the expected number of undetected blocks. A link accrues its share
 of the fleet's limit every second, pays for each wrong candidate, and tests no candidate that it
 could not pay for. The balance is replicated, so a new owner inherits any debt.
 """
@@ -51,8 +51,8 @@ class RiskBudget:
 
     def accrue_allowance(self, sensor_seconds: int) -> None:
         """Add the share of the sensors that are installed, summed over `sensor_seconds`."""
-        earned = _ALLOWANCE_SHARE * RISK_PER_READING * sensor_seconds
-        self.balance = min(self.balance + earned, _MAX_BALANCE_SECONDS * self._allowance)
+        accrued = _ALLOWANCE_SHARE * RISK_PER_READING * sensor_seconds
+        self.balance = min(self.balance + accrued, _MAX_BALANCE_SECONDS * self._allowance)
         self._required_bits.clear()
 
     def can_test(self, tag_bits: int) -> bool:

@@ -103,7 +103,7 @@ class InjectedDefect(NamedTuple):
     required_faults: tuple[str, ...] = ()
 
 
-PLANTS = {
+DEFECTS = {
     "ack-before-fsync": InjectedDefect(confirm_before_fsync, "durability", ("cut_cluster_power",)),
     "skipped-fsync": InjectedDefect(skip_fsync, "durability", ("cut_cluster_power",)),
     "minority-quorum": InjectedDefect(
