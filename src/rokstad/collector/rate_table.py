@@ -118,10 +118,10 @@ class RateTable:
                 if record.pending and record.pending.admission_id:
                     entry.pending = record.pending
                     entry.state = RateState.INHERITED if is_complete else state
-            elif address in summary.covered:
-                # Its readings have outlived its record, so the device may have any rate.
-                entry.state = RateState.UNKNOWN
-            if entry.state is not RateState.UNKNOWN:
+            else:
+                # If its readings have outlived its record, the device may have any rate.
+                entry.is_doubted = address in summary.covered
+            if is_complete:
                 entry.durable_version = entry.active.version
 
     def bind_series(self, address: int, series_id: int) -> RateRecord | None:
@@ -129,6 +129,8 @@ class RateTable:
         entry = self.entries[address]
         is_first, entry.series_id = not entry.series_id, series_id
         self._generation += not is_first
+        # A successor was displaced, so it has the initial rate.
+        entry.is_doubted &= is_first
         if is_first and entry.state is RateState.UNKNOWN:
             return None
         return self._set_active(address, INITIAL_RATE)
@@ -184,7 +186,6 @@ class RateTable:
     def _set_active(self, address: int, rate: Rate) -> RateRecord:
         entry = self.entries[address]
         entry.state, entry.active, entry.pending = RateState.STABLE, rate, None
-        entry.is_doubted = False
         return self._record_change(address)
 
     def _record_change(self, address: int) -> RateRecord:
