@@ -109,3 +109,14 @@ def test_sensors_beyond_their_share_get_only_what_the_others_leave():
     ages = run.run_until(900).ages[400:830, 10:]
     assert ages.min() >= 0 and np.percentile(ages, 99) <= 60
     assert run.counters["granted_self_contained_bytes"] - byte_count >= 0.4 * 100 * 500
+
+
+def test_sensor_beyond_its_share_does_not_overtake_the_backlog():
+    values = np.zeros((2700, 200))
+    values[300:500, 0] = np.random.default_rng(1).normal(0, 1e12, 200)
+    events = [RadioOutage(LINK, 200, 2000)]
+    run = LinkRun(values, radio=RadioSettings(100, loss=0.0), events=events).run_until(2700)
+    assert (run.ages[:2000] > 0).all()
+    delivery_seconds = run.ages[:2000] + np.arange(2000)[:, None]
+    # It would move the model's window past the others' blocks.
+    assert (delivery_seconds[900:, 0] >= delivery_seconds[:-900, 1:].max(axis=1)).all()

@@ -185,13 +185,15 @@ class RequestFinder:
         state, missing_us, need = row.blocks.get(block), 0, Need.BLOCK
         if state and isinstance(state.progress, MessageProgress):
             missing_us = sum(self.airtime.get_cell(end - at) for at, end in state.progress.missing)
+        # A share of its own would let a sensor run ahead, and move the model past all others.
+        is_ahead = block.start >= self.frontier
         if block.end > self.urgent_starts.get(row.address, UNBOUNDED):
             need = Need.URGENT_BLOCK
-        elif not self.table.can_afford(row, missing_us, self.second):
+        elif not (is_ahead or self.table.can_afford(row, missing_us, self.second)):
             need = Need.EXCESS
         elif self.table.is_unlikely_to_answer(row):
             need = Need.PROBE
-        elif row.is_behind:
+        elif row.is_behind and not is_ahead:
             need = Need.BACKLOG
         # A lost packet's retry is rarely the last chance of a punctual block, so it waits longest.
         wait_seconds = self.wait_seconds
