@@ -18,6 +18,7 @@ A timeline of bytes by purpose, grants, lag and lease found each cause. Variants
 | After a 20 s burst, all 300 sensors were called before any block | Six consecutive answers restore all of them. One answer was too few for the case above | With one answer, `hardware-bursts`: 95 to 84 s |
 | Bursts made many sensors look like two colliding devices, and their identity checks took about 4% of the bytes | A sensor's own loss counts only the slots between other sensors' answers | It also finds copies of a flash file that collide only in part |
 | Blocks of a 20 B/s link were requested for ever after the flash had overwritten them | A series report closes them | It catches up |
+| In a backlog of hours, a sensor beyond its share got 5% of the airtime, ran thousands of seconds ahead, and moved the model's window. All others then sent messages | A block beyond the frontier waits for its turn | Without it, the backlog drained at 0.9 to 2.2 times real time for long stretches, instead of 2.6. We first guessed that such sensors fell behind, and nearly shipped a rule for that |
 
 ## Blocks that reach the present: removed
 Entry 260's best rule let a delayed block end at the present instead of on the grid. Such blocks lose their stagger and fail more often, and their grants take about 26 bits instead of 16.
@@ -28,7 +29,7 @@ Entry 260's best rule let a delayed block end at the present instead of on the g
 | `hardware` with a spike every 17 s, only at a load of 0.85 to 1: p99 age | 174 s | 84 s |
 | 440 sensors: gain, settled age | 1.95, 62 to 72 s | 1.85, 82 s |
 
-We restricted it by length, packet size and load, and it still fed itself: retries raised the load that enabled it. What 440 sensors needed was only to reach the lease once. **One round of double blocks on the grid** does that, whenever a lag above a quarter of a block does not drain. In runs of one hour, it settled at 65 s, against 76 with the old rule and 79 with neither. The last version with the old rule is `1728a67`.
+We restricted it by length, packet size and load, and it still fed itself: retries raised the load that enabled it. What 440 sensors needed was only to reach the lease once. **One round of double blocks on the grid** does that, whenever a lag above a quarter of a block does not drain. In runs of one hour, it settled at 65 s, against 76 with the old rule and 79 with neither. The lease may also start at an estimated load of 1.1 instead of 1, which put 4 of 4 seeds on time instead of 2. The last version with the old rule is `1728a67`.
 
 ## What did not help
 - Packing short answers last did not shorten a backlog measurably. It stays, since it cannot cost airtime.
