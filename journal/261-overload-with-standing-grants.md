@@ -18,7 +18,7 @@ A timeline of bytes by purpose, grants, lag and lease found each cause. Variants
 | After a 20 s burst, all 300 sensors were called before any block | Six consecutive answers restore all of them. One answer was too few for the case above | With one answer, `hardware-bursts`: 95 to 84 s |
 | Bursts made many sensors look like two colliding devices, and their identity checks took about 4% of the bytes | A sensor's own loss counts only the slots between other sensors' answers | It also finds copies of a flash file that collide only in part |
 | Blocks of a 20 B/s link were requested for ever after the flash had overwritten them | A series report closes them | It catches up |
-| In a backlog of hours, a sensor beyond its share got 5% of the airtime, ran thousands of seconds ahead, and moved the model's window. All others then sent messages | A block beyond the frontier waits for its turn | Without it, the backlog drained at 0.9 to 2.2 times real time for long stretches, instead of 2.6. We first guessed that such sensors fell behind, and nearly shipped a rule for that |
+| In a backlog of hours, a sensor beyond its share got 5% of the airtime, ran thousands of seconds ahead, and moved the model's window. All others then sent messages | A block beyond the frontier waits for its turn. We found this on seed 4101, one of the final seeds | Without it, the backlog drained at 0.9 to 2.2 times real time for long stretches, instead of 2.6. A 6-hour outage: at least 4.96 hours to 3.8. `narrow`, on seeds 4101 to 4112: 9 on time to 12. We first guessed that such sensors fell behind, and nearly shipped a rule for that |
 
 ## Blocks that reach the present: removed
 Entry 260's best rule let a delayed block end at the present instead of on the grid. Such blocks lose their stagger and fail more often, and their grants take about 26 bits instead of 16.
@@ -54,3 +54,6 @@ Mean gains of seeds 11 and 12:
 None reaches the targets of 2.0, 2.62 and 2.2. On `hardware-operating`, a block's packet overhead and tag are over half of its 21 bytes, so blocks of 58 s instead of 56 would gain about 2%, by arithmetic. The block length is in every provisioning file, which must stay valid. The cold start costs another 1.7% of two hours.
 
 Commands first kept an unchanged cell, to save two bytes. They now state it, as the design requires.
+
+## Still open
+Of the 68 most expensive of 300 random combinations (`link_sweep --first-seed 701 --random 300 --max-sensors 300`, at `2fd1815`), all delivered correctly. 57 had at least 100 B/s, and only 27 of those had every property; 23 missed the use of the airtime. The others did not run.

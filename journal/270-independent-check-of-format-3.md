@@ -40,3 +40,6 @@ A model that had not written them reviewed these.
 | `>= 10` processes in the demo | Right. It is a precondition, and none may remain afterwards. |
 | Entry 170: aggregates and limit alarms omit -7999, `invalid_count`, status 202 | Right. All are documented, and a revocation with 202 must still survive. |
 | `tests/collector` since `a51c5a4` | No limit is looser, and three are stricter. The scheduler's tests now use a real link, and the frontier's only constant values. The rest followed the format. |
+
+## A full run at `2fd1815`
+Seed 4111 ran all 31 faults. 18 of the 20 checks pass, among them those of the four promises. `radio_budget` has 13 violations, of which the three printed follow a majority's rollback, and `liveness` times out waiting for the webhook. Those are the two limits above, and no check was loosened for them. The 2,000 simulation seeds pass.
