@@ -15,6 +15,7 @@ from rokstad.collector.risk import RiskBudget
 from rokstad.collector.sizing import Demand, compute_penalties, create_demand, get_packet_size
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.protocol.rates import Coding, Mode, Rate, StandingGrant
+from rokstad.protocol.uplink import count_syndrome_bits
 
 # A rate is next reviewed when its loss, plus this many bits per block, has paid for a command.
 _LOSS_MARGIN_BITS = 0.5
@@ -142,7 +143,7 @@ class RateReviewer:
         if coding.mode == Mode.SELF_CONTAINED:
             use = self._prices.get_message_use(costs, self._length)
             # A message that no packet holds needs fragments with any grant.
-            max_bits = 8 * self._layout.airtime.max_size - coding.tag_bits - 1
+            max_bits = count_syndrome_bits(self._layout.airtime.max_size, coding.tag_bits)
             return use if use.median_bits < max_bits else Demand(max_bits - 8, 1.0)
         slope, kind = coding.activity_weight / WEIGHT_UNIT, costs.kind
         variance = slope**2 * costs.get_activity_variance() + kind.bias_variance
@@ -156,7 +157,7 @@ class RateReviewer:
         """Return the bits per block that unused airtime and overflows cost, or single grants."""
         if grant is None:
             return self._prices.retry_framing_bits
-        bit_count = 8 * grant.size - tag_bits - 1
+        bit_count = count_syndrome_bits(grant.size, tag_bits)
         retry_bits = _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
         unused_bits = max(bit_count - use.median_bits, 0.0)
         return airtime_price * unused_bits + use.estimate_retry_cost(bit_count, retry_bits)

@@ -19,7 +19,7 @@ from rokstad.protocol.grants import MAX_SPAN, GrantKind
 from rokstad.protocol.reports import NEVER_SAMPLED
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 
-# A block that starts more block lengths than this before the frontier is backlog.
+# A sensor whose next request starts more block lengths than this before the frontier is behind.
 _FRONTIER_BLOCKS = MAX_SPAN + 2
 # An urgent block has at least this many seconds.
 _MIN_URGENT_SECONDS = 4

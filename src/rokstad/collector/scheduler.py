@@ -182,7 +182,7 @@ class Scheduler:
     def record_slot(self, slot: Slot, size: int) -> bool:
         """Note the `size` of the packet in `slot`, or 0. Return whether the receiver needs it."""
         row, grant, block = self.table.rows[slot.address], slot.grant, slot.block
-        is_answered, used_us = size > 0, self._airtime.get_duration(size or slot.size)
+        is_answered, get_duration = size > 0, self._airtime.get_duration
         if grant and grant.terms.kind == GrantKind.CLAIM:
             return is_answered
         is_due = grant.terms.kind != GrantKind.IDENTITY_REPORT if grant else self._is_standing(row)
@@ -193,10 +193,12 @@ class Scheduler:
             self.table.record_slot(row, slot, self._second, is_answered=is_answered)
         if grant:
             self.table.changed.add(row.address)
-            row.duty.spend_credit(self._second, used_us - self._airtime.get_duration(slot.size))
+            # The whole grant was charged with its beacon, so a shorter answer gets a refund.
+            unused_us = get_duration(slot.size) - get_duration(size or slot.size)
+            row.duty.spend_credit(self._second, -unused_us)
         elif is_due or is_answered:
-            usual_us = self._airtime.get_duration(HEADER_BYTES + round(row.body_size))
-            row.duty.spend_credit(self._second, used_us if is_answered else usual_us)
+            sent_size = size or HEADER_BYTES + round(row.body_size)
+            row.duty.spend_credit(self._second, get_duration(sent_size))
             if block and row.is_reachable:
                 row.blocks[block] = OpenBlock(slot_count=1, packet_count=1)
         if block and (state := row.blocks.get(block)):

@@ -144,7 +144,7 @@ class FrameService:
         builder, state = self._builder, row.blocks.get(block)
         if is_urgent and state is None:
             block = self._extend_block(row, block)
-        progress, max_size = state.progress if state else None, builder.get_max_size(block.end)
+        progress = state.progress if state else None
         if isinstance(progress, MessageProgress):
             return self._add_fragments(block, progress)
         if (
@@ -155,7 +155,8 @@ class FrameService:
         grant = self._sizer.plan_grant(block, progress, self._context, is_urgent=is_urgent)
         # A packet that few seconds can hold is cut, and increments or fragments complete it.
         if grant.size > (cut_size := self._airtime.get_capacity(builder.max_cell_us * 2 // 3)):
-            size = max(max_size, cut_size, get_min_size(grant.terms) + SERIES_ID_BYTES)
+            min_size = get_min_size(grant.terms) + SERIES_ID_BYTES
+            size = max(builder.get_max_size(block.end), cut_size, min_size)
             grant = replace(grant, size=min(grant.size, size))
         if is_added := self._add_grant(grant):
             self._blocks.setdefault(row.address, []).append(block)
