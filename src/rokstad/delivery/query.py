@@ -201,7 +201,10 @@ def _join_extents(
     """Return the seconds of each installation, so that those of one sensor are contiguous."""
     joined: list[Range] = []
     for _, group in groupby(sensors, key=attrgetter("sensor_id")):
-        chain = [(sensor, *extents[sensor.link][sensor.address]) for sensor in group]
+        chain = []
+        for sensor in group:
+            start, end = extents[sensor.link][sensor.address]
+            chain.append((sensor, max(start, get_installed_range(sensor)[0]), end))
         newest = max(
             (index for index, (_, start, end) in enumerate(chain) if start < end), default=0
         )

@@ -69,14 +69,14 @@ def group_addresses(sensors: Iterable[SensorInfo]) -> dict[str, list[int]]:
 
 
 def select_device(sensors: Iterable[SensorInfo], address: int) -> list[SensorInfo]:
-    """Return the one installation at `address`, with the seconds that its successor replaced."""
+    """Return the one installation at `address`, with its readings outside the sensor's series."""
     matches = [sensor for sensor in sensors if sensor.address == address]
     if len(matches) != 1:
         raise InvalidInputError(
             f"address must match exactly one selected installation, got {address} with "
             f"{len(matches)} matches; select its sensor or link"
         )
-    return [msgspec.structs.replace(matches[0], is_end_redated=False)]
+    return [msgspec.structs.replace(matches[0], valid_from=None, is_end_redated=False)]
 
 
 class Catalog:

@@ -38,6 +38,10 @@ class LinkSource:
             for sensor in sensors
             if sensor.valid_until is not None
         }
+        # A device's readings before these seconds are stored, but are not part of the series.
+        self._installation_starts = {
+            sensor.address: sensor.valid_from for sensor in sensors if sensor.valid_from is not None
+        }
         # The end of the last covered or lost range. No position is below the initial value.
         self._series_ends = np.full(MAX_LINK_ADDRESSES, LATEST, np.int64)
         # By address: a second at which a stream waits. Newest readings leave one in every series
@@ -49,7 +53,7 @@ class LinkSource:
         """Take a change of the summary for which there are no records, such as a repair."""
         self._undecoded_seconds.clear()
         for address, ranges in (*self._summary.covered.items(), *self._summary.lost.items()):
-            if ranges:
+            if ranges and ranges[-1][1] > self._installation_starts.get(address, MIN_SECOND):
                 self._series_ends[address] = max(self._series_ends[address], ranges[-1][1])
         for address, newest in self._summary.newest.items():
             self._series_ends[address] = max(self._series_ends[address], newest.end)
@@ -60,6 +64,8 @@ class LinkSource:
         for record in records:
             if not isinstance(record, (Block, LostRange, NewestReading)):
                 self._undecoded_seconds.clear()
+                continue
+            if record.end <= self._installation_starts.get(record.address, MIN_SECOND):
                 continue
             self._undecoded_seconds.pop(record.address, None)
             if record.end > series_ends[record.address]:
