@@ -43,6 +43,8 @@ class AcknowledgeAlarms(msgspec.Struct, tag=2):
     occurrence_counts: dict[str, int] = {}
     # Unless empty, an alarm that also concerns another dam is treated as unknown.
     dams: tuple[str, ...] = ()
+    # The key of the caller's token, which must be valid when the owner applies the operation.
+    token_hash: str | None = None
 
 
 class ShelveAlarms(msgspec.Struct, tag=3):
@@ -54,6 +56,7 @@ class ShelveAlarms(msgspec.Struct, tag=3):
     duration_seconds: int
     # As in `AcknowledgeAlarms`.
     dams: tuple[str, ...] = ()
+    token_hash: str | None = None
 
 
 class RecordOutage(msgspec.Struct, tag=4):
@@ -71,6 +74,8 @@ class Request(msgspec.Struct):
     links: list[str]
     operation: Operation
     version: Literal[3] = 3
+    # The generation of the sender's configuration, whose changes the answer must reflect.
+    generation: int = 0
 
 
 class Response(msgspec.Struct, Generic[_Result]):
@@ -162,8 +167,9 @@ class AlarmDirectory:
         timeout_seconds = _LISTING_TIMEOUT_SECONDS if is_listing else _DISK_TIMEOUT_SECONDS
 
         async def query_node(node: str, owned: list[str]) -> list[str]:
+            request = Request(owned, operation, generation=self._context.configuration.generation)
             response = await call.send_request(
-                self._context.transport, node, Request(owned, operation), timeout_seconds
+                self._context.transport, node, request, timeout_seconds
             )
             results.append(response.result)
             return response.links

@@ -34,6 +34,7 @@ from rokstad.server.alarms.worker import ConditionSource, LinkWorker, WorkerReso
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.forwarded_requests import authorize_change, fetch_generation
 from rokstad.server.link_evaluation import LinkEvaluators
 
 
@@ -113,7 +114,15 @@ class AlarmService:
         ]
 
     async def _handle_request(self, request: Request) -> Response[object]:
-        workers, operation = self._evaluators.find_current_workers(request.links), request.operation
+        operation = request.operation
+        if isinstance(operation, AcknowledgeAlarms | ShelveAlarms):
+            await authorize_change(self._context, operation.token_hash)
+        else:
+            is_current = await fetch_generation(self._context, request.generation)
+            # The log includes the changes of rules that the configuration has queued.
+            if isinstance(operation, LogQuery) and not is_current:
+                raise UnavailableError(f"{self._context.name} has an outdated configuration")
+        workers = self._evaluators.find_current_workers(request.links)
         result: object = None
         if isinstance(operation, ListAlarms):
             result = await self._list_alarms(workers, operation)
