@@ -154,6 +154,23 @@ def reconcile_nodes(
     return advance_placements(configuration, live_nodes, owners)
 
 
+def has_lost_etcd_majority(configuration: Configuration, reachable: Collection[str]) -> bool:
+    """Return whether `reachable` is a majority of the nodes, but not of those that run etcd."""
+    flags = [node.name in reachable for node in configuration.etcd_nodes]
+    return configuration.is_majority(reachable) and 2 * sum(flags) <= len(flags)
+
+
+def relocate_etcd(configuration: Configuration, reachable: Collection[str]) -> Configuration:
+    """Run etcd only on `reachable` nodes, if they have lost its majority."""
+    if not has_lost_etcd_majority(configuration, reachable):
+        return configuration
+    nodes = [
+        configuration.nodes[name] for name in sorted(configuration.voters) if name in reachable
+    ]
+    chosen = choose_etcd_nodes(nodes, get_default_replica_count(len(nodes)))
+    return _set_etcd_nodes(configuration, chosen)
+
+
 def _activate_node(configuration: Configuration, node: NodeInfo) -> Configuration:
     if node.predecessor in configuration.placement_nodes:
         configuration = transfer_links(configuration, node.predecessor, node.name)
@@ -164,15 +181,32 @@ def _activate_node(configuration: Configuration, node: NodeInfo) -> Configuratio
 def _move_etcd_member(
     configuration: Configuration, eligible: dict[str, NodeInfo], live_nodes: frozenset[str]
 ) -> Configuration:
-    """Add or else remove one etcd member, if the current ones are not the best choice."""
-    candidates = [node for name, node in eligible.items() if node.has_etcd or name in live_nodes]
-    chosen = choose_etcd_nodes(candidates, get_default_replica_count(len(eligible)))
+    """Add or else remove one etcd member, if the current ones are not the best choice.
+
+    A step is taken only if a majority of the resulting members is live.
+    """
+    member_count = get_default_replica_count(len(eligible))
+    members = [node for node in eligible.values() if node.has_etcd]
+    dead_members = [node.name for node in members if node.name not in live_nodes]
+    # A member that is briefly dead stays, as long as such members are a minority.
+    usable = live_nodes.union(dead_members[: member_count // 2])
+    candidates = [node for name, node in eligible.items() if name in usable]
+    chosen = choose_etcd_nodes(candidates, member_count)
     current = {node.name for node in configuration.etcd_nodes}
-    if not chosen or chosen == current:
-        return configuration
-    name = min(chosen - current or current - chosen)
-    node = replace(configuration.nodes[name], has_etcd=name in chosen)
-    return replace(configuration, nodes=configuration.nodes | {name: node})
+    for name in sorted(
+        chosen ^ current, key=lambda name: (name in current, name in live_nodes, name)
+    ):
+        names = current ^ {name}
+        if chosen and 2 * len(names & live_nodes) > len(names):
+            return _set_etcd_nodes(configuration, names)
+    return configuration
+
+
+def _set_etcd_nodes(configuration: Configuration, names: Collection[str]) -> Configuration:
+    nodes = {
+        name: replace(node, has_etcd=name in names) for name, node in configuration.nodes.items()
+    }
+    return replace(configuration, nodes=nodes)
 
 
 def _set_state(configuration: Configuration, name: str, state: NodeState) -> Configuration:

@@ -74,6 +74,10 @@ class ConfigurationWriter:
                     if not result.done():
                         result.set_exception(error)
 
+    async def commit_without_lock(self, edit: ConfigurationEdit) -> None:
+        """Commit `edit` while etcd is unavailable. It fails if it contends with another change."""
+        await self._commit_generation(edit)
+
     def encode_version(self) -> bytes:
         """Return the value that `VERSION_KEY` has if it agrees with this node."""
         return msgspec.json.encode(self._replica.copy.configuration.version)

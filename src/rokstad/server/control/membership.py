@@ -22,7 +22,7 @@ from rokstad.server.control.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lea
 from rokstad.server.ownership_transfers import OwnershipTransfers
 
 _REFRESH = OneWayCall("membership.refresh", type(None))
-_PING = Call("membership.ping", type(None), type(None))
+PING = Call("membership.ping", type(None), type(None))
 # The usual interval between reads of the state in etcd.
 _POLL_SECONDS = 1.0
 # The interval after a sign of a failure, and while this node has no lease.
@@ -63,7 +63,7 @@ class Membership:
         self._resignation_count = 0
         self._transfers = OwnershipTransfers(context, self._request_election)
         self._refresh, self._slow_read = asyncio.Event(), asyncio.Event()
-        _PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
+        PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
         _REFRESH.register_handler(context.transport, lambda _: self._refresh.set())
         context.transport.add_disconnect_listener(self._handle_disconnect)
 
@@ -136,7 +136,7 @@ class Membership:
         context = self._context
         while await self._slow_read.wait():
             sent_at, term, nodes = time.monotonic(), self._etcd.raft_term, context.live_nodes
-            responses = await _PING.gather_replies(
+            responses = await PING.gather_replies(
                 context.transport, nodes, None, _PING_TIMEOUT_SECONDS
             )
             if context.configuration.is_majority(responses):

@@ -16,6 +16,7 @@ from rokstad.server.control.configuration_store import NodeConfigurationStore
 from rokstad.server.control.configuration_writer import ConfigurationWriter
 from rokstad.server.control.coordinator import Coordinator
 from rokstad.server.control.etcd_client import EtcdClient
+from rokstad.server.control.etcd_relocation import watch_etcd_majority
 from rokstad.server.control.etcd_supervisor import EtcdSupervisor
 from rokstad.server.control.lease import Lease
 from rokstad.server.control.membership import Membership
@@ -75,6 +76,7 @@ class ControlPlane:
                 self._membership.run(),
                 self._writer.run(),
                 self._follow_configuration(),
+                watch_etcd_majority(context, self._writer),
                 Coordinator(context, self._membership, self._replica, self._etcd).run(),
             )
         finally:
