@@ -9,7 +9,7 @@ from scipy.signal import lfilter
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.drift.monitor import DriftMonitor
-from rokstad.drift.state import STATE_KEY, decode_state, encode_state
+from rokstad.drift.state import STATE_KEY, decode_retained_references, decode_state, encode_state
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, StateRecord
 from rokstad.storage.store import Store
@@ -27,7 +27,8 @@ class DriftRun:
         self.monitor = DriftMonitor(sensors)
         self.alarms = defaultdict(list)
         self.second, self.cpu_seconds = 0, 0.0
-        self._indices = {sensor.address: index for index, sensor in enumerate(sensors)}
+        names = [sensor.sensor_id for sensor in sensors]
+        self._indices = {sensor.address: names.index(sensor.sensor_id) for sensor in sensors}
         self._unsent = [np.empty(0, np.int64)] * len(sensors)
         self._departures = None
 
@@ -115,7 +116,9 @@ def fail_over(run, ticks):
     """Replace the monitor by one that has only the state record and the stored blocks."""
     store = Store(None)
     store.write({"link": [block for blocks in ticks[: run.second] for block in blocks]})
-    record = StateRecord(STATE_KEY, (1, 1), encode_state(run.monitor.departures))
-    run.monitor = DriftMonitor(run.sensors, decode_state({STATE_KEY: record}))
+    value = encode_state(run.monitor.departures, run.monitor.list_retained_references())
+    records = {STATE_KEY: StateRecord(STATE_KEY, (1, 1), value)}
+    retained = decode_retained_references(records)
+    run.monitor = DriftMonitor(run.sensors, decode_state(records), retained)
     run.monitor.load_history(store, store.get_summary("link").covered)
     store.close()

@@ -42,15 +42,18 @@ class Baseline:
 
     def compute_scales(self, rows: IntArray) -> FloatArray:
         """Return [rows, sensors] of noise. It grows with a level's age, as after an outage."""
-        ages = np.abs(rows[:, None] - self.level_rows) / LEVEL_AGE_ROWS
-        scales: FloatArray = self.scales * np.maximum(np.sqrt(ages), _TREND_FRACTION * ages).clip(
-            min=1.0
-        )
-        return scales
+        return self.scales * compute_age_ratios(np.abs(rows[:, None] - self.level_rows))
 
     def update_levels(self, rows: IntArray, values: FloatArray, factors: FloatArray) -> None:
         """Measure the levels in `values`, which is in time order, before each sensor's guard."""
         _update_levels(rows, values - factors @ self.loadings.T, self.levels, self.level_rows)
+
+
+def compute_age_ratios(age_rows: FloatArray) -> FloatArray:
+    """Return the ratios to the usual noise of residuals whose levels are `age_rows` old."""
+    ages = age_rows / LEVEL_AGE_ROWS
+    ratios: FloatArray = np.maximum(np.sqrt(ages), _TREND_FRACTION * ages).clip(min=1.0)
+    return ratios
 
 
 def fit_baseline(

@@ -5,17 +5,18 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
-from rokstad.codec.quantizer import INDEX_LIMIT, compute_step
-from rokstad.drift.baseline import GUARD_ROWS, LEVEL_AGE_ROWS, Baseline
-from rokstad.drift.factors import compute_components
+from rokstad.codec.quantizer import INDEX_LIMIT
+from rokstad.drift.baseline import GUARD_ROWS, LEVEL_AGE_ROWS, MIN_SCALE_STEPS, Baseline
+from rokstad.drift.factors import MIN_GROUP_SIZE, compute_components
+from rokstad.drift.installations import GroupInstallations, Series
 from rokstad.drift.means import MeanTable
 from rokstad.drift.reference import MAX_NEIGHBOURS, RETURN_ROWS, Reference
 from rokstad.drift.state import Departure
 from rokstad.drift.sudden import NO_ONSET, SuddenDetector, Window
 from rokstad.drift.trend import TrendAnalysis, analyze_trends
-from rokstad.protocol.inventory import SensorInfo
 
 # The least length of a short row. It is rounded up to whole sampling intervals.
 SHORT_ROW_SECONDS = 10
@@ -44,21 +45,27 @@ class Candidate(NamedTuple):
     # The levels from before a slow departure, by column.
     levels: FloatArray | None = None
     change: float = 0.0
-    # Set if the neighbours cannot serve as a reference, because they have moved alike.
+    # Set if the model lacks the sensor, or if its neighbours have moved alike.
     reference: Reference | None = None
+    # Whether the short-term model has found it, which a link-wide change unsettles.
+    is_sudden: bool = True
 
 
 class SensorGroup:
     """Finds the sensors that depart from the group, and builds and evaluates their references.
 
-    `newest_row` is the short row up to which the group has been evaluated.
+    `newest_row` is the short row up to which the group has been evaluated. `sensors` has each
+    column's newest installation, and `columns` all addresses. `dropped_references` collects the
+    last references of the sensors that the model has dropped.
     """
 
-    def __init__(self, sensors: Sequence[SensorInfo]) -> None:
-        self.sensors = sensors
-        self.columns = {sensor.address: column for column, sensor in enumerate(sensors)}
-        self._steps = np.array([compute_step(sensor.error_bound) for sensor in sensors])
-        interval, limits = sensors[0].interval_seconds, INDEX_LIMIT * self._steps
+    def __init__(self, series: Sequence[Series], interval: int) -> None:
+        self.sensors = [each[-1] for each in series]
+        self.installations = GroupInstallations(series, interval)
+        self.columns, self._steps = self.installations.columns, self.installations.max_steps
+        self.dropped_references: list[Reference] = []
+        self._instrument_ids = np.zeros(len(series), np.int64)
+        sensors, limits = self.sensors, INDEX_LIMIT * self._steps
         self.short, self.long = self.tables = tuple(
             MeanTable(math.ceil(seconds / interval) * interval, interval, capacity, limits)
             for seconds, capacity in (
@@ -98,13 +105,15 @@ class SensorGroup:
         rows = self.short.rows[slots]
         first, last = rows.searchsorted([self.newest_row, newest_row], "right").tolist()
         for end in range(first + _CATCH_UP_ROWS, last, _CATCH_UP_ROWS):
-            yield self._find_sudden_candidates(Window(slots[:end], rows[:end]), int(rows[end - 1]))
-        yield self._find_sudden_candidates(Window(slots, rows), max(newest_row, self.newest_row))
+            yield from self._evaluate_window(Window(slots[:end], rows[:end]), int(rows[end - 1]))
+        yield from self._evaluate_window(Window(slots, rows), max(newest_row, self.newest_row))
         yield self._find_slow_candidates()
 
-    def build_reference(self, candidate: Candidate) -> Reference | None:
-        """Return the reference of a sensor from the present models, if they include it."""
-        baseline, column = self.detector.baseline, self.columns[candidate.address]
+    def build_reference(
+        self, candidate: Candidate, baseline: Baseline | None = None
+    ) -> Reference | None:
+        """Return a sensor's reference from `baseline` or the present one, if that includes it."""
+        baseline, column = baseline or self.detector.baseline, self.columns[candidate.address]
         if baseline is None:
             return None
         levels, second = candidate.levels, candidate.start
@@ -136,34 +145,109 @@ class SensorGroup:
             loadings.astype("<f4").tobytes(),
         )
 
-    def compute_residuals(self, reference: Reference, start: int) -> FloatArray:
-        """Return the residuals of the newest short rows from second `start`."""
-        columns = np.array([self.columns.get(address, -1) for address in reference.addresses])
-        table, slots = self.short, self.short.list_slots()
+    def is_replaced_since(self, address: int, second: int) -> bool:
+        """Return whether another instrument than at `second` now provides a sensor's series."""
+        column = self.columns[address]
+        ids = self.installations.compute_instrument_ids(np.array([second]), 1)
+        return bool(self._instrument_ids[column] > ids[0, column])
+
+    def adapt_reference(self, reference: Reference, max_tolerance: float = math.inf) -> Reference:
+        """Return a frozen reference for the present error bounds and neighbours.
+
+        If too few neighbours report, the others are left out, as far as `max_tolerance` allows.
+        """
+        columns = self._find_columns(reference)
+        min_scales = np.where(columns >= 0, MIN_SCALE_STEPS * self._steps[columns], 0.0)
+        scales = tuple(np.maximum(reference.scales, min_scales).tolist())
+        reference = replace(reference, scales=scales)
+        is_reporting = np.isfinite(self.read_means(reference, -NO_ONSET)[1]).sum(axis=0) > 0
+        if 1 < np.count_nonzero(is_reporting) <= MIN_GROUP_SIZE:
+            reduced = reference.select_members(is_reporting)
+            if reduced.compute_tolerance() <= max_tolerance:
+                return reduced
+        return reference
+
+    def read_means(
+        self, reference: Reference, start: int, row_count: int = RETURN_ROWS
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return the seconds and [rows, addresses] of a sensor's newest short rows from `start`.
+
+        A neighbour has no mean once it has been replaced, because its level no longer applies.
+        """
+        columns, table, slots = self._find_columns(reference), self.short, self.short.list_slots()
         slots = slots[table.rows[slots] >= start // table.row_seconds]
-        slots = slots[~np.isnan(table.compute_means(slots, columns[0]))][-2 * RETURN_ROWS :]
-        values = np.where(columns >= 0, table.compute_means(slots[:, None], columns), np.nan)
+        slots = slots[~np.isnan(table.compute_means(slots, columns[0]))][-2 * row_count :]
+        rows = np.r_[reference.second // table.row_seconds, table.rows[slots]]
+        ids = self.installations.compute_instrument_ids(rows, table.row_seconds)[:, columns]
+        is_comparable = (columns >= 0) & (ids[1:] == ids[0])
+        is_comparable[:, 0] = True
+        values = np.where(is_comparable, table.compute_means(slots[:, None], columns), np.nan)
         # Only the rows with nearly all the neighbours that still report give a precise residual.
         counts = np.isfinite(values).sum(axis=1)
-        is_complete = 4 * counts >= 3 * counts.max(initial=0)
-        seconds = (table.rows[slots[is_complete]][-RETURN_ROWS:] + 0.5) * table.row_seconds
-        residuals = reference.compare_values(seconds, values[is_complete][-RETURN_ROWS:]).residuals
+        is_complete = 4 * counts >= 3 * counts[-2 * RETURN_ROWS :].max(initial=0)
+        seconds = (table.rows[slots[is_complete]] + 0.5) * table.row_seconds
+        return seconds[-row_count:], values[is_complete][-row_count:]
+
+    def compute_residuals(self, reference: Reference, start: int) -> FloatArray:
+        """Return the residuals of the newest short rows from second `start`."""
+        residuals = reference.compare_values(*self.read_means(reference, start)).residuals
         return residuals[~np.isnan(residuals)]
 
-    def _find_sudden_candidates(self, window: Window, newest_row: int) -> list[Candidate]:
-        detector, table = self.detector, self.short
+    def _find_columns(self, reference: Reference) -> IntArray:
+        """Return the column of each address of `reference`, or -1 for one outside the group."""
+        return np.array([self.columns.get(address, -1) for address in reference.addresses])
+
+    def _evaluate_window(self, window: Window, newest_row: int) -> Iterator[list[Candidate]]:
+        """Yield the candidates. The first precede learning, so that no departure is learned."""
+        detector = self.detector
         has_advanced = newest_row // _CATCH_UP_ROWS > self.newest_row // _CATCH_UP_ROWS
-        self.newest_row, values = newest_row, table.compute_means()
-        if self._short_ranges.size:
-            values = np.where(_mark_ranges(table, self._short_ranges), np.nan, values)
-        detector.evaluate_rows(window, values, table.is_modified, newest_row)
-        candidates = self._list_candidates(detector.onsets, is_shared=False)
-        if detector.disturbed_row > newest_row - GUARD_ROWS:
-            candidates += self._list_candidates(detector.shared_onsets, is_shared=True)
+        self.newest_row = newest_row
+        self._follow_installations(int(window.rows.max(initial=newest_row)))
+        values, ranges = self._compute_learnable_means(), self._short_ranges
+        detector.evaluate_rows(window, values, self.short.is_modified, newest_row)
+        yield self._list_sudden_candidates()
+        if self._short_ranges is not ranges:
+            values = self._compute_learnable_means()
+        baseline, was_judged = detector.baseline, detector.is_judged.copy()
+        if detector.update_model(window, values, newest_row):
+            for column in np.flatnonzero(was_judged & ~detector.is_judged).tolist():
+                candidate = Candidate(self.sensors[column].address, 0, False)
+                if reference := self.build_reference(candidate, baseline):
+                    self.dropped_references.append(reference)
+            yield self._list_sudden_candidates()
         if has_advanced and (row := detector.find_common_shift(window, newest_row)) is not None:
-            candidates += self._list_shifted_candidates(
-                values[window.slots[window.rows < row]], row
-            )
+            yield self._list_shifted_candidates(values[window.slots[window.rows < row]], row)
+
+    def _follow_installations(self, row: int) -> None:
+        """Apply the changes of device up to `row`. A replacing instrument is learned anew."""
+        table = self.short
+        ids = self.installations.compute_instrument_ids(np.array([row]), table.row_seconds)[0]
+        for column in np.flatnonzero(ids > self._instrument_ids).tolist():
+            self.detector.forget_sensor(column)
+        self._instrument_ids = np.maximum(ids, self._instrument_ids)
+        self._steps = self._compute_steps(table, row)
+        self.detector.set_steps(self._steps)
+
+    def _compute_steps(self, table: MeanTable, row: int) -> FloatArray:
+        """Return each column's largest quantizer step in the rows of `table` up to `row`."""
+        end = (row + 1) * table.row_seconds
+        return self.installations.compute_steps(end - table.capacity * table.row_seconds, end)
+
+    def _compute_learnable_means(self) -> FloatArray:
+        """Return the short means by slot, without departures and replaced instruments."""
+        table = self.short
+        values = table.compute_means()
+        if self._short_ranges.size:
+            values[_mark_ranges(table, self._short_ranges)] = np.nan
+        if self._instrument_ids.any():
+            ids = self.installations.compute_instrument_ids(table.rows, table.row_seconds)
+            values[ids != self._instrument_ids] = np.nan
+        return values
+
+    def _list_sudden_candidates(self) -> list[Candidate]:
+        candidates = self._list_candidates(self.detector.onsets, is_shared=False)
+        if self.detector.disturbed_row > self.newest_row - GUARD_ROWS:
+            candidates += self._list_candidates(self.detector.shared_onsets, is_shared=True)
         return candidates
 
     def _list_shifted_candidates(self, past: FloatArray, row: int) -> list[Candidate]:
@@ -200,7 +284,8 @@ class SensorGroup:
         is_used &= (ages <= _DENSE_ROW_COUNT) | (table.rows[slots] % _SPARSE_ROW_STRIDE == 0)
         values = np.where(is_excluded, np.nan, means)[is_used]
         rows, segments = table.rows[slots][is_used], is_excluded.cumsum(axis=0)[is_used]
-        self._analysis = analyze_trends(rows, values, segments, self._steps)
+        segments += self.installations.compute_instrument_ids(rows, table.row_seconds)
+        self._analysis = analyze_trends(rows, values, segments, self._compute_steps(table, end_row))
         candidates = []
         for column, trend in self._analysis.trends.items() if self._analysis else ():
             # The anchor is the sensor's last mean before the window, or else its first one in it.
@@ -208,9 +293,9 @@ class SensorGroup:
             indices = np.flatnonzero(is_comparable & ~np.isnan(values[:, column]))
             index = indices[max(int(indices.searchsorted(trend.anchor_index, "right")) - 1, 0)]
             address, start = self.sensors[column].address, (rows[index] + 0.5) * table.row_seconds
-            candidates.append(
-                Candidate(address, int(start), trend.is_shared, values[index], trend.change)
-            )
+            if not self.is_replaced_since(address, int(start)):
+                fields = address, int(start), trend.is_shared, values[index], trend.change
+                candidates.append(Candidate(*fields, is_sudden=False))
         return candidates
 
     def _combine_models(self, baseline: Baseline) -> tuple[FloatArray, FloatArray]:

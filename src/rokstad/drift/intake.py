@@ -10,8 +10,8 @@ import numpy as np
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.drift.group import SHORT_ROW_SECONDS, SensorGroup
+from rokstad.drift.installations import get_period
 from rokstad.drift.means import MeanTable
-from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Record
 from rokstad.protocol.validity import Validity, get_validity
@@ -33,10 +33,16 @@ class BlockIntake:
         self._queue_of = {
             sensor.address: self._queues[group, sensor.error_bound, get_validity(sensor)]
             for group in groups
-            for sensor in group.sensors
+            for sensor in group.installations.sensors
+        }
+        self._periods = {
+            sensor.address: get_period(sensor)
+            for group in groups
+            for sensor in group.installations.sensors
         }
         self._covered: Coverage = {address: [] for address in self._queue_of}
-        self._ends = dict.fromkeys(self._queue_of, 0)
+        # The ends and the senders are by column.
+        self._ends = {group: [0] * len(group.sensors) for group in groups}
         self._senders: dict[SensorGroup, deque[int]] = {
             group: deque(maxlen=_RECENT_BLOCKS_PER_SENSOR * len(group.sensors)) for group in groups
         }
@@ -46,13 +52,19 @@ class BlockIntake:
     def load_means(self, store: Store, covered: Coverage) -> None:
         """Fill the empty tables with the newest of the `covered` ranges of `store`."""
         for group, senders in self._senders.items():
-            for address in group.columns:
-                if ranges := covered.get(address):
-                    self._covered[address] = list(ranges)
-                    self._ends[address] = _find_progress(ranges)
-                    senders.append(address)
-            for table in group.tables if senders else ():
-                _load_table(table, group.sensors, store, covered, max(map(self.get_end, senders)))
+            ends = self._ends[group]
+            for sensor in group.installations.sensors:
+                if ranges := covered.get(sensor.address):
+                    self._covered[sensor.address] = list(ranges)
+                    column = group.columns[sensor.address]
+                    ends[column] = max(ends[column], _find_progress(ranges))
+            if end := max(ends):
+                senders.extend(
+                    column
+                    for column, sensor in enumerate(group.sensors)
+                    if ends[column] and get_period(sensor)[1] >= end
+                )
+                _load_tables(group, store, covered, end)
 
     def find_missing_ranges(self, covered: Coverage) -> list[SensorRange]:
         """Return the address, start and end of the parts of `covered` that the tables lack."""
@@ -62,7 +74,7 @@ class BlockIntake:
             horizon = newest_end - group.long.capacity * group.long.row_seconds
             missing += [
                 (address, *gap)
-                for address in group.columns
+                for address in (sensor.address for sensor in group.installations.sensors)
                 for gap in subtract_ranges(
                     clip_ranges(covered.get(address, ()), horizon, newest_end),
                     self._covered[address],
@@ -93,13 +105,13 @@ class BlockIntake:
                 blocks.clear()
         return list(dict.fromkeys(groups))
 
-    def get_end(self, address: int) -> int:
-        """Return the end of a sensor's newest range that spans a short row, or else 0."""
-        return self._ends[address]
+    def get_end(self, group: SensorGroup, address: int) -> int:
+        """Return the end of a sensor's newest range in `group` that spans a short row, or 0."""
+        return self._ends[group][group.columns[address]]
 
     def find_newest_row(self, group: SensorGroup) -> int | None:
         """Return the newest short row that half of the group's reporting sensors have completed."""
-        ends = sorted(map(self._ends.__getitem__, set(self._senders[group])))
+        ends = sorted(map(self._ends[group].__getitem__, set(self._senders[group])))
         return ends[len(ends) // 2] // group.short.row_seconds - 1 if ends else None
 
     def _add_blocks(
@@ -109,22 +121,22 @@ class BlockIntake:
         values = reconstruct_values(symbols, error_bound)
         values[validity.find_invalid(values)] = np.nan
         fields: list[int] = []
-        offset, senders = 0, self._senders[group]
+        offset, senders, ends = 0, self._senders[group], self._ends[group]
         for block in blocks:
             address, start, end = block.address, block.start, block.end
             covered, column = self._covered[address], group.columns[address]
             if covered and covered[-1][1] == start:
-                fields += column, start, end, offset
-                covered[-1], self._ends[address] = (covered[-1][0], end), end
+                gaps, covered[-1], progress = [(start, end)], (covered[-1][0], end), end
             else:
-                for gap_start, gap_end in find_gaps(covered, start, end):
-                    fields += column, gap_start, gap_end, offset + gap_start - start
+                gaps = list(find_gaps(covered, start, end))
                 add_range(covered, start, end)
                 index = bisect_right(covered, start, key=itemgetter(0))
-                self._ends[address] = max(
-                    self._ends[address], _find_progress(covered[index - 1 : index])
-                )
-            senders.append(address)
+                progress = _find_progress(covered[index - 1 : index])
+            # Two devices of a series may have stored the same second.
+            for gap_start, gap_end in clip_ranges(gaps, *self._periods[address]):
+                fields += column, gap_start, gap_end, offset + gap_start - start
+            ends[column] = max(ends[column], progress)
+            senders.append(column)
             offset += end - start
         if offset != len(values):
             raise ValueError(f"blocks of {offset} seconds have {len(values)} symbols")
@@ -138,13 +150,35 @@ def _find_progress(ranges: Sequence[Range]) -> int:
     return max((end for start, end in ranges if end - start >= SHORT_ROW_SECONDS), default=0)
 
 
+def _load_tables(group: SensorGroup, store: Store, covered: Coverage, end: int) -> None:
+    """Load the rows up to `end`. As in a running monitor, those before an outage outlast it."""
+    short, long = group.tables
+    for table in group.tables:
+        _load_table(table, group, store, covered, end)
+    start = end - short.capacity * short.row_seconds
+    earlier = [
+        row for row in long.rows[long.list_slots()].tolist() if row * long.row_seconds < start
+    ]
+    if earlier and 2 * len(short.list_slots()) < short.capacity:
+        _load_table(short, group, store, covered, min((earlier[-1] + 1) * long.row_seconds, start))
+
+
 def _load_table(
-    table: MeanTable, sensors: Sequence[SensorInfo], store: Store, covered: Coverage, end: int
+    table: MeanTable, group: SensorGroup, store: Store, covered: Coverage, end: int
 ) -> None:
     rows = (end - 1) // table.row_seconds + np.arange(1 - table.capacity, 2)
-    edges = rows * table.row_seconds
+    edges, sensors = rows * table.row_seconds, group.installations.sensors
     # The store may have blocks that are not yet committed, and would then count twice.
     requested = {sensor.address: [(int(edges[0]), int(edges[-1]))] for sensor in sensors}
-    excluded = subtract_coverage(requested, covered)
+    included = {
+        sensor.address: clip_ranges(covered.get(sensor.address, ()), *get_period(sensor))
+        for sensor in sensors
+    }
+    excluded = subtract_coverage(requested, included)
     rollups = store.read_rollups(sensors[0].link, sensors, edges, excluded)
-    table.load_means(int(rows[0]), rollups.mean.T, rollups.count.T)
+    columns = [group.columns[sensor.address] for sensor in sensors]
+    means, counts = np.zeros(table.shape), np.zeros(table.shape, np.int64)
+    np.add.at(counts.T, columns, rollups.count)
+    weights = rollups.count / np.maximum(counts.T[columns], 1)
+    np.add.at(means.T, columns, np.where(rollups.count > 0, rollups.mean, 0.0) * weights)
+    table.load_means(int(rows[0]), means, counts)

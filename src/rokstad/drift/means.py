@@ -45,8 +45,9 @@ class MeanTable:
         )  # fmt: skip
 
     def load_means(self, first_row: int, means: FloatArray, counts: IntArray) -> None:
-        """Fill an empty table with [rows, columns] of stored aggregates, from `first_row`."""
+        """Fill the unused slots with [rows, columns] of stored aggregates, from `first_row`."""
         indices = np.flatnonzero(counts.any(axis=1))
+        indices = indices[self.rows[(first_row + indices) % self.capacity] == _UNUSED_ROW]
         rows = first_row + indices
         slots, means, counts = rows % self.capacity, means[indices], counts[indices]
         means = np.clip(means, -self._limits, self._limits)

@@ -1,7 +1,7 @@
 """The drift state machine of one link."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,9 +9,11 @@ from msgspec.structs import replace
 from rokstad.arrays import FloatArray
 from rokstad.drift.factors import MIN_GROUP_SIZE, OUTLIER_SCORE, count_tolerated_outliers
 from rokstad.drift.group import SETTLING_ROWS, Candidate, SensorGroup
+from rokstad.drift.installations import get_period, group_series
 from rokstad.drift.intake import BlockIntake
 from rokstad.drift.reference import RETURN_ROWS, Reference
-from rokstad.drift.state import Acceptance, Departure
+from rokstad.drift.retained import RetainedReferences
+from rokstad.drift.state import Acceptance, Departure, RetainedReference
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Record
 from rokstad.storage.coverage import Coverage, SensorRange
@@ -30,20 +32,58 @@ _REJUDGED_ROWS = 90
 class DriftMonitor:
     """Maintains the `departures` of a link's sensors. A change replaces that list.
 
-    `residuals` has the recent mean residual of the departed sensors, by address.
+    `residuals` has the recent mean residual of the departed sensors. Both identify a sensor by the
+    address of its newest installation on the link, and the methods accept any of its addresses.
     """
 
-    def __init__(self, sensors: Sequence[SensorInfo], departures: Iterable[Departure] = ()) -> None:
-        members = defaultdict(list)
-        for sensor in sensors:
-            if sensor.valid_until is None:
-                members[sensor.kind, sensor.interval_seconds].append(sensor)
-        self._groups = [SensorGroup(each) for each in members.values()]
-        self._group_of = {address: group for group in self._groups for address in group.columns}
+    def __init__(
+        self,
+        sensors: Sequence[SensorInfo],
+        departures: Iterable[Departure] = (),
+        retained: Iterable[RetainedReference] = (),
+    ) -> None:
+        members, self._newest = defaultdict(list), dict[int, SensorInfo]()
+        for series in group_series(sensors):
+            self._newest.update((sensor.address, series[-1]) for sensor in series)
+            for interval in dict.fromkeys(sensor.interval_seconds for sensor in series):
+                members[series[-1].kind, interval].append(series)
+        self._groups = [SensorGroup(series, interval) for (_, interval), series in members.items()]
         self._intake = BlockIntake(self._groups)
         self.residuals: dict[int, float] = {}
         self._scores: dict[int, float] = {}
-        self._set_departures([each for each in departures if each.address in self._group_of])
+        self._retained = RetainedReferences(
+            (sensor.address, each)
+            for each in retained
+            if (sensor := self._newest.get(each.reference.addresses[0]))
+        )
+        self._set_departures(
+            [
+                replace(each, address=sensor.address)
+                for each in departures
+                if (sensor := self._newest.get(each.address))
+            ]
+        )
+
+    def list_retained_references(self) -> list[RetainedReference]:
+        """Return the references of the sensors that the model has dropped and not learned again."""
+        return list(self._retained.entries.values())
+
+    def drop_retired_sensors(self, second: int, has_moved: Callable[[SensorInfo], bool]) -> None:
+        """Forget the sensors that are retired at `second`.
+
+        The departure of one that `has_moved` to another link stays until it is accepted.
+        """
+        addresses = {address for address, _ in self._active} | self._retained.entries.keys()
+        sensors = (self._newest[address] for address in addresses)
+        retired = {
+            each.address
+            for each in sensors
+            if get_period(each)[1] <= second and not has_moved(each)
+        }
+        for address in retired:
+            self._retained.entries.pop(address, None)
+        if retired:
+            self._set_departures([each for each in self.departures if each.address not in retired])
 
     def load_history(self, store: Store, covered: Coverage) -> None:
         """Learn from the `covered` ranges of `store`. Call it before receiving any record."""
@@ -72,14 +112,15 @@ class DriftMonitor:
     ) -> list[Departure]:
         """End the active departures of `addresses`, whose behaviour is then learned anew."""
         accepted = {}
+        addresses = {self._newest[each].address for each in addresses if each in self._newest}
         for (address, is_link_wide), departure in self._active.items():
             if address in addresses and (is_link_wide or not is_link_wide_only):
-                end = max(self._intake.get_end(address), departure.reported_at)
+                group = self._find_group(address)
+                end = max(self._intake.get_end(group, address), departure.reported_at)
                 accepted[departure] = replace(
                     departure, reference=None, end=end, acceptance=acceptance
                 )
                 if not is_link_wide:
-                    group = self._group_of[address]
                     group.detector.forget_sensor(group.columns[address])
         if accepted:
             self._set_departures([accepted.get(each, each) for each in self.departures])
@@ -87,19 +128,30 @@ class DriftMonitor:
 
     def get_score(self, address: int) -> float | None:
         """Return a sensor's recent RMS residual in standard deviations, if it is being judged."""
-        if (address, False) in self._active or (group := self._group_of.get(address)) is None:
-            return self._scores.get(address)
+        if (sensor := self._newest.get(address)) is None:
+            return None
+        if (sensor.address, False) in self._active:
+            return self._scores.get(sensor.address)
+        group = self._find_group(address)
         score = float(group.detector.scores[group.columns[address]])
         return None if np.isnan(score) else score
 
     def get_reference(self, address: int) -> Reference | None:
         """Return the frozen reference of a departed sensor, or else its present one."""
+        if address not in self._newest:
+            return None
+        address = self._newest[address].address
         if departure := self._active.get((address, False)) or self._active.get((address, True)):
             return departure.reference
-        group = self._group_of.get(address)
-        if group is None or not group.detector.is_judged[group.columns[address]]:
+        group = self._find_group(address)
+        if not group.detector.is_judged[group.columns[address]]:
             return None
         return group.build_reference(Candidate(address, 0, False))
+
+    def _find_group(self, address: int) -> SensorGroup:
+        """Return the group with a sensor's newest readings. Each of its intervals has a group."""
+        groups = (group for group in self._groups if address in group.columns)
+        return max(groups, key=lambda group: self._intake.get_end(group, address))
 
     def _set_departures(self, departures: list[Departure]) -> None:
         self.departures = departures
@@ -114,10 +166,26 @@ class DriftMonitor:
         for candidates in group.advance_rows(newest_row):
             if candidates and group.newest_row >= first_judged_row:
                 self._add_departures(group, candidates)
-        if self.departures and newest_row // _REVIEW_ROWS > previous_row // _REVIEW_ROWS:
+            while group.dropped_references:
+                self._retain_reference(group, group.dropped_references.pop())
+        if newest_row // _REVIEW_ROWS > previous_row // _REVIEW_ROWS:
+            addresses = [each for each in self._retained.entries if self._find_group(each) is group]
+            reviews = [self._retained.review_reference(group, address) for address in addresses]
+            if candidates := [candidate for candidate in reviews if candidate]:
+                self._add_departures(group, candidates)
             # A link-wide change has many references, so it is reviewed and rewritten less often.
             is_due = newest_row // RETURN_ROWS > previous_row // RETURN_ROWS
             self._review_departures(group, includes_link_wide=is_due)
+
+    def _retain_reference(self, group: SensorGroup, reference: Reference) -> None:
+        """Keep the reference of a sensor that the model has dropped, unless it has departed."""
+        address = reference.addresses[0]
+        if (address, False) not in self._active:
+            ends = [
+                each.end or each.reported_at for each in self.departures if each.address == address
+            ]
+            start = max([reference.second, *ends])
+            self._retained.retain_reference(address, reference, start, group.get_end())
 
     def _add_departures(self, group: SensorGroup, candidates: list[Candidate]) -> None:
         row_seconds = group.short.row_seconds
@@ -128,10 +196,11 @@ class DriftMonitor:
         )
         added: dict[tuple[int, bool], Departure] = {}
         # A change that spreads to more sensors than this is link-wide, however slowly it spreads.
-        allowance = max(count_tolerated_outliers(len(group.sensors)), MIN_GROUP_SIZE)
+        sensor_count = group.installations.count_in_service(group.get_end())
+        allowance = max(count_tolerated_outliers(sensor_count), MIN_GROUP_SIZE)
         allowance -= sum((address, False) in self._active for address in group.columns)
         for candidate in candidates:
-            is_unsettled = candidate.levels is None and candidate.start < settled_at
+            is_unsettled = candidate.is_sudden and candidate.start < settled_at
             key = candidate.address, candidate.is_shared or is_unsettled or allowance <= 0
             if key in added or key in self._active or (candidate.address, False) in self._active:
                 continue
@@ -155,6 +224,7 @@ class DriftMonitor:
             for departure in added.values():
                 self._measure_departure(group, departure)
                 if not departure.is_link_wide:
+                    self._retained.entries.pop(departure.address, None)
                     slots = group.short.rows >= departure.start // row_seconds
                     group.detector.forget_cells(slots, group.columns[departure.address])
 
@@ -170,19 +240,23 @@ class DriftMonitor:
                 for each in members
                 if each.end is not None and (each.acceptance or each.address == candidate.address)
             )
-        return candidate.levels is None and any(candidate.start < end for end in ends)
+        return candidate.is_sudden and any(candidate.start < end for end in ends)
 
     def _review_departures(self, group: SensorGroup, *, includes_link_wide: bool) -> None:
         """End the departures that have returned, and drop those that the history has left."""
         second, reviewed = group.get_end(), []
         horizon = second - group.long.capacity * group.long.row_seconds
         for each in self.departures:
-            if each.address not in group.columns or (each.is_link_wide and not includes_link_wide):
+            is_due = includes_link_wide or not each.is_link_wide
+            if not is_due or self._find_group(each.address) is not group:
                 reviewed.append(each)
             elif each.reference:
-                residuals = self._measure_departure(group, each)
-                if each.reference.has_returned(residuals, second, each.magnitude):
+                reference, residuals = self._measure_departure(group, each)
+                if reference.has_returned(residuals, second, each.magnitude):
                     reviewed.append(replace(each, reference=None, end=second))
+                    if not each.is_link_wide:
+                        renewed = reference.measure_levels(*group.read_means(reference, each.start))
+                        self._retained.retain_reference(each.address, renewed, second, second)
                 elif (magnitude := _compute_rms(residuals)) > _MAGNITUDE_RATIO * each.magnitude:
                     reviewed.append(replace(each, magnitude=magnitude))
                 else:
@@ -192,16 +266,19 @@ class DriftMonitor:
         if reviewed != self.departures:
             self._set_departures(reviewed)
 
-    def _measure_departure(self, group: SensorGroup, departure: Departure) -> FloatArray:
-        """Return the newest residuals of an active departure, and update its sensor's status."""
+    def _measure_departure(
+        self, group: SensorGroup, departure: Departure
+    ) -> tuple[Reference, FloatArray]:
+        """Return an active departure's reference and newest residuals, and update its status."""
         assert departure.reference is not None
-        residuals = group.compute_residuals(departure.reference, departure.start)
+        reference = group.adapt_reference(departure.reference, departure.magnitude)
+        residuals = group.compute_residuals(reference, departure.start)
         is_shown = self._active.get((departure.address, False), departure) is departure
         if is_shown and (newest := residuals[-_REVIEW_ROWS:]).size:
-            scale = departure.reference.compute_tolerance() / OUTLIER_SCORE
+            scale = reference.compute_tolerance() / OUTLIER_SCORE
             self.residuals[departure.address] = float(newest.mean())
             self._scores[departure.address] = _compute_rms(newest) / scale
-        return residuals
+        return reference, residuals
 
 
 def _compute_rms(values: FloatArray) -> float:

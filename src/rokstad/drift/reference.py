@@ -1,12 +1,21 @@
 """One sensor's expected value, as a function of the values of a few named neighbours."""
 
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from rokstad.arrays import FloatArray
-from rokstad.drift.factors import MIN_GROUP_SIZE, OUTLIER_SCORE, estimate_factors
+from rokstad.arrays import BoolArray, FloatArray
+from rokstad.drift.baseline import compute_age_ratios
+from rokstad.drift.factors import (
+    MIN_GROUP_SIZE,
+    NORMAL_BULK_SCORE,
+    OUTLIER_SCORE,
+    compute_bulk_scores,
+    compute_row_medians,
+    estimate_factors,
+)
 
 # The largest number of neighbours of a reference.
 MAX_NEIGHBOURS = 16
@@ -16,16 +25,22 @@ RETURN_ROWS = 30
 _RETURN_WANDER_SCORE = 3.0
 # That allowance never exceeds this fraction of the departure, so time alone ends none.
 _RETURN_FRACTION = 1 / 3
+# This many neighbours show how far healthy sensors have moved since the levels were measured.
+_MIN_SPREAD_NEIGHBOURS = 8
+# The spread of so few is uncertain by this ratio.
+_SPREAD_MARGIN = 2.0
 
 
 class Comparison(NamedTuple):
     """A value per row. `expected` is NaN with too few neighbours, and `residuals` also without
     a measured value. `scales` is the standard deviation of a healthy sensor's residual.
+    `neighbour_scores` is [rows, addresses], and NaN for the sensor itself.
     """
 
     expected: FloatArray
     residuals: FloatArray
     scales: FloatArray
+    neighbour_scores: FloatArray
 
 
 class Reference(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -55,12 +70,50 @@ class Reference(msgspec.Struct, frozen=True, array_like=True, gc=False):
         scales = np.sqrt(np.square(self.scales) + np.square(self.wanders) * ages)
         deviations, loadings = values - self.levels, self.loadings
         deviations[:, 0] = np.nan
-        factors, _, variances = estimate_factors(deviations, loadings, scales)
+        factors, scores, variances = estimate_factors(deviations, loadings, scales)
         expected = self.levels[0] + factors @ loadings[0]
         min_count = min(MIN_GROUP_SIZE, len(self.addresses) // 2)
         expected[np.isfinite(deviations).sum(axis=1) < min_count] = np.nan
         total_scales = np.sqrt(scales[:, 0] ** 2 + np.maximum(variances[:, 0], 0.0))
-        return Comparison(expected, values[:, 0] - expected, total_scales)
+        return Comparison(expected, values[:, 0] - expected, total_scales, scores)
+
+    def compute_excess_ratios(
+        self, seconds: FloatArray, values: FloatArray, row_seconds: int
+    ) -> FloatArray:
+        """Return the ratio of each row's residual to the limit for a sensor that was not watched.
+
+        The limit widens with the neighbours' residuals, and with few neighbours also with time.
+        """
+        _, residuals, scales, scores = self.compare_values(seconds, values)
+        scales *= np.maximum(_SPREAD_MARGIN * compute_bulk_scores(scores) / NORMAL_BULK_SCORE, 1.0)
+        aged_scales = self.scales[0] * compute_age_ratios(
+            np.abs(seconds - self.second) / row_seconds
+        )
+        has_spread = np.isfinite(scores).sum(axis=1) >= _MIN_SPREAD_NEIGHBOURS
+        limits = OUTLIER_SCORE * np.where(has_spread, scales, np.maximum(scales, aged_scales))
+        ratios: FloatArray = np.abs(residuals) / limits
+        return ratios
+
+    def select_members(self, is_selected: BoolArray) -> "Reference":
+        """Return the reference of the addresses that `is_selected` marks, the sensor among them."""
+        return Reference(
+            self.second,
+            tuple(compress(self.addresses, is_selected)),
+            tuple(compress(self.levels, is_selected)),
+            tuple(compress(self.scales, is_selected)),
+            tuple(compress(self.wanders, is_selected)),
+            self.loadings[is_selected].astype("<f4").tobytes(),
+        )
+
+    def measure_levels(self, seconds: FloatArray, values: FloatArray) -> "Reference":
+        """Return the reference with the levels in `values`, without neighbours that lack one."""
+        scales = np.tile(self.scales, (len(values), 1))
+        is_valid, loadings = np.isfinite(values.T), self.loadings
+        deviations = values - compute_row_medians(values.T, is_valid)
+        offsets = values - estimate_factors(deviations, loadings, scales).factors @ loadings.T
+        levels = tuple(compute_row_medians(offsets.T, is_valid).tolist())
+        measured = msgspec.structs.replace(self, second=int(np.median(seconds)), levels=levels)
+        return measured.select_members(is_valid.sum(axis=1) > 0)
 
     def compute_tolerance(self) -> float:
         """Return the largest residual of a healthy sensor, before it has had time to wander."""

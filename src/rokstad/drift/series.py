@@ -72,7 +72,7 @@ def _compute_points(
     is_comparable = np.abs(counts - usual_counts) <= _COUNT_TOLERANCE * usual_counts
     limits = np.array([INDEX_LIMIT * compute_step(sensor.error_bound) for sensor in sensors])
     values = np.where(is_comparable, np.clip(means, -limits, limits), np.nan)
-    expected, _, scales = reference.compare_values(seconds + step / 2, values)
+    expected, _, scales, _ = reference.compare_values(seconds + step / 2, values)
     residuals = np.where(is_comparable[:, 0], means[:, 0] - expected, np.nan)
     tolerances = np.where(np.isnan(expected), np.nan, OUTLIER_SCORE * scales)
     points = np.column_stack([means[:, 0], expected, residuals, tolerances]).tolist()

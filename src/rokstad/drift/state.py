@@ -1,10 +1,10 @@
 """A link's replicated drift state. Times are Unix seconds of link time.
 
-It holds only what the stored readings cannot reproduce: the frozen reference of each departure,
-and the ranges that must not be learned from. So it is written only when a verdict changes.
+It holds only what the stored readings cannot reproduce: the frozen reference of each departed or
+absent sensor, and the ranges that must not be learned from. So it is seldom written.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -45,14 +45,31 @@ class Departure(msgspec.Struct, frozen=True, array_like=True, gc=False):
     acceptance: Acceptance | None = None
 
 
+class RetainedReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a sensor's rows from `start` must agree with. It left the model by `retained_at`."""
+
+    reference: Reference
+    start: int
+    retained_at: int
+
+
 class _State(msgspec.Struct, array_like=True):
-    version: Literal[2]
+    version: Literal[2, 3]
     departures: list[Departure]
+    # Version 2 has none.
+    retained: Sequence[RetainedReference] = ()
 
 
-def encode_state(departures: list[Departure]) -> bytes:
+def encode_state(departures: list[Departure], retained: Sequence[RetainedReference] = ()) -> bytes:
     """Return the value of `STATE_KEY`."""
-    return msgspec.msgpack.encode(_State(2, departures))
+    return msgspec.msgpack.encode(_State(3, departures, retained))
+
+
+def decode_retained_references(records: Mapping[str, StateRecord]) -> list[RetainedReference]:
+    """Return the retained references in a link's state records, which are given by key."""
+    if STATE_KEY not in records:
+        return []
+    return list(msgspec.msgpack.decode(records[STATE_KEY].value, type=_State).retained)
 
 
 def decode_state(records: Mapping[str, StateRecord]) -> list[Departure]:

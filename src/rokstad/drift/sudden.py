@@ -44,9 +44,9 @@ _TAIL_QUANTILE = 0.99
 # A level is from before an outage if its age has raised the noise by this ratio.
 _STALE_SCALE_RATIO = 1.6
 # A verdict considers this many of a sensor's newest rows.
-_VERDICT_ROWS = 18
+VERDICT_ROWS = 18
 # A sensor has departed with this many outliers among those rows.
-_SCATTERED_OUTLIERS = 4
+SCATTERED_OUTLIERS = 4
 # It has also departed with this many consecutive outliers.
 _CONSECUTIVE_OUTLIERS = 3
 # The common mode has shifted if it stays this many of its standard deviations from its median.
@@ -111,10 +111,26 @@ class SuddenDetector:
         is_pending = is_modified[window.slots]
         self._score_rows(Window(window.slots[is_pending], window.rows[is_pending]), values)
         is_modified[window.slots] = False
+        self._update_verdicts(window, newest_row)
+
+    def update_model(self, window: Window, values: FloatArray, newest_row: int) -> bool:
+        """Learn from the evaluated rows and update the verdicts. Return whether that was due."""
         if newest_row >= self._next_fit_row:
             self._fit_model(window, values, newest_row)
         elif self.baseline and newest_row >= self._next_level_row:
             self._update_levels(self.baseline, window, values, newest_row)
+        else:
+            return False
+        self._update_verdicts(window, newest_row)
+        return True
+
+    def set_steps(self, steps: FloatArray) -> None:
+        """Use other quantizer steps. The noise covers their rounding at once."""
+        self._steps = steps
+        if self.baseline:
+            self.baseline.scales = np.maximum(self.baseline.scales, MIN_SCALE_STEPS * steps)
+
+    def _update_verdicts(self, window: Window, newest_row: int) -> None:
         suspect_count = _judge_sensors(
             *window, self._row_scores, self._bulk_scores, self._own_threshold, self.is_judged,
             self.onsets, self.shared_onsets, self.scores,
@@ -283,13 +299,20 @@ def _judge_sensors(
     suspect_count = 0
     for sensor in range(len(scores)):
         onsets[sensor], shared_onsets[sensor], scores[sensor] = NO_ONSET, NO_ONSET, np.nan
-        count = own_count = shared_count = 0
+        count = own_count = shared_count = previous_row = 0
         square_sum = 0.0
         for index in range(len(slots) - 1 if is_judged[sensor] else -1, -1, -1):
             score, bulk_score = abs(row_scores[slots[index], sensor]), bulk_scores[slots[index]]
             if np.isnan(score):
                 continue
             count += 1
+            if count > VERDICT_ROWS:
+                # A backlog brings more rows than a verdict considers, so the onset can be earlier.
+                if onsets[sensor] != previous_row or score <= OUTLIER_SCORE:
+                    break
+                onsets[sensor] = previous_row = rows[index]
+                continue
+            previous_row = rows[index]
             if count <= _SCORE_ROWS:
                 square_sum += score**2
                 scores[sensor] = np.sqrt(square_sum / count)
@@ -302,8 +325,6 @@ def _judge_sensors(
                 if bulk_score <= min(OUTLIER_SCORE, NORMAL_BULK_SCORE * score / own_threshold):
                     own_count += 1
                     is_consecutive = own_count == count == _CONSECUTIVE_OUTLIERS
-                    if is_consecutive or own_count >= _SCATTERED_OUTLIERS:
+                    if is_consecutive or own_count >= SCATTERED_OUTLIERS:
                         onsets[sensor] = rows[index]
-            if count == _VERDICT_ROWS:
-                break
     return suspect_count

@@ -4,9 +4,19 @@ import asyncio
 from collections.abc import Collection
 
 from rokstad.alarms.drift import list_acceptance_actions, list_drift_findings
+from rokstad.configuration.sensor_changes import index_installations
+from rokstad.drift.installations import get_period, group_series
 from rokstad.drift.monitor import DriftMonitor
-from rokstad.drift.state import STATE_KEY, Acceptance, Departure, decode_state, encode_state
+from rokstad.drift.state import (
+    STATE_KEY,
+    Acceptance,
+    Departure,
+    decode_retained_references,
+    decode_state,
+    encode_state,
+)
 from rokstad.errors import UnavailableError
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.alarms.service import AlarmService
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
@@ -34,6 +44,9 @@ class DriftWorker(LinkEvaluator):
         super().__init__(context, data_plane, served.owned, STATE_KEY)
         self.monitor: DriftMonitor | None = None
         self._alarms, self._served, self._load_lock = alarms, served, load_lock
+        # The installations of ended sensors, by address, and the inventory that has them.
+        self._installations: dict[int, list[SensorInfo]] = {}
+        self._inventory = context.configuration.links
 
     def get_score(self, address: int) -> float | None:
         """Return a sensor's recent residual in standard deviations, if it is being judged."""
@@ -56,6 +69,7 @@ class DriftWorker(LinkEvaluator):
     def _load_state(self, group: asyncio.TaskGroup) -> None:
         self._sensors = self._get_sensors()
         self._publish_departures(decode_state(self.owned.summary.states))
+        self._retained = decode_retained_references(self.owned.summary.states)
         # Acceptances are logged in order, so a predecessor can have missed only the last one.
         actions = list_acceptance_actions(self.departures, self._sensors)
         last_time = max((action.wall_time for action in actions), default=0.0)
@@ -70,7 +84,8 @@ class DriftWorker(LinkEvaluator):
         sensors, monitor = self._get_sensors(), self.monitor
         if monitor is None or sensors != self._sensors:
             async with self._load_lock, self._checkpoint.lock:
-                monitor = DriftMonitor(sensors, (self.monitor or self).departures)
+                retained = monitor.list_retained_references() if monitor else self._retained
+                monitor = DriftMonitor(sensors, (self.monitor or self).departures, retained)
                 covered = copy_summary(self.owned.summary).covered
                 await asyncio.to_thread(monitor.load_history, self._context.store, covered)
                 self.monitor = monitor
@@ -82,7 +97,21 @@ class DriftWorker(LinkEvaluator):
         if blocks:
             monitor.receive_records(blocks)
             monitor.evaluate_blocks()
+        if (second := self.owned.second) is not None:
+            monitor.drop_retired_sensors(second, lambda sensor: self._has_moved(sensor, second))
         return not has_more
+
+    def _has_moved(self, sensor: SensorInfo, second: int) -> bool:
+        """Return whether the series of the ended `sensor` continues on another link at `second`."""
+        configuration, name = self._context.configuration, sensor.sensor_id
+        if configuration.links is not self._inventory:
+            self._inventory, self._installations = configuration.links, {}
+        if sensor.address not in self._installations:
+            self._installations[sensor.address] = index_installations(configuration, [name])[name]
+        return any(
+            (each.dam, each.kind) == (sensor.dam, sensor.kind) and get_period(each)[1] > second
+            for each in self._installations[sensor.address]
+        )
 
     async def _commit_results(self) -> None:
         async with self._checkpoint.lock:
@@ -90,10 +119,12 @@ class DriftWorker(LinkEvaluator):
                 await self._commit_state(self.monitor)
 
     async def _commit_state(self, monitor: DriftMonitor) -> None:
-        if (departures := monitor.departures) is self.departures:
+        departures, retained = monitor.departures, monitor.list_retained_references()
+        if (departures, retained) != (self.departures, self._retained):
+            await self._checkpoint.write_value(encode_state(departures, retained))
+            self._retained = retained
+        if departures is self.departures:
             return
-        if departures != self.departures:
-            await self._checkpoint.write_value(encode_state(departures))
         # An alarm ends by acceptance only after the log shows who accepted.
         for action in list_acceptance_actions(departures, self._sensors):
             if action not in self._logged_actions:
@@ -103,4 +134,11 @@ class DriftWorker(LinkEvaluator):
 
     def _publish_departures(self, departures: list[Departure]) -> None:
         self.departures, self.findings = departures, list_drift_findings(departures)
-        self.drifting_since = {each.address: each.start for each in self.findings["drift"]}
+        starts = {each.address: each.start for each in self.findings["drift"]}
+        self.drifting_since = {
+            sensor.address: starts[departed.address]
+            for series in group_series(self._sensors)
+            for departed in series
+            if departed.address in starts
+            for sensor in series
+        }

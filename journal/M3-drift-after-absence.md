@@ -1,0 +1,16 @@
+# M3: a step during a sensor's own outage, or soon after its return, was learned as normal
+
+**Found by** a model that tested alarms. A lasting step of 10 raised no `drift`.
+
+**Cause.** The model is fitted to the last half hour. A sensor without usable rows in it, because it was silent or departed, left the model and entered it again like a new one. Two more cases of the kind showed while writing the test:
+
+- After a shorter outage, a backlog that arrived in one batch moved the level before the reference was built from it. The alarm then cleared by itself.
+- A new owner loaded only the last 43 minutes, so it knew nothing from before a longer gap of the whole link.
+
+**Fix.** When the model drops a sensor, or a departure returns, its reference is retained in the replicated state (version 3), and judges the sensor until it has 120 newer rows. Its limit widens with the neighbours' own residuals since then. Candidates are reported before the model learns, and an onset is traced back through a backlog. After a long gap, a new owner also loads the rows before it.
+
+**Rejected.** The 15-minute rollups would need no stored state, but a sensor with 20 minutes of history may have no complete one, and they end after a week. Keeping the sensor's loadings in the model fails because each fit rotates the factors.
+
+**Cost.** About 1 KiB of state per absent sensor, and one more verdict per minute.
+
+**Test.** `tests/drift/test_continuity.py`.

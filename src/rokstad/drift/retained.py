@@ -1,0 +1,47 @@
+"""The references that judge a sensor while its group's model has to learn it again.
+
+The model spans half an hour, so it drops a sensor that is silent or departed for longer.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from rokstad.drift.group import Candidate, SensorGroup
+from rokstad.drift.reference import Reference
+from rokstad.drift.state import RetainedReference
+from rokstad.drift.sudden import SCATTERED_OUTLIERS, VERDICT_ROWS
+
+# A reference is released after this many newer rows, from which any new owner learns the sensor.
+_RELEASE_ROWS = 120
+
+
+class RetainedReferences:
+    """`entries` has at most one reference per sensor, by its newest address."""
+
+    def __init__(self, entries: Iterable[tuple[int, RetainedReference]]) -> None:
+        self.entries = dict(entries)
+
+    def retain_reference(self, address: int, reference: Reference, start: int, now: int) -> None:
+        """Judge a sensor's rows from second `start` by `reference`, unless it has an older one."""
+        self.entries.setdefault(address, RetainedReference(reference, start, now))
+
+    def review_reference(self, group: SensorGroup, address: int) -> Candidate | None:
+        """Return the sensor's departure, if any. Release its reference once it has a verdict."""
+        entry = self.entries[address]
+        if group.is_replaced_since(address, entry.reference.second):
+            del self.entries[address]
+            return None
+        reference = group.adapt_reference(entry.reference)
+        seconds, values = group.read_means(reference, entry.start, group.short.capacity)
+        ratios = reference.compute_excess_ratios(seconds, values, group.short.row_seconds)
+        seconds, is_outlier = seconds[~np.isnan(ratios)], ratios[~np.isnan(ratios)] > 1
+        outlier_count = np.count_nonzero(is_outlier[-VERDICT_ROWS:])
+        if outlier_count >= SCATTERED_OUTLIERS:
+            del self.entries[address]
+            start = int(seconds[is_outlier.argmax()] - group.short.row_seconds / 2)
+            return Candidate(address, start, False, reference=entry.reference, is_sudden=False)
+        is_learned = np.count_nonzero(seconds > entry.retained_at) >= _RELEASE_ROWS
+        if is_learned and not outlier_count and group.detector.is_judged[group.columns[address]]:
+            del self.entries[address]
+        return None
