@@ -16,6 +16,8 @@ class AcceptRequest(msgspec.Struct, array_like=True):
     is_link_wide_only: bool
     user: str
     comment: str
+    # The key of the caller's token, which must be valid when the owner applies the request.
+    token_hash: str | None = None
 
 
 # The active departures of the requested sensors, by link.

@@ -21,6 +21,7 @@ from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift import calls
 from rokstad.server.drift.worker import DriftWorker
+from rokstad.server.forwarded_requests import authorize_change
 from rokstad.server.link_evaluation import LinkEvaluators
 
 
@@ -78,6 +79,7 @@ class DriftService:
         return replies
 
     async def _accept_departures(self, request: calls.AcceptRequest) -> list[DepartureView]:
+        await authorize_change(self._context, request.token_hash)
         if not (worker := self._evaluators.find_current_workers([request.link]).get(request.link)):
             raise UnavailableError(f"{self._context.name} does not serve link {request.link!r}")
         acceptance = Acceptance(request.user, time.time(), request.comment)
