@@ -11,6 +11,8 @@
 
 **Rejected.** The 15-minute rollups would need no stored state, but a sensor with 20 minutes of history may have no complete one, and they end after a week. Keeping the sensor's loadings in the model fails because each fit rotates the factors.
 
+**Measured.** In 144 synthetic runs (5 to 40 sensors, daily cycles of ±1 and ±5, 20 minutes or 4 hours of history, absences of 40 minutes to 12 hours), 1 of 432 healthy absent sensors was reported. A step of 10 was reported in all 48 runs with the shortest absence, and in 73 of the other 96. In the rest, daily cycles that the history was too short to show had widened the limit beyond it, or the group had only five sensors.
+
 **Cost.** About 1 KiB of state per absent sensor, and one more verdict per minute.
 
 **Test.** `tests/drift/test_continuity.py`.
