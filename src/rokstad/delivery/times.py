@@ -1,5 +1,7 @@
 """Conversion between RFC 3339 text, datetimes and Unix seconds."""
 
+import re
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta, tzinfo
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -12,6 +14,10 @@ MAX_SECOND = 253_402_300_799
 
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _SECOND = timedelta(seconds=1)
+# `datetime.fromisoformat` takes any character after a date for the separator, even a sign or digit.
+_TIME_PATTERN = re.compile(
+    r"\d{4}-\d\d-\d\d(?P<time>[T ]\d\d:\d\d(:\d\d([.,]\d+)?)?(Z|[+-]\d\d(:?[0-5]\d){0,2})?)?"
+)
 
 
 def convert_to_datetime(second: int) -> datetime:
@@ -39,7 +45,7 @@ def parse_zone(name: str) -> ZoneInfo:
     """Return the IANA time zone `name`."""
     try:
         return ZoneInfo(name)
-    except (ZoneInfoNotFoundError, ValueError, OSError):
+    except (ZoneInfoNotFoundError, ValueError, OSError, TypeError, RecursionError):
         raise InvalidInputError(
             f"timezone must be an IANA name such as Europe/Oslo, got {name[:80]!r}"
         ) from None
@@ -47,13 +53,20 @@ def parse_zone(name: str) -> ZoneInfo:
 
 def parse_time(name: str, text: str, zone: tzinfo = UTC) -> int:
     """Return the first Unix second at or after `text`. A time with no offset is in `zone`."""
-    try:
-        parsed = datetime.fromisoformat(text.upper())
-    except ValueError:
+    parsed = None
+    if match := _TIME_PATTERN.fullmatch(text.upper()):
+        with suppress(ValueError):
+            parsed = datetime.fromisoformat(match[0])
+    if match is None or parsed is None:
         raise InvalidInputError(
             f"{name} must be an RFC 3339 time such as 2026-01-31T12:00:00Z, got {text[:80]!r}"
-        ) from None
-    second = -((UNIX_EPOCH - parsed.replace(tzinfo=parsed.tzinfo or zone)) // _SECOND)
+        )
+    parsed = parsed.replace(tzinfo=parsed.tzinfo or zone)
+    if match["time"] and parsed.utcoffset() != parsed.replace(fold=1).utcoffset():
+        raise InvalidInputError(
+            f"{name} needs an offset, because the clocks of {zone} skip or repeat {text[:80]!r}"
+        )
+    second = -((UNIX_EPOCH - parsed) // _SECOND)
     return min(max(second, MIN_SECOND), MAX_SECOND)
 
 
