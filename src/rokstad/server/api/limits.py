@@ -22,6 +22,8 @@ MAX_STEP_SECONDS = 366 * 86_400
 # A Parquet footer is built in the node's memory, and reaches about 15 MiB at this size.
 MAX_PARQUET_ROWS = 500_000_000
 MAX_HEADER_BYTES = 64 << 10
+# By default, nginx refuses a response whose headers exceed 4 KiB.
+MAX_SNAPSHOT_HEADER_BYTES = 3 << 10
 MAX_BODY_BYTES = 4 << 20
 # The number of values in a JSON body. Parsing takes about 100 bytes for each.
 MAX_BODY_VALUES = 100_000
@@ -31,6 +33,10 @@ MAX_PARAMETER_COUNT = 32
 MAX_FIELD_COUNT = 1000
 # A consumer that accepts no data for this long is disconnected.
 SEND_TIMEOUT_SECONDS = 60.0
+# The time from the TLS handshake or the last response until a request's headers must be complete.
+HEADER_TIMEOUT_SECONDS = 10.0
+# The time from a request's headers until its body must be complete.
+BODY_TIMEOUT_SECONDS = 60.0
 
 
 class Quota:

@@ -7,21 +7,12 @@ from contextlib import contextmanager
 
 import uvicorn
 from fastapi import APIRouter
-from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from rokstad.server.api import limits
 from rokstad.server.api.app import create_app
+from rokstad.server.api.http_protocol import HttpProtocol
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
-
-# The TLS layer pauses a response above this size. A stalled consumer fills its default of 512 KiB.
-_TLS_WRITE_BUFFER_BYTES = 64 << 10
-
-
-class _HttpProtocol(H11Protocol):
-    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        super().connection_made(transport)
-        transport.set_write_buffer_limits(_TLS_WRITE_BUFFER_BYTES)
 
 
 class _EmbeddedServer(uvicorn.Server):
@@ -42,7 +33,7 @@ class ApiService:
         self._config = uvicorn.Config(
             create_app(context, delivery, routers),
             ssl_context_factory=lambda *_: context.settings.credentials.create_api_context(),
-            http=_HttpProtocol,
+            http=HttpProtocol,
             h11_max_incomplete_event_size=limits.MAX_HEADER_BYTES,
             limit_concurrency=limits.MAX_CONNECTIONS,
             ws="none",

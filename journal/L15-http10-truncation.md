@@ -1,0 +1,20 @@
+# L15: a failed result looked complete over HTTP/1.0
+
+**Found by.** A model that tested the clients.
+
+**Symptom.** curl exited 0 with 302,401 of 2,592,061 rows.
+
+**Cause.** An HTTP/1.0 body ends with its connection, and Uvicorn closed TLS normally after a
+failure.
+
+**Rejected.** Refusing HTTP/1.0, which proxies use.
+
+**Fix.** `HttpProtocol` aborts an incomplete HTTP/1.0 response without a TLS close_notify. Many
+clients ignore a missing one, so the socket also has a linger time of 0, which resets the
+connection. That is set before the response, so the kernel also applies it if the node is killed.
+
+**Cost.** An HTTP/1.0 consumer that has not read a complete body when the TLS shutdown times out
+sees a reset too.
+
+**Tests.** `test_only_a_complete_response_ends_an_http_1_0_connection_normally` failed before. The
+killed node is not tested. The script exits 0.

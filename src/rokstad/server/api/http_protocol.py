@@ -1,0 +1,88 @@
+"""One HTTP connection, with a timeout for every stage at which it waits for the client."""
+
+import asyncio
+import socket
+import struct
+from typing import Any
+
+import h11
+from uvicorn.protocols.http.h11_impl import H11Protocol
+
+from rokstad.server.api import limits
+
+# The TLS layer pauses a response above this size. A stalled consumer fills its default of 512 KiB.
+_TLS_WRITE_BUFFER_BYTES = 64 << 10
+# The value of SO_LINGER with which closing a socket resets its connection.
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+class HttpProtocol(H11Protocol):
+    """Uvicorn limits only the time from a response to the next byte that the client sends."""
+
+    _receive_stage: object = None
+    _receive_timer: asyncio.TimerHandle | None = None
+    _send_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        transport.set_write_buffer_limits(_TLS_WRITE_BUFFER_BYTES)
+        self.app = self._run_application
+        self._update_receive_timer()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        for timer in filter(None, (self._receive_timer, self._send_timer)):
+            timer.cancel()
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        self._update_receive_timer()
+
+    def on_response_complete(self) -> None:
+        super().on_response_complete()
+        self._update_receive_timer()
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self._send_timer = self.loop.call_later(limits.SEND_TIMEOUT_SECONDS, self.transport.abort)
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        if self._send_timer:
+            self._send_timer.cancel()
+
+    def _update_receive_timer(self) -> None:
+        """Restart the timer when the stage changes. Further bytes of a stage do not extend it."""
+        is_responding = self.cycle is not None and not self.cycle.response_complete
+        stage = self.cycle, self.conn.their_state, is_responding
+        if stage == self._receive_stage:
+            return
+        self._receive_stage = stage
+        if self._receive_timer:
+            self._receive_timer.cancel()
+        if self.conn.their_state in (h11.IDLE, h11.SEND_BODY):
+            seconds = (
+                limits.BODY_TIMEOUT_SECONDS if is_responding else limits.HEADER_TIMEOUT_SECONDS
+            )
+            self._receive_timer = self.loop.call_later(seconds, self._drop_connection)
+
+    def _drop_connection(self) -> None:
+        if self.cycle is not None and self.cycle.response_complete:
+            # The client may still be reading that response. The TLS layer limits the shutdown.
+            self.transport.close()
+        else:
+            self.transport.abort()
+
+    async def _run_application(self, scope: Any, receive: Any, send: Any) -> None:
+        """An HTTP/1.0 body can end with its connection, so only a reset shows its failure."""
+        has_no_chunks = scope["http_version"] < "1.1"
+        if has_no_chunks and not self.transport.is_closing():
+            # Set in advance, so that it also applies if the process is killed.
+            connection = self.transport.get_extra_info("socket")
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+        try:
+            await self.config.loaded_app(scope, receive, send)
+        finally:
+            if has_no_chunks and self.cycle.response_started and not self.cycle.response_complete:
+                # Unlike `close`, it sends no TLS close_notify, which marks a complete body.
+                self.transport.abort()
