@@ -170,7 +170,7 @@ def test_delayed_first_attempt_of_a_refused_command_has_no_effect(tmp_path):
 
 def test_request_older_than_the_recorded_outcomes_is_not_applied_again():
     requests = [
-        CommandRequest(bytes([index]), 1 + index, ChangeSettings())
+        CommandRequest(index.to_bytes(2), 1 + index, ChangeSettings())
         for index in range(MAX_OUTCOME_COUNT + 2)
     ]
     configuration = BASE

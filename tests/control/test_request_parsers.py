@@ -71,6 +71,7 @@ def test_mutated_request_is_answered_or_refused(tmp_path, monkeypatch):
 
     async def send_payloads(transport):
         context = MagicMock(transport=transport, configuration=configuration)
+        context.confirm_configuration = AsyncMock(return_value=True)
         AlarmService(context, MagicMock(), MagicMock())
         ChangeCommitter(context)
         ConfigurationWriter(AsyncMock(copy=context), transport, MagicMock())

@@ -32,10 +32,8 @@ def store(tmp_path):
         yield opened
 
 
-def create_annotation(annotation_type, sensor_id, start, end, text="text", **fields):
-    return Annotation(
-        "id", annotation_type, sensor_id, "dam-x", start, end, text, "kari", 0, **fields
-    )
+def create_annotation(annotation_type, sensor_id, start, end, text="text", dam="dam-x", **fields):
+    return Annotation("id", annotation_type, sensor_id, dam, start, end, text, "kari", 0, **fields)
 
 
 def read_latest(harness, latest, now):
@@ -79,7 +77,9 @@ def test_aggregates_omit_invalid_and_flagged_readings_before_and_after_sealing(s
     values[[5, 1000]], values[1500:2100], values[50::97] = -7999, -9999, np.nan
     is_invalid = values < -100
     is_invalid[2050:2800] = ~np.isnan(values[2050:2800])
-    flags = [create_annotation("flag", each.sensor_id, 2050, 2800) for each in sensors]
+    flags = [
+        create_annotation("flag", each.sensor_id, 2050, 2800, dam=each.dam) for each in sensors
+    ]
     expected = []
     for sensor in sensors:
         block = create_block(sensor.address, 0, values, sensor.error_bound)

@@ -26,8 +26,8 @@ def call_api(
         )
     path = "/api/v1/" + "/".join(map(quote, segments))
     with Client.from_directory(cluster) as client:
-        if method != "GET":
-            # A failed write is not repeated, so a read first selects a node that can execute it.
+        if method == "POST":
+            # A failed POST is not repeated, so a read first selects a node that can execute it.
             needs_etcd = segments[-1] not in ("acknowledgements", "shelves", "acceptances")
             client.send_request("GET", "/readyz" if needs_etcd else "/api/v1/session")
         response = client.send_request(

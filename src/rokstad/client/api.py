@@ -1,5 +1,6 @@
 """The methods of the Python client."""
 
+import secrets
 import time
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -33,13 +34,16 @@ from rokstad.delivery.register_views import (
 )
 from rokstad.delivery.schemas import (
     CHECKPOINT_KEY,
+    GENERATION_HEADER,
+    IDEMPOTENCY_HEADER,
     ROW_COUNT_HEADER,
+    SNAPSHOT_KEY,
     OptionalColumn,
     State,
     decode_dictionaries,
     get_result_schema,
 )
-from rokstad.delivery.times import convert_to_datetime
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_to_datetime
 from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
 from rokstad.errors import InvalidInputError, UnavailableError
 
@@ -181,14 +185,17 @@ class Client:
             header = response.headers.get(ROW_COUNT_HEADER)
             remaining_row_count = None if header is None else int(header)
             file = ResponseFile(response)
-            for batch in pa.ipc.open_stream(file):
+            reader = pa.ipc.open_stream(file)
+            snapshot = reader.schema.metadata[SNAPSHOT_KEY].decode()
+            for batch in reader:
                 if not batch.num_rows:
                     continue
                 if remaining_row_count is not None:
                     remaining_row_count -= batch.num_rows
+                body["snapshot"] = snapshot
                 body["after_sensor"] = batch["sensor_id"][-1].as_py()
                 body["after_time"] = _format_time(batch["timestamp"][-1].value // 1_000_000)
-                yield ResultBatch(batch, remaining_row_count)
+                yield ResultBatch(batch.replace_schema_metadata(), remaining_row_count)
             # Reading to the end of the body also lets the connection be reused.
             if file.read() or remaining_row_count:
                 raise UnavailableError(f"the result ended with {remaining_row_count=}")
@@ -216,8 +223,9 @@ class Client:
             available_at = time.monotonic()
             for batch, metadata in reader.iter_batches_with_custom_metadata():
                 checkpoint = msgspec.json.decode(metadata[CHECKPOINT_KEY], type=views.Checkpoint)
-                body.clear()
-                body.update(format="arrow", cursor=checkpoint.cursor)
+                for name in ("start", *Selectors.__annotations__):
+                    body.pop(name, None)
+                body["cursor"] = checkpoint.cursor
                 yield StreamBatch(decode_dictionaries(pa.Table.from_batches([batch])), checkpoint)
                 if not checkpoint.unavailable_links or self._node_count == 1:
                     available_at = time.monotonic()
@@ -340,7 +348,15 @@ class Client:
         *,
         timeout_seconds: float = _QUERY_TIMEOUT_SECONDS,
     ) -> httpx.Response:
-        """Return the response of any route. A POST is repeated only if it was never sent."""
+        """Return the response of any route.
+
+        A change applies at most once: a POST is repeated only if it was never sent, and the copies
+        of a PUT, PATCH or DELETE have one idempotency key.
+        """
+        headers = {}
+        if is_keyed := method.upper() in ("PUT", "PATCH", "DELETE"):
+            generation = self.send_request("GET", "/readyz").headers[GENERATION_HEADER]
+            headers = {IDEMPOTENCY_HEADER: secrets.token_hex(16), GENERATION_HEADER: generation}
 
         def parse_response(response: httpx.Response) -> Iterator[httpx.Response]:
             response.read()
@@ -352,6 +368,8 @@ class Client:
             parse_response,
             timeout_seconds=timeout_seconds,
             is_idempotent=method.upper() != "POST",
+            is_change=is_keyed,
+            headers=headers,
             params=params,
             json=json,
         )
@@ -360,8 +378,9 @@ class Client:
     def _send_change(
         self, method: str, resource: str, body: object, body_type: type[_Body]
     ) -> _Body:
-        # A failed POST is not repeated, so a read first selects a node that can execute it.
-        self.send_request("GET", "/readyz")
+        if method == "POST":
+            # A failed POST is not repeated, so a read first selects a node that can execute it.
+            self.send_request("GET", "/readyz")
         response = self.send_request(method, f"/api/v1/{resource}", json=body)
         return msgspec.json.decode(response.content, type=body_type)
 
@@ -397,4 +416,8 @@ def _build_parameters(
 def _format_time(value: datetime | str | int) -> str:
     if isinstance(value, str):
         return value
+    if not isinstance(value, datetime) and not MIN_SECOND <= value <= MAX_SECOND:
+        raise InvalidInputError(
+            f"a time in Unix seconds must be in [{MIN_SECOND}, {MAX_SECOND}], got {value}"
+        )
     return (value if isinstance(value, datetime) else convert_to_datetime(value)).isoformat()

@@ -57,16 +57,19 @@ class NodePool:
         *,
         timeout_seconds: float,
         is_idempotent: bool = True,
+        is_change: bool = False,
         **arguments: Any,
     ) -> Generator[_Item, None, None]:
         """Yield the items of a response, sending the request to the next node after a failure.
 
         `arguments` are encoded anew for each attempt, so the caller resumes after an item by
         updating them in place. Raises UnavailableError when there was no item for `retry_seconds`,
-        and every node has failed or several have refused.
+        and every node has failed or several have refused, or when the repetition of a change is
+        invalid, since an earlier copy can still apply.
         """
         timeout = httpx.Timeout(timeout_seconds, connect=_CONNECT_TIMEOUT_SECONDS)
         failure_count, refusal_count, deadline, message = 0, 0, 0.0, ""
+        was_sent = False
         while True:
             index = self._index
             url = self._urls[index]
@@ -81,15 +84,20 @@ class NodePool:
                     return
             except httpx.InvalidURL as error:
                 raise InvalidInputError(f"invalid request to {url}{path}: {error}") from None
+            except InvalidInputError as error:
+                if is_change and was_sent:
+                    raise UnavailableError(
+                        f"{url}: {error}; an earlier attempt had no answer, and may take effect"
+                    ) from error
+                raise
             except (httpx.TransportError, UnavailableError) as error:
                 self._index = (index + 1) % len(self._urls)
                 refusal_count += isinstance(error, UnavailableError)
                 # A node's own explanation says more than another node's refused connection.
                 if failure_count == 0 or isinstance(error, UnavailableError):
                     message = f"{url}: {str(error) or type(error).__name__}"
-                if not is_idempotent and not isinstance(
-                    error, httpx.ConnectError | httpx.ConnectTimeout
-                ):
+                was_sent |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+                if was_sent and not is_idempotent:
                     raise UnavailableError(
                         f"{url}: {error}; the request may have taken effect"
                     ) from error

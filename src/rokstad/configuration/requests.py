@@ -1,4 +1,4 @@
-"""Gives each command one outcome, however often and to whichever nodes it is sent."""
+"""Gives each request one outcome, however often and to whichever nodes it is sent."""
 
 from typing import Annotated
 
@@ -13,22 +13,17 @@ from rokstad.errors import UnavailableError
 
 AnyCommand = NodeCommand | SensorCommand | TokenCommand
 
-# A sender repeats a request for seconds, in which far fewer commands are committed.
-MAX_OUTCOME_COUNT = 64
+# A sender repeats a request for seconds, in which far fewer requests are committed.
+MAX_OUTCOME_COUNT = 1024
 # Keeps the recorded refusals small, since every change sends them to every node.
 _MAX_REFUSAL_LENGTH = 500
 
 
-class CommandRequest(msgspec.Struct, frozen=True):
+class IdentifiedRequest(msgspec.Struct, frozen=True):
     """`observed_generation` is one that the sender saw before its first attempt."""
 
     request_id: Annotated[bytes, msgspec.Meta(max_length=16)]
     observed_generation: int
-    command: AnyCommand
-    # Whether to give up any newer configuration that unreachable nodes hold.
-    is_forced: bool = False
-    # Whether an earlier attempt may still be queued, so that a refusal must be recorded too.
-    is_retry: bool = False
 
     def find_outcome(self, configuration: Configuration) -> RequestOutcome | None:
         """Return the recorded outcome, or None if the request certainly has none."""
@@ -52,3 +47,13 @@ class CommandRequest(msgspec.Struct, frozen=True):
         )
         outcomes = (*configuration.request_outcomes, outcome)[-MAX_OUTCOME_COUNT:]
         return replace(configuration, request_outcomes=outcomes)
+
+
+class CommandRequest(IdentifiedRequest, frozen=True):
+    """An administrator's command."""
+
+    command: AnyCommand
+    # Whether to give up any newer configuration that unreachable nodes hold.
+    is_forced: bool = False
+    # Whether an earlier attempt may still be queued, so that a refusal must be recorded too.
+    is_retry: bool = False

@@ -5,8 +5,6 @@ state, so any node resumes it, and no address, which a restore can give to anoth
 Versions 1 and 2, which consumers may have stored, have a position per address.
 """
 
-import base64
-import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import accumulate
@@ -17,6 +15,7 @@ import numpy as np
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.delivery.opaque_text import decode_text, encode_text
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
@@ -27,8 +26,6 @@ CURSOR_VERSION = "3"
 # The position that a link's owner resolves to the sensor's newest reading.
 LATEST = MIN_SECOND - 1
 
-# The limit of a cursor's MessagePack.
-_MAX_DECOMPRESSED_BYTES = 8 << 20
 # The number of links, and that of named sensors, in a cursor.
 _MAX_ENTRY_COUNT = 100_000
 
@@ -92,8 +89,7 @@ def encode_cursor(cursor: Cursor) -> str:
         [each.checksum for each in links],
         cursor.sensors,
     )
-    compressed = zlib.compress(msgspec.msgpack.encode(packed), level=1)
-    return f"{CURSOR_VERSION}.{base64.urlsafe_b64encode(compressed).decode()}"
+    return f"{CURSOR_VERSION}.{encode_text(packed)}"
 
 
 def decode_cursor(text: str) -> Cursor:
@@ -105,17 +101,12 @@ def decode_cursor(text: str) -> Cursor:
         )
     try:
         return _decode_body(body, version)
-    except (ValueError, zlib.error, msgspec.DecodeError, RecursionError):
+    except ValueError:
         raise InvalidInputError(f"cursor is truncated or corrupt: {text[:20]!r}...") from None
 
 
 def _decode_body(body: str, version: str) -> Cursor:
-    decompressor = zlib.decompressobj()
-    compressed = base64.b64decode(body, altchars="-_", validate=True)
-    data = decompressor.decompress(compressed, _MAX_DECOMPRESSED_BYTES)
-    if not decompressor.eof:
-        raise ValueError("the zlib stream is truncated or too large")
-    packed = msgspec.msgpack.decode(data, type=_PackedCursor)
+    packed = decode_text(body, _PackedCursor)
     header = packed.selection, packed.start, packed.generation
     seconds = _unpack_by_link(packed.seconds, packed.counts, LATEST)
     if version != CURSOR_VERSION:

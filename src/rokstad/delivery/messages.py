@@ -10,6 +10,7 @@ from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.delivery.grids import Grid
 from rokstad.delivery.radio_paths import PathSummary
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Block
 
@@ -57,13 +58,15 @@ class LinkDelta(_Message):
 class ReadRequest(_Message):
     """Asks for the readings of `spans`, or with `grid` for their aggregates.
 
-    Aggregates count the readings in `flagged`, which is keyed by address, as invalid.
+    Aggregates count the readings in `flagged`, which is keyed by address, as invalid. `sensors`
+    has the sender's installations by address, since the owner may lack a confirmed change.
     """
 
     link: str
     spans: list[Span]
     grid: Grid | None
     flagged: dict[int, list[Range]] = {}
+    sensors: dict[int, SensorInfo] = {}
 
 
 class SurveyRequest(_Message):
@@ -74,6 +77,9 @@ class SurveyRequest(_Message):
     end: int = MAX_SECOND
     # Whether an owner may answer without a read quorum.
     is_partial: bool = False
+    # By link: the checksum of the installations at `addresses`. An owner whose inventory gives
+    # another one does not answer.
+    checksums: dict[str, int] = {}
 
 
 class SensorReport(_Message):

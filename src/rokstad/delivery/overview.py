@@ -66,7 +66,14 @@ def build_latest_list(
 ) -> views.LatestList:
     """Return a reading per sensor id, from the last of its installations that has one."""
     by_id = {sensor.sensor_id: views.LatestReading(sensor.sensor_id) for sensor in sensors}
-    reporting = [sensor for sensor in sensors if sensor.address in reports.get(sensor.link, ())]
+    newest: dict[str, SensorInfo] = {}
+    for sensor in sensors:
+        if sensor.link not in reports:
+            # This installation may have a newer reading than its predecessors.
+            newest.pop(sensor.sensor_id, None)
+        elif sensor.address in reports[sensor.link]:
+            newest[sensor.sensor_id] = sensor
+    reporting = list(newest.values())
     values = np.array([reports[sensor.link][sensor.address].value for sensor in reporting])
     invalid_mask = find_invalid_values(values, reporting, [1] * len(reporting))
     for sensor, is_invalid in zip(reporting, invalid_mask.tolist(), strict=True):

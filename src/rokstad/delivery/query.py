@@ -8,14 +8,14 @@ The order depends only on `step`, so another node can continue a result after an
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import compress, groupby
 from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from rokstad.arrays import FloatArray
+from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.batches import (
     DEFAULT_ROW_OPTIONS,
@@ -28,7 +28,9 @@ from rokstad.delivery.grids import SECONDS, Grid, find_indices
 from rokstad.delivery.intervals import COLUMN_COUNT, merge_intervals
 from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.selection import Catalog, get_installed_range
+from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
 from rokstad.delivery.times import MIN_SECOND
+from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.storage.rollups import ROLLUP_SECONDS
@@ -130,6 +132,24 @@ class QueryPlan:
         self._starts = np.maximum(bounds[:, 0], requested[0])
         self._ends = np.minimum(bounds[:, 1], requested[1])
 
+    def encode_snapshot(self) -> str:
+        """Return the text with which `continue_result` restores these rows."""
+        return encode_snapshot(self._sensors, self._starts, self._ends)
+
+    def continue_result(
+        self, catalog: Catalog, last_row: tuple[str, int] | None, snapshot: Snapshot | None
+    ) -> None:
+        """Keep the rows that an earlier result has after `last_row`, a sensor id and a second."""
+        starts, ends = self._starts.copy(), self._ends
+        if snapshot is not None:
+            self._starts, self._ends = snapshot.unpack_bounds(len(self._sensors))
+        if last_row is not None:
+            self.skip_rows(catalog, *last_row)
+        if snapshot is None and last_row is not None:
+            self._refuse_unknown_positions(starts, last_row[0])
+        if ((self._starts < self._ends) & ((self._starts < starts) | (self._ends > ends))).any():
+            raise ResultChangedError
+
     def skip_rows(self, catalog: Catalog, sensor_id: str, second: int) -> None:
         """Remove the rows up to and including that of `sensor_id` at `second`."""
         last_key = catalog.get_sort_key(sensor_id)
@@ -166,6 +186,18 @@ class QueryPlan:
             weight += row_count * self._row_weight + _SPAN_OVERHEAD_ROWS
         if segments:
             yield Page(segments, self._grid, self._options)
+
+    def _refuse_unknown_positions(self, series_starts: IntArray, last_sensor_id: str) -> None:
+        """A series may have ended anywhere in its skipped rows, and have grown since."""
+        sensor_ids = [sensor.sensor_id for sensor in self._sensors]
+        begun = set(compress(sensor_ids, series_starts < np.minimum(self._starts, self._ends)))
+        if self._row_grid.step == 1:  # A longer interval may have been incomplete.
+            begun.discard(last_sensor_id)
+        if unknown := begun.intersection(compress(sensor_ids, self._starts < self._ends)):
+            raise InvalidInputError(
+                "snapshot is required to continue this result, because after_time does not show "
+                f"how far the rows of sensor {min(unknown)!r} reached"
+            )
 
     def _find_window(self, second: int) -> Range:
         grid = self._row_grid

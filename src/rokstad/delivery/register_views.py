@@ -102,12 +102,12 @@ def build_annotation_list(
     includes_undone: bool = False,
 ) -> AnnotationList:
     """Return the annotations of `sensors` and of their dams that overlap `[start, end)`."""
-    sensor_ids, dams = {each.sensor_id for each in sensors}, {each.dam for each in sensors}
+    subjects = {(each.dam, sensor_id) for each in sensors for sensor_id in (each.sensor_id, None)}
     return AnnotationList(
         [
             build_annotation_view(each)
             for each in annotations
-            if (each.dam in dams if each.sensor_id is None else each.sensor_id in sensor_ids)
+            if (each.dam, each.sensor_id) in subjects
             and max(start, each.start) < min(end, each.end)
             and (includes_undone or each.undone_at is None)
         ]

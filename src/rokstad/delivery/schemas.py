@@ -10,6 +10,14 @@ OptionalColumn = Literal["is_invalid", "error_bound", "flag", "note"]
 
 STATES: tuple[State, ...] = get_args(State)
 ROW_COUNT_HEADER = "Rokstad-Row-Count"
+# The header that has a result's snapshot, unless that is too long for a header.
+SNAPSHOT_HEADER = "Rokstad-Snapshot"
+# The key of the snapshot in the schema metadata of an Arrow result.
+SNAPSHOT_KEY = b"snapshot"
+# The header that has the generation of the answering node's configuration.
+GENERATION_HEADER = "Rokstad-Generation"
+# The header that identifies the copies of one change.
+IDEMPOTENCY_HEADER = "Idempotency-Key"
 # The key of the JSON checkpoint in the custom metadata of each batch of an Arrow stream.
 CHECKPOINT_KEY = b"checkpoint"
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")

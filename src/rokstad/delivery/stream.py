@@ -16,8 +16,9 @@ from rokstad.delivery.cursor import LATEST, Cursor, encode_cursor
 from rokstad.delivery.messages import LinkDelta, LinkPoll
 from rokstad.delivery.positions import StreamPositions
 from rokstad.delivery.selection import Catalog
-from rokstad.delivery.times import MIN_SECOND, convert_optional_second
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_optional_second
 from rokstad.delivery.views import Checkpoint, WaitingSensor
+from rokstad.protocol.records import Block
 
 MAX_LISTED_WAITING = 100
 
@@ -72,6 +73,16 @@ class OrderedStream:
                     self._positions.skip_empty_installation(sensors[address])
         return build_reading_batch(runs, unpack_symbols(payloads), options)
 
+    def list_unresolved_links(self) -> list[str]:
+        """Return the links that have a position LATEST. Until there is none, issue no cursor."""
+        return [link for link, seconds in self._positions.seconds.items() if LATEST in seconds]
+
+    def resolve_positions(self, deltas: Mapping[str, LinkDelta]) -> None:
+        """Advance to the first readings of the answers to the outstanding polls, not past them."""
+        for link, delta in deltas.items():
+            blocks = [Block(each.address, each.start, each.start, b"") for each in delta.blocks]
+            self.apply_deltas({link: LinkDelta(blocks[::-1], delta.waiting)})
+
     def get_cursor(self) -> Cursor:
         """Return the position after the last batch."""
         return self._positions.build_cursor()
@@ -93,4 +104,7 @@ class OrderedStream:
             for sensor_id, second in islice(waiting.items(), MAX_LISTED_WAITING)
         ]
         cursor = encode_cursor(self.get_cursor())
-        return Checkpoint(cursor, len(waiting), listed, sorted(unavailable_links))
+        # A link whose selected sensors are all being read on other links delays nothing.
+        positions = self._positions.seconds
+        needed = (link for link in unavailable_links if positions[link].min() < MAX_SECOND)
+        return Checkpoint(cursor, len(waiting), listed, sorted(needed))

@@ -14,6 +14,7 @@ from rokstad.alarms.rules import LIMIT_LABELS, LimitName, LimitRule, Rule
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.alarms.views import ActionView
 from rokstad.delivery.selection import get_installed_range
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 
@@ -30,6 +31,21 @@ class LimitSpan:
     start: int
     end: int
     limits: Limits
+
+
+def get_addition_second(sensor: SensorInfo) -> int:
+    """Return when `add-sensors` added the installation, or MIN_SECOND if it has another origin."""
+    is_added = sensor.changes and sensor.changes[0].action == "added"
+    return sensor.changes[0].recorded_at if is_added else MIN_SECOND
+
+
+def date_addition(sensor: SensorInfo, first_sample: int | None) -> SensorInfo:
+    """Return `sensor` as installed from its addition, or from an earlier `first_sample`.
+
+    In the register it has no start, or begins where its id was retired.
+    """
+    start = min(get_addition_second(sensor), MAX_SECOND if first_sample is None else first_sample)
+    return msgspec.structs.replace(sensor, valid_from=max(start, get_installed_range(sensor)[0]))
 
 
 def list_limit_spans(

@@ -136,8 +136,17 @@ def create_rule_router(
 def _authorize_edit(scope: DamScope, edit: RuleEdit, old_rules: Sequence[Rule]) -> None:
     """Each rule must name a dam or a sensor in `scope`. A link can get other dams' sensors."""
     names = {*edit.delete, *edit.revisions, *(rule.name for rule in edit.put)}
+    refused_names: set[str] = set()
     for rule in (*edit.put, *(rule for rule in old_rules if rule.name in names)):
         if not (
             scope.includes_dam(rule.dam) or (rule.sensor and scope.includes_sensor(rule.sensor))
         ):
-            raise OutOfScopeError(f"the dam or sensor of rule {rule.name!r}")
+            refused_names.add(rule.name)
+    if scope.dams:
+        # An unknown name gets the same answer as another dam's.
+        refused_names |= names - {rule.name for rule in (*old_rules, *edit.put)}
+    if refused_names:
+        raise OutOfScopeError(f"the dam or sensor of rule {min(refused_names)[:80]!r}")
+    for rule in edit.put:
+        sensors, kinds, links, dams = (() if name is None else (name,) for name in rule.scope)
+        scope.restrict_selection(Selection(sensors, links, dams, kinds=kinds))

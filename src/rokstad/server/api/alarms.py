@@ -1,9 +1,9 @@
 """The routes of alarms and their log."""
 
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Sequence
 from typing import Annotated, Literal
 
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, Query, Request, Response
 from msgspec.structs import replace
 from pydantic import BaseModel, ConfigDict, Field
 
@@ -24,7 +24,7 @@ from rokstad.server.alarms.directory import (
 )
 from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.api.authentication import Operator
-from rokstad.server.api.dam_scope import CallerScope, DamScope
+from rokstad.server.api.dam_scope import CallerScope, DamScope, OutOfScopeError
 from rokstad.server.api.limits import Quota
 from rokstad.server.api.parameters import ExportParameters, LatestParameters
 from rokstad.server.api.responses import ChunkedResponse, encode_json_response
@@ -148,31 +148,51 @@ def create_alarm_router(
 
     @router.post("/acknowledgements")
     async def acknowledge_alarms(
-        caller: Operator, scope: CallerScope, body: AcknowledgementBody
+        caller: Operator, scope: CallerScope, request: Request, body: AcknowledgementBody
     ) -> Response:
         """Acknowledge alarms in the name of the caller's token. Repeating it changes nothing.
 
         For the outcomes `already_acknowledged` and `raised_again`, only the comment is logged.
         """
         operation = AcknowledgeAlarms(
-            set(body.ids), caller.name, body.comment, body.occurrence_counts, dams=scope.dams
+            set(body.ids),
+            caller.name,
+            body.comment,
+            body.occurrence_counts,
+            dams=scope.dams,
+            token_hash=request.state.token_hash,
         )
-        return _encode_outcomes(await directory.acknowledge_alarms(operation))
+        return await _report_outcomes(scope, directory.acknowledge_alarms(operation))
 
     @router.post("/shelves")
-    async def shelve_alarms(caller: Operator, scope: CallerScope, body: ShelfBody) -> Response:
+    async def shelve_alarms(
+        caller: Operator, scope: CallerScope, request: Request, body: ShelfBody
+    ) -> Response:
         """Stop the notifications of alarms for a time. Their events are still logged.
 
         For the outcomes `already_shelved` and `not_shelved`, only the comment is logged.
         """
         operation = ShelveAlarms(
-            set(body.ids), caller.name, body.comment, body.duration_seconds, dams=scope.dams
+            set(body.ids),
+            caller.name,
+            body.comment,
+            body.duration_seconds,
+            dams=scope.dams,
+            token_hash=request.state.token_hash,
         )
-        return _encode_outcomes(await directory.shelve_alarms(operation))
+        return await _report_outcomes(scope, directory.shelve_alarms(operation))
 
     return router
 
 
-def _encode_outcomes(results: Sequence[tuple[AlarmView, str]]) -> Response:
+async def _report_outcomes(
+    scope: DamScope, operation: Awaitable[Sequence[tuple[AlarmView, str]]]
+) -> Response:
+    try:
+        results = await operation
+    except InvalidInputError as error:
+        if scope.dams:
+            raise OutOfScopeError("an alarm", str(error)) from None
+        raise
     outcomes = {alarm.id: outcome for alarm, outcome in results}
     return encode_json_response({"alarms": [alarm for alarm, _ in results], "outcomes": outcomes})

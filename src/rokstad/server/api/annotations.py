@@ -1,7 +1,7 @@
 """The routes of flags and notes."""
 
-import secrets
 import time
+from functools import reduce
 from typing import Annotated
 
 import msgspec
@@ -13,6 +13,7 @@ from rokstad.delivery.annotations import (
     Annotation,
     AnnotationType,
     append_annotation,
+    split_by_dam,
     undo_annotation,
 )
 from rokstad.delivery.times import parse_time_range
@@ -23,7 +24,7 @@ from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.dam_scope import CallerScope, DamScope, OutOfScopeError
 from rokstad.server.api.parameters import RangeParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
-from rokstad.server.delivery.service import AnnotationLog, DeliveryService
+from rokstad.server.delivery.service import DeliveryService
 
 
 class AnnotationParameters(RangeParameters):
@@ -57,10 +58,9 @@ _BODY = JsonBody[NewAnnotation](NewAnnotation)
 def create_annotation_router(delivery: DeliveryService, admission: Admission) -> APIRouter:
     """Return the routes that list, add and undo flags and notes."""
     router = APIRouter(prefix="/api/v1/annotations", tags=["annotations"])
-    log = delivery.annotation_log
 
     def list_visible_annotations(scope: DamScope) -> list[Annotation]:
-        return [each for each in log.get_value().annotations if scope.includes_dam(each.dam)]
+        return [each for each in delivery.get_annotations().log if scope.includes_dam(each.dam)]
 
     @router.get("", response_model=register_views.AnnotationList)
     async def list_annotations(
@@ -93,9 +93,8 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
         """Flag a range of a sensor as invalid, or comment on a range of a sensor or a dam."""
         body = await _BODY.read_value(request)
         sensors = await admission.admit_query(reservations, scope, body.build_selectors())
-        scope.require_sensors([] if body.sensor is None else [body.sensor])
         annotation = Annotation(
-            secrets.token_hex(6),
+            request.state.id[:6].hex(),
             body.type,
             body.sensor,
             sensors[-1].dam,
@@ -104,10 +103,13 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
             caller.name,
             int(time.time()),
         )
-        await log.update_value(
-            lambda old: AnnotationLog(append_annotation(old.annotations, annotation))
-        )
-        view = register_views.build_annotation_view(annotation)
+        entries = split_by_dam(annotation, sensors)
+        if not entries:
+            # The range may belong to an installation in another dam.
+            scope.require_sensors([] if body.sensor is None else [body.sensor])
+            entries = [annotation]
+        await delivery.update_annotations(lambda log: reduce(append_annotation, entries, log))
+        view = register_views.build_annotation_view(entries[-1])
         return encode_json_response(view, status.HTTP_201_CREATED)
 
     @router.delete("/{annotation_id}", status_code=status.HTTP_204_NO_CONTENT)
@@ -116,10 +118,8 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
         if scope.dams and all(each.id != annotation_id for each in list_visible_annotations(scope)):
             raise OutOfScopeError(f"annotation {annotation_id[:60]!r}")
         now = int(time.time())
-        await log.update_value(
-            lambda old: AnnotationLog(
-                undo_annotation(old.annotations, annotation_id, caller.name, now)
-            )
+        await delivery.update_annotations(
+            lambda log: undo_annotation(log, annotation_id, caller.name, now, scope.dams)
         )
 
     return router

@@ -8,20 +8,24 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse
 from fastapi.security import HTTPBearer
 from starlette.middleware.body_limit import RequestBodyLimitMiddleware
+from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from rokstad.errors import ConflictError, InvalidFieldError, InvalidInputError, UnavailableError
 from rokstad.server.api.admission import Admission
 from rokstad.server.api.annotations import create_annotation_router
 from rokstad.server.api.authentication import AuthenticationMiddleware
+from rokstad.server.api.changes import guard_changes
 from rokstad.server.api.dam_scope import OutOfScopeError, refuse_undeclared_route
 from rokstad.server.api.limits import MAX_BODY_BYTES
 from rokstad.server.api.overview import create_overview_router, create_probe_router
+from rokstad.server.api.parameters import refuse_unknown_parameters
 from rokstad.server.api.readings import create_readings_router
 from rokstad.server.api.register import create_register_router
 from rokstad.server.api.request_shape import RequestShapeMiddleware
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.forwarded_requests import InvalidTokenError, require_valid_token
 
 
 class CancellationMiddleware:
@@ -58,15 +62,20 @@ def create_app(
         version="1",
         docs_url=None,
         redoc_url=None,
-        dependencies=[Depends(refuse_undeclared_route)],
+        dependencies=[
+            Depends(refuse_undeclared_route),
+            Depends(refuse_unknown_parameters),
+            Depends(guard_changes, scope="function"),
+        ],
     )
+    app.state.context = context
     app.state.get_catalog = delivery.get_catalog
     app.add_middleware(RequestShapeMiddleware)
     app.add_middleware(RequestBodyLimitMiddleware, max_body_size=MAX_BODY_BYTES)
     app.add_middleware(AuthenticationMiddleware, context=context)
     app.add_middleware(CancellationMiddleware)
-    app.exception_handler(InvalidInputError)(_report_invalid_input)
-    app.exception_handler(OutOfScopeError)(_report_out_of_scope)
+    app.exception_handler(InvalidInputError)(_report_refusal)
+    app.exception_handler(ClientDisconnect)(_report_incomplete_body)
     app.exception_handler(RequestValidationError)(_report_invalid_parameter)
     app.exception_handler(UnavailableError)(_report_unavailability)
     admission = Admission(delivery)
@@ -90,8 +99,25 @@ async def _report_invalid_input(_request: Request, error: InvalidInputError) -> 
     return JSONResponse({"detail": str(error)} | field, status_code)
 
 
-async def _report_out_of_scope(_request: Request, error: OutOfScopeError) -> JSONResponse:
-    return JSONResponse({"detail": str(error)}, status.HTTP_403_FORBIDDEN)
+async def _report_refusal(request: Request, error: InvalidInputError) -> JSONResponse:
+    """Report a route's refusal, which can depend on the configuration."""
+    try:
+        # An owner's refusal of the token loses its type in the transport.
+        require_valid_token(request.app.state.context.configuration, request.state.token_hash)
+    except InvalidTokenError as token_error:
+        headers = {"WWW-Authenticate": "Bearer"}
+        return JSONResponse({"detail": str(token_error)}, status.HTTP_401_UNAUTHORIZED, headers)
+    if not request.state.is_configuration_confirmed:
+        # A refusal would end the client's retries, although another node may accept the request.
+        message = f"{error}, according to a node that cannot confirm its configuration"
+        return await _report_unavailability(request, UnavailableError(message))
+    if isinstance(error, OutOfScopeError):
+        return JSONResponse({"detail": str(error)}, status.HTTP_403_FORBIDDEN)
+    return await _report_invalid_input(request, error)
+
+
+async def _report_incomplete_body(request: Request, _error: ClientDisconnect) -> JSONResponse:
+    return await _report_invalid_input(request, InvalidInputError("the body is incomplete"))
 
 
 async def _report_invalid_parameter(

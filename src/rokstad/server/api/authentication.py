@@ -5,15 +5,19 @@ from typing import Annotated
 
 from fastapi import Depends, HTTPException, Request, status
 from fastapi.responses import JSONResponse, RedirectResponse, Response
+from starlette.datastructures import MutableHeaders
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from rokstad.configuration.model import Role, Token
+from rokstad.configuration.model import Role, Token, hash_token
+from rokstad.delivery.schemas import GENERATION_HEADER
 from rokstad.errors import UnavailableError
 from rokstad.server.api.session_cookies import SessionCookies
 from rokstad.server.context import NodeContext
 
 SIGN_IN_PATH = "/sign-in"
 PUBLIC_PATHS = frozenset({"/healthz", "/readyz", SIGN_IN_PATH})
+# The methods that change nothing.
+READ_METHODS = ("GET", "HEAD")
 
 # A page of another origin cannot send this header without a CORS preflight, which fails.
 _CSRF_HEADER = "X-Requested-With"
@@ -46,42 +50,53 @@ class AuthenticationMiddleware:
             await self._app(scope, receive, send)
             return
         request = Request(scope)
-        if not await self._confirm_configuration(request):
+        secret = _get_secret(request)
+        request.state.token_hash = hash_token(secret)
+        if not await self._confirm_configuration(request, has_secret=bool(secret)):
             body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
             # With Refresh, a browser that asked for a page loads it again.
             headers = {"Retry-After": "1", "Refresh": "3"}
             response = JSONResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE, headers)
             await response(scope, receive, send)
             return
-        secret = _get_secret(request)
         request.state.token = self._context.find_valid_token(secret)
         if request.state.token is None:
             await _build_refusal(request)(scope, receive, send)
             return
 
         async def send_while_valid(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                generation = self._context.configuration.generation
+                MutableHeaders(scope=message)[GENERATION_HEADER] = str(generation)
             if message.get("more_body") and self._context.find_valid_token(secret) is None:
                 raise UnavailableError("the token expired or was revoked during the response")
             await send(message)
 
         await self._app(scope, receive, send_while_valid)
 
-    async def _confirm_configuration(self, request: Request) -> bool:
+    async def _confirm_configuration(self, request: Request, *, has_secret: bool) -> bool:
         """A node that was paused or cut off has missed changes, and cannot tell that by itself."""
-        path = request.scope["path"]
-        is_partial = request.query_params.get("partial", "").lower() in ("true", "1")
-        if path.startswith("/api/") and path not in _MINORITY_PATHS and not is_partial:
-            return await self._context.confirm_configuration(_CONFIRMATION_TIMEOUT_SECONDS)
-        await self._context.confirm_configuration(_OPTIONAL_CONFIRMATION_SECONDS)
+        context, path, state = self._context, request.scope["path"], request.state
+        has_partial = request.query_params.get("partial", "").lower() in ("true", "1")
+        is_partial = has_partial and request.method in READ_METHODS
+        needs_majority = path.startswith("/api/") and path not in _MINORITY_PATHS and not is_partial
+        is_confirmed = state.is_configuration_confirmed = await context.confirm_configuration(
+            _CONFIRMATION_TIMEOUT_SECONDS if needs_majority else _OPTIONAL_CONFIRMATION_SECONDS
+        )
+        if needs_majority:
+            return is_confirmed
+        # An unknown token may be newer than this node's copy.
+        if not is_confirmed and has_secret and state.token_hash not in context.configuration.tokens:
+            return False
         # An old disk can hold a token that has been revoked since.
-        return self._context.is_configuration_current
+        return context.is_configuration_current
 
 
 def _get_secret(request: Request) -> str:
     scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() == "bearer":
         return secret.strip()
-    if request.method in ("GET", "HEAD") or _CSRF_HEADER in request.headers:
+    if request.method in READ_METHODS or _CSRF_HEADER in request.headers:
         return SessionCookies.read_cookies(request.cookies).decrypt_secret()
     return ""
 

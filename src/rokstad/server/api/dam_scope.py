@@ -22,8 +22,9 @@ from rokstad.server.api.authentication import PUBLIC_PATHS
 class OutOfScopeError(InvalidInputError):
     """A request concerns another dam. It has status 403, and does not reveal what exists."""
 
-    def __init__(self, subject: str) -> None:
-        super().__init__(f"{subject} is not within the dams to which the token is limited")
+    def __init__(self, subject: str, detail: str = "") -> None:
+        message = f"{subject} is not within the dams to which the token is limited"
+        super().__init__(f"{message}: {detail}" if detail else message)
 
 
 class DamScope:

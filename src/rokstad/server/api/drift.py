@@ -6,7 +6,7 @@ from functools import partial
 from typing import Annotated
 
 import pyarrow as pa
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, Query, Request, Response
 from pydantic import Field
 
 from rokstad.alarms.log_query import LogQuery
@@ -16,7 +16,7 @@ from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
 from rokstad.delivery.selection import Selection, group_addresses
 from rokstad.delivery.times import parse_time_range
-from rokstad.drift.series import build_series
+from rokstad.drift.series import SensorDrift, build_series
 from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
@@ -27,7 +27,7 @@ from rokstad.server.api.limits import MAX_STEP_SECONDS, Quota
 from rokstad.server.api.parameters import LatestParameters, RangeParameters, SelectionParameters
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.context import NodeContext
-from rokstad.server.delivery.calls import call_owner, survey_owners
+from rokstad.server.delivery.calls import LATEST, call_owner, survey_owners
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift import calls
 
@@ -67,10 +67,15 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
     ) -> Response:
         """The sensors that depart from their expected values, alone or in a link-wide change."""
         with quota.reserve_units():
-            addresses = group_addresses(await select_sensors(scope, parameters))
+            sensors = await select_sensors(scope, parameters)
+            addresses = group_addresses(sensors)
             request = SurveyRequest(addresses, is_partial=parameters.partial)
             replies = await survey_owners(context, calls.DEPARTURES, request)
         departures = [view for link in sorted(replies) for view in replies[link]]
+        # An owner may lack a confirmed edit of the unit.
+        units = {sensor.sensor_id: sensor.unit for sensor in sensors}
+        for view in departures:
+            view.unit = units[view.sensor_id]
         return encode_json_response(DepartureList(departures, sorted(addresses.keys() - replies)))
 
     @router.get("/series", response_model=DriftSeries)
@@ -85,13 +90,13 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
             if not (sensors := await select_sensors(scope, parameters)):
                 raise InvalidInputError(f"no sensor {parameters.sensor[0]!r} matches the selectors")
             series = await _query_series(
-                context, delivery, scope, sensors[-1], start, end, parameters.step
+                context, delivery, scope, sensors, start, end, parameters.step
             )
         return encode_json_response(series)
 
     @router.post("/acceptances", response_model=AcceptedList)
     async def accept_departures(
-        caller: Operator, scope: CallerScope, body: AcceptanceBody
+        caller: Operator, scope: CallerScope, request: Request, body: AcceptanceBody
     ) -> Response:
         """Accept the new behaviour of each `sensor`, or else each `link`'s link-wide change."""
         if not (body.sensor or body.link):
@@ -99,10 +104,15 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
         addresses, accepted = group_addresses(await select_sensors(scope, body)), []
         replies = await survey_owners(context, calls.DEPARTURES, SurveyRequest(addresses))
         for link in sorted(link for link, views in replies.items() if views):
-            request = calls.AcceptRequest(
-                link, addresses[link], not body.sensor, caller.name, body.comment
+            acceptance = calls.AcceptRequest(
+                link,
+                addresses[link],
+                not body.sensor,
+                caller.name,
+                body.comment,
+                request.state.token_hash,
             )
-            accepted += await call_owner(context, link, calls.ACCEPT, request)
+            accepted += await call_owner(context, link, calls.ACCEPT, acceptance)
         if not accepted:
             selection = scope.restrict_selection(body.build_selection())
             if user := await _log_late_comment(
@@ -150,17 +160,30 @@ async def _log_late_comment(
     return accepted.user
 
 
+async def _find_reference(
+    context: NodeContext, installations: list[SensorInfo]
+) -> tuple[SensorInfo, SensorDrift]:
+    """Return the newest installation, or its predecessor until a move has taken effect."""
+    sensor = installations[-1]
+    request = SurveyRequest({sensor.link: [sensor.address]})
+    if len(installations) > 1 and installations[-2].link != sensor.link:
+        latest = await survey_owners(context, LATEST, request)
+        if not latest[sensor.link]:
+            return await _find_reference(context, installations[:-1])
+    [drift] = (await survey_owners(context, calls.REFERENCES, request))[sensor.link]
+    return sensor, drift
+
+
 async def _query_series(
     context: NodeContext,
     delivery: DeliveryService,
     scope: DamScope,
-    sensor: SensorInfo,
+    installations: list[SensorInfo],
     start: int,
     end: int,
     step: int,
 ) -> DriftSeries:
-    request = SurveyRequest({sensor.link: [sensor.address]})
-    [drift] = (await survey_owners(context, calls.REFERENCES, request))[sensor.link]
+    sensor, drift = await _find_reference(context, installations)
     sensors, batches = [sensor], []
     if drift.reference:
         inventory = context.configuration.links[sensor.link]
@@ -171,7 +194,10 @@ async def _query_series(
             # The expected values would reveal the readings of another dam.
             drift.reference = None
     if drift.reference:
-        plan = await delivery.plan_query(sensors, start, end, FixedGrid(step))
+        # An address of the reference stands for all installations of its sensor on the link.
+        selection = Selection(tuple(each.sensor_id for each in sensors), (sensor.link,), scope.dams)
+        members = (await delivery.get_catalog()).select_installations(selection)
+        plan = await delivery.plan_query(members, start, end, FixedGrid(step))
         if (point_count := plan.count_rows() // len(sensors)) > MAX_SERIES_POINTS:
             raise InvalidInputError(
                 f"a series has at most {MAX_SERIES_POINTS} intervals, got {point_count}; "

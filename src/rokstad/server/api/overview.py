@@ -11,6 +11,7 @@ from fastapi import APIRouter, Query, Response
 from rokstad.delivery import overview, views
 from rokstad.delivery.health import add_health
 from rokstad.delivery.messages import NodeReport, SurveyRequest
+from rokstad.delivery.schemas import GENERATION_HEADER
 from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import UnavailableError
@@ -123,6 +124,7 @@ def create_probe_router(context: NodeContext) -> APIRouter:
             raise UnavailableError("the node is not a live member of the cluster")
         # The dashboard of a failed node looks for one that is ready.
         response.headers["Access-Control-Allow-Origin"] = "*"
+        response.headers[GENERATION_HEADER] = str(context.configuration.generation)
         return {"status": "ok"}
 
     return router

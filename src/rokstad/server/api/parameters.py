@@ -8,7 +8,9 @@ from dataclasses import replace
 from typing import Annotated, Literal, Self, get_origin
 from zoneinfo import ZoneInfo
 
+from fastapi import Request
 from fastapi.datastructures import QueryParams
+from fastapi.dependencies.utils import get_flat_params
 from fastapi.exceptions import RequestValidationError
 from pydantic import BaseModel, ConfigDict, Field, ValidationError
 
@@ -26,6 +28,24 @@ _LIST_FIELD = Field(max_length=MAX_SELECTOR_VALUES, fail_fast=True)
 _Selector = Annotated[list[str], _LIST_FIELD]
 _Columns = Annotated[list[OptionalColumn], _LIST_FIELD, Field(description="Columns to add.")]
 _StepSeconds = Annotated[int, Field(ge=1, le=MAX_STEP_SECONDS)]
+
+
+async def declare_merged_query() -> None:
+    """Mark a route that validates its query string with `SelectionParameters.merge_query`."""
+
+
+async def refuse_unknown_parameters(request: Request) -> None:
+    """A dependency of the whole application. FastAPI ignores parameters that a route lacks."""
+    if not (request.query_params and request.scope["path"].startswith("/api/")):
+        return
+    dependant = request.scope["route"].dependant
+    if any(each.call is declare_merged_query for each in dependant.dependencies):
+        return
+    if unknown := request.query_params.keys() - {each.alias for each in get_flat_params(dependant)}:
+        name, message = min(unknown), "Extra inputs are not permitted"
+        raise RequestValidationError(
+            [{"loc": ("query", name), "msg": message, "input": request.query_params[name]}]
+        )
 
 
 class SelectionParameters(BaseModel):
@@ -108,6 +128,7 @@ class ReadingParameters(ExportParameters):
     )
     after_sensor: str | None = Field(None, description="The sensor of the last row received.")
     after_time: str | None = Field(None, description="The timestamp of the last row received.")
+    snapshot: str | None = Field(None, description="That of the response which is continued.")
 
     def build_grid(self) -> Grid | None:
         """Return the intervals of `step`, or None for a row per reading."""

@@ -4,13 +4,20 @@ from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
 from contextlib import ExitStack, aclosing
 from typing import Annotated, Any, get_args
 
-from fastapi import APIRouter, Query, Request, Response
+from fastapi import APIRouter, Depends, Query, Request, Response
 
 from rokstad.delivery import formats
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.query import QueryPlan
-from rokstad.delivery.schemas import ROW_COUNT_HEADER, get_result_schema, get_stream_schema
+from rokstad.delivery.schemas import (
+    ROW_COUNT_HEADER,
+    SNAPSHOT_HEADER,
+    SNAPSHOT_KEY,
+    get_result_schema,
+    get_stream_schema,
+)
 from rokstad.delivery.selection import Selection, select_device
+from rokstad.delivery.snapshots import decode_snapshot
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
@@ -19,8 +26,8 @@ from rokstad.server.api.dam_scope import (
     CallerScope,
     DamScope,
 )
-from rokstad.server.api.limits import MAX_PARQUET_ROWS
-from rokstad.server.api.parameters import ReadingParameters, StreamParameters
+from rokstad.server.api.limits import MAX_PARQUET_ROWS, MAX_SNAPSHOT_HEADER_BYTES
+from rokstad.server.api.parameters import ReadingParameters, StreamParameters, declare_merged_query
 from rokstad.server.api.responses import ChunkedResponse, prefetch_chunks
 from rokstad.server.delivery.service import CheckpointedBatch, DeliveryService
 from rokstad.server.delivery.workers import WorkerPool
@@ -34,6 +41,7 @@ _RESULT_RESPONSES = _describe_formats(
     formats.JsonEncoder, formats.CsvEncoder, formats.ArrowEncoder, formats.ParquetEncoder
 )
 _STREAM_RESPONSES = _describe_formats(formats.NdjsonEncoder, formats.ArrowEncoder)
+_MERGED_QUERY = Depends(declare_merged_query)
 
 
 def create_readings_router(delivery: DeliveryService, admission: Admission) -> APIRouter:
@@ -49,7 +57,7 @@ def create_readings_router(delivery: DeliveryService, admission: Admission) -> A
         """A row per sensor and second, or with `step` per interval. It is complete, or it fails."""
         return await _answer_query(delivery, admission, parameters, reservations, scope)
 
-    @router.post("/readings", responses=_RESULT_RESPONSES)
+    @router.post("/readings", responses=_RESULT_RESPONSES, dependencies=[_MERGED_QUERY])
     async def query_readings(
         body: ReadingParameters, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
@@ -66,7 +74,7 @@ def create_readings_router(delivery: DeliveryService, admission: Admission) -> A
         """Each sensor's readings in order with no gaps, and a checkpoint after every batch."""
         return await _answer_stream(delivery, admission, parameters, reservations, scope)
 
-    @router.post("/stream", responses=_STREAM_RESPONSES)
+    @router.post("/stream", responses=_STREAM_RESPONSES, dependencies=[_MERGED_QUERY])
     async def resume_stream(
         body: StreamParameters, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
@@ -93,11 +101,19 @@ async def _answer_query(
         sensors = await delivery.query_workers.run_function(
             select_device, sensors, parameters.address
         )
+    workers, snapshot = delivery.query_workers, None
+    if parameters.snapshot is not None:
+        snapshot = await workers.run_function(decode_snapshot, parameters.snapshot)
+        sensors = await workers.run_function(snapshot.select_installations, sensors)
     plan = await delivery.plan_query(sensors, start, end, grid, schema, parameters.state)
-    workers = delivery.query_workers
     if last_row is not None:
         scope.restrict_selection(Selection(last_row[:1]))
-        await workers.run_function(plan.skip_rows, await delivery.get_catalog(), *last_row)
+    if last_row is not None or snapshot is not None:
+        catalog = await delivery.get_catalog()
+        await workers.run_function(plan.continue_result, catalog, last_row, snapshot)
+    snapshot_text = await workers.run_sized(plan.encode_snapshot, sensor_count=len(sensors))
+    if parameters.format is formats.ResultFormat.ARROW:
+        schema = schema.with_metadata({SNAPSHOT_KEY: snapshot_text})
     row_count = await workers.run_sized(plan.count_rows, sensor_count=len(sensors))
     if parameters.format is formats.ResultFormat.PARQUET and row_count > MAX_PARQUET_ROWS:
         raise InvalidInputError(
@@ -118,6 +134,8 @@ async def _answer_query(
         arrow_compression=parameters.compression,
     )
     headers = {} if parameters.state else {ROW_COUNT_HEADER: str(row_count)}
+    if len(snapshot_text) <= MAX_SNAPSHOT_HEADER_BYTES:
+        headers[SNAPSHOT_HEADER] = snapshot_text
     if parameters.format is not formats.ResultFormat.JSON:
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
     chunks = prefetch_chunks(_encode_result(delivery, plan, encoder, row_count), prefetch_bytes)

@@ -20,7 +20,12 @@ from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.report.alarm_history import MAX_ALARM_COUNT, AlarmHistory
-from rokstad.report.limit_history import LimitSpan, list_limit_spans
+from rokstad.report.limit_history import (
+    LimitSpan,
+    date_addition,
+    get_addition_second,
+    list_limit_spans,
+)
 from rokstad.report.page import Report, render_report
 from rokstad.report.readings import Aggregate, SpanReadings
 from rokstad.server.alarms.directory import AlarmDirectory, ListAlarms
@@ -84,8 +89,9 @@ def create_report_router(
             alarms = ScopedAlarms(context, settings, scope)
             history = await _read_history(alarms, selection, sensors, period)
             actions = history.list_actions()
-            spans = await run_function(list_limit_spans, sensors, period, rules, actions)
-            annotations = delivery.annotation_log.get_value().annotations
+            installations = await _date_additions(context, sensors, period)
+            spans = await run_function(list_limit_spans, installations, period, rules, actions)
+            annotations = delivery.get_annotations().log
             report = Report(
                 dam=parameters.dam,
                 period=period,
@@ -118,6 +124,23 @@ async def _read_history(
         async for page in directory.iterate_events(links, query):
             history.add_page(page)
     return history
+
+
+async def _date_additions(
+    context: NodeContext, sensors: Sequence[SensorInfo], period: Range
+) -> list[SensorInfo]:
+    """Return `sensors`, with the actual start of those that were added after `period` began."""
+    added = [sensor for sensor in sensors if get_addition_second(sensor) > period[0]]
+    request = SurveyRequest(group_addresses(added), *period)
+    reports = await calls.survey_owners(context, calls.SENSORS, request)
+    return [
+        date_addition(sensor, report.series_start)
+        if (report := reports.get(sensor.link, {}).get(sensor.address))
+        # A device that has delivered readings may have yet to report its first sample.
+        and (report.series_start is not None or report.age is None)
+        else sensor
+        for sensor in sensors
+    ]
 
 
 async def _read_spans(

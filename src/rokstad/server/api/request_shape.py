@@ -11,14 +11,19 @@ from fastapi import HTTPException, Request, status
 from fastapi.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from rokstad.server.api.limits import MAX_BODY_VALUES, MAX_FIELD_COUNT, MAX_PARAMETER_COUNT
+from rokstad.server.api.limits import (
+    MAX_BODY_VALUES,
+    MAX_FIELD_COUNT,
+    MAX_HEADER_BYTES,
+    MAX_PARAMETER_COUNT,
+)
 
 # The closing quote is optional, so that an unterminated string is scanned only once.
 _JSON_STRING_PATTERN = re.compile(r'"(?:[^"\\]++|\\.)*+"?', re.DOTALL)
 
 
 class RequestShapeMiddleware:
-    """Answers 400 to a request with too many parameters, or too many keys or values in its body."""
+    """Answers 400 to a request with too many header bytes, parameters, keys or values."""
 
     def __init__(self, app: ASGIApp) -> None:
         self._app = app
@@ -35,13 +40,23 @@ class RequestShapeMiddleware:
                     chunks.clear()
             return message
 
-        if (name_count := len(Request(scope).query_params)) > MAX_PARAMETER_COUNT:
-            detail = f"a request has at most {MAX_PARAMETER_COUNT} parameters, got {name_count}"
+        if detail := _describe_exceeded_limit(scope):
             await JSONResponse({"detail": detail}, status.HTTP_400_BAD_REQUEST)(
                 scope, receive, send
             )
         else:
             await self._app(scope, receive_validated, send)
+
+
+def _describe_exceeded_limit(scope: Scope) -> str | None:
+    # The parser applies its limit only to headers that are still incomplete after a read.
+    lines = (b"%b: %b\r\n" % (name, value) for name, value in scope["headers"])
+    size = sum(map(len, (scope["raw_path"], scope["query_string"], *lines)))
+    if size > MAX_HEADER_BYTES:
+        return f"the URL and headers must have at most {MAX_HEADER_BYTES} bytes, got {size}"
+    if (name_count := len(Request(scope).query_params)) > MAX_PARAMETER_COUNT:
+        return f"a request has at most {MAX_PARAMETER_COUNT} parameters, got {name_count}"
+    return None
 
 
 def _validate_body(body: bytes) -> None:

@@ -19,7 +19,7 @@ from rokstad.configuration.model import (
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime, parse_time
-from rokstad.errors import InvalidInputError
+from rokstad.errors import ConflictError, InvalidInputError
 from rokstad.server.api.authentication import Admin
 from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.responses import encode_json_response
@@ -85,7 +85,12 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
         body = await _TOKEN_BODY.read_value(request)
         secret, token = generate_token_secret(), _build_token(body, caller)
         (await delivery.get_catalog()).select_installations(Selection(dams=token.dams))
-        await context.update_configuration(CreateToken(hash_token(secret), token).apply_to)
+        command = CreateToken(hash_token(secret), token)
+        if command.secret_hash not in (await context.update_configuration(command.apply_to)).tokens:
+            raise ConflictError(
+                f"an earlier copy of this request created token {token.name!r}, and only its "
+                "response had the secret; revoke the token and create it again"
+            )
         _logger.info("token_created", user=caller.name, name=token.name, role=token.role)
         content = _describe_token(token) | {"token": secret}
         return encode_json_response(content, status.HTTP_201_CREATED)

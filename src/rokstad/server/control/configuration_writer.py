@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from contextvars import ContextVar
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +40,12 @@ from rokstad.server.control.etcd_lock import hold_lock
 # Every change sends the whole configuration to every node.
 MAX_CONFIGURATION_BYTES = 4 << 20
 
+# Set while a task serves an API request. It gets each edit of that task and the configuration to
+# which the edit is being committed, and returns the result.
+EDIT_GUARD: ContextVar[Callable[[ConfigurationEdit, Configuration], Configuration]] = ContextVar(
+    "edit_guard"
+)
+
 _Change = ConfigurationEdit | CommandRequest
 _PendingChange = tuple[_Change, asyncio.Future[Configuration]]
 
@@ -56,6 +64,8 @@ class ConfigurationWriter:
         EXECUTE_COMMAND.register_handler(transport, self._answer_request)
 
     async def update_configuration(self, change: _Change) -> Configuration:
+        if not isinstance(change, CommandRequest) and (guard := EDIT_GUARD.get(None)):
+            change = partial(guard, change)
         result = asyncio.Future[Configuration]()
         self._queue.put_nowait((change, result))
         return await result

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
+import zlib
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from itertools import starmap
 from typing import Any, TypeVar
 
@@ -12,7 +13,9 @@ import msgspec
 from rokstad.delivery import messages
 from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
+from rokstad.replication.side_information import remove_editable_fields
 from rokstad.server.context import NodeContext
 
 _Request = TypeVar("_Request")
@@ -48,6 +51,12 @@ def group_by_owner(links: Iterable[str], owners: Mapping[str, str]) -> dict[str,
     return groups
 
 
+def compute_inventory_checksum(sensors: Sequence[SensorInfo], addresses: Iterable[int]) -> int:
+    """Return a checksum of the fields on which a survey of `addresses` depends."""
+    selected = remove_editable_fields([sensors[address] for address in addresses])
+    return zlib.crc32(msgspec.msgpack.encode(selected))
+
+
 def discard_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
     """Cancel `tasks`, and mark their exceptions as retrieved."""
     for task in tasks:
@@ -61,11 +70,12 @@ async def request_from_owners(
     send_request: Callable[[str, list[str]], Coroutine[Any, Any, Iterable[str]]],
     *,
     is_partial: bool = False,
+    retry_seconds: float = FAILOVER_TIMEOUT_SECONDS,
 ) -> list[str]:
     """Call `send_request` with each owner and its `links`. It returns those that were answered.
 
     With `is_partial` there is one attempt, and the unanswered links are returned. Otherwise they
-    are retried through a failover, and then raise UnavailableError.
+    are retried for `retry_seconds`, and then raise UnavailableError.
     """
     missing = set(links)
     errors: dict[str, str] = {}
@@ -82,7 +92,7 @@ async def request_from_owners(
         finally:
             discard_tasks([task])
 
-    deadline = time.monotonic() + FAILOVER_TIMEOUT_SECONDS
+    deadline = time.monotonic() + retry_seconds
     while True:
         errors.clear()
         groups = group_by_owner(sorted(missing), context.owners)
@@ -90,7 +100,10 @@ async def request_from_owners(
         if not missing or is_partial:
             return sorted(missing)
         if time.monotonic() >= deadline:
-            reason = errors.get(min(missing), "no owner with a recovered majority of replicas")
+            reason = errors.get(
+                min(missing),
+                "no owner with a recovered majority of replicas and the same inventory",
+            )
             raise UnavailableError(
                 f"{len(missing)} selected link(s) have no answer, among them {min(missing)!r}: "
                 f"{reason}"
@@ -108,7 +121,13 @@ async def survey_owners(
 
     async def survey_node(node: str, links: list[str]) -> Iterable[str]:
         addresses = {link: request.addresses[link] for link in links}
-        node_request = msgspec.structs.replace(request, addresses=addresses)
+        # Computed for each attempt, since this node can be the one whose inventory is older.
+        checksums = {
+            link: compute_inventory_checksum(context.configuration.links[link], addresses[link])
+            for link in links
+            if not request.is_partial
+        }
+        node_request = msgspec.structs.replace(request, addresses=addresses, checksums=checksums)
         reply = await call.send_request(
             context.transport, node, node_request, SURVEY_TIMEOUT_SECONDS
         )

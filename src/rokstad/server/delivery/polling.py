@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from rokstad.delivery.messages import LinkDelta, PollRequest
@@ -21,6 +22,8 @@ _BATCH_ROWS = 32_768
 # Longer than the tick of a link, so that a live link answers before the wait ends.
 _POLL_WAIT_SECONDS = 1.5
 _POLL_TIMEOUT_SECONDS = 4.0
+# Short enough for the client to get the reason before it leaves a silent stream.
+_RESOLUTION_RETRY_SECONDS = 2.0
 # After the first reply, the time for which other owners' replies can join the batch.
 _COALESCING_SECONDS = 0.02
 
@@ -29,6 +32,25 @@ _COALESCING_SECONDS = 0.02
 class _Poll:
     links: list[str]
     task: asyncio.Task[dict[str, LinkDelta]]
+
+
+async def resolve_latest_positions(context: NodeContext, stream: OrderedStream) -> None:
+    """Replace each position LATEST of `stream` by a second, or raise UnavailableError."""
+
+    async def poll_node(node: str, links: list[str]) -> Iterable[str]:
+        polls = {link: stream.build_poll(link) for link in links}
+        request = PollRequest(polls, max_rows=0, wait_seconds=0.0)
+        deltas = await calls.POLL.send_request(
+            context.transport, node, request, _POLL_TIMEOUT_SECONDS
+        )
+        stream.resolve_positions(deltas)
+        return deltas
+
+    # An installation without readings passes the position to its predecessor.
+    while links := stream.list_unresolved_links():
+        await calls.request_from_owners(
+            context, links, poll_node, retry_seconds=_RESOLUTION_RETRY_SECONDS
+        )
 
 
 class OwnerPoller:

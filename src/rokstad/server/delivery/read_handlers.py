@@ -5,7 +5,7 @@ import time
 
 from rokstad.delivery import reader
 from rokstad.delivery.messages import LinkDelta, PollRequest, ReadRequest
-from rokstad.delivery.series import SpanPlan
+from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.errors import UnavailableError
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
@@ -70,7 +70,10 @@ class ReadHandlers:
         served = self._served.links.get(request.link)
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
-        plans = [served.source.plan_span(span) for span in request.spans]
+        plans = []
+        for address, start, end in request.spans:
+            sensor = request.sensors.get(address, served.source.get_series(address).sensor)
+            plans.append(StoredSeries(sensor, served.owned.summary).plan_span(start, end))
         if not served.owned.has_read_quorum and any(plan.uncovered for plan in plans):
             raise UnavailableError("a majority of its replicas has not recovered")
         return await self._query_workers.run_function(reader.read_page, self._store, request, plans)

@@ -3,13 +3,15 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from typing import Literal
 
 import pyarrow as pa
+from msgspec.structs import replace
 
-from rokstad.delivery.annotations import Annotation, AnnotationIndex
+from rokstad.delivery.annotations import Annotation, AnnotationIndex, upgrade_annotations
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.grids import Grid
@@ -24,7 +26,7 @@ from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
 from rokstad.server.delivery.owned import ServedLinks
-from rokstad.server.delivery.polling import OwnerPoller
+from rokstad.server.delivery.polling import OwnerPoller, resolve_latest_positions
 from rokstad.server.delivery.read_handlers import ReadHandlers
 from rokstad.server.delivery.survey_handlers import SurveyHandlers
 from rokstad.server.delivery.workers import WorkerPool
@@ -47,6 +49,14 @@ class AnnotationLog(Document, frozen=True):
     """All flags and notes, including undone ones, in the order of their creation."""
 
     annotations: tuple[Annotation, ...] = ()
+    # In version 1, a sensor's annotation applied in every dam, and named only the newest one.
+    version: Literal[1, 2] = 2  # type: ignore[assignment]
+
+    def upgrade_entries(self, catalog: Catalog) -> tuple[Annotation, ...]:
+        """Return `annotations` in the current version."""
+        if self.version == 1:
+            return tuple(upgrade_annotations(self.annotations, catalog.chains))
+        return self.annotations
 
 
 class DeliveryService:
@@ -59,8 +69,9 @@ class DeliveryService:
         self._context = context
         self.served = ServedLinks(context, data_plane)
         self._catalog = Catalog({}, 0)
-        self.annotation_log = DocumentHandle(context, "annotations", AnnotationLog)
+        self._annotation_log = DocumentHandle(context, "annotations", AnnotationLog)
         self._indexed_log, self._annotation_index = AnnotationLog(), AnnotationIndex()
+        self._indexed_catalog = self._catalog
         self._stream_count = 0
         self._catalog_lock = asyncio.Lock()
         ReadHandlers(context, self.served, self.stream_workers, self.query_workers)
@@ -84,24 +95,44 @@ class DeliveryService:
             return self._catalog
 
     def get_annotations(self) -> AnnotationIndex:
-        """Return the flags and notes that are in effect."""
-        if (log := self.annotation_log.get_value()) is not self._indexed_log:
-            self._indexed_log, self._annotation_index = log, AnnotationIndex(log.annotations)
+        """Return the flags and notes. Call `get_catalog` first."""
+        log, catalog = self._annotation_log.get_value(), self._catalog
+        if log is not self._indexed_log or catalog is not self._indexed_catalog:
+            self._indexed_log, self._indexed_catalog = log, catalog
+            self._annotation_index = AnnotationIndex(log.upgrade_entries(catalog))
         return self._annotation_index
+
+    async def update_annotations(
+        self, edit: Callable[[tuple[Annotation, ...]], tuple[Annotation, ...]]
+    ) -> None:
+        """Apply the pure function `edit` to the log, and return once a majority has stored it."""
+        catalog = await self.get_catalog()
+        await self._annotation_log.update_value(
+            lambda log: AnnotationLog(annotations=edit(log.upgrade_entries(catalog)))
+        )
 
     async def follow_stream(
         self, cursor: Cursor, schema: pa.Schema = READING_SCHEMA
     ) -> AsyncGenerator[CheckpointedBatch, None]:
         """Yield the readings after `cursor` indefinitely.
 
-        The first batch is empty and comes at once. An idle stream has an empty batch per second.
+        The first batch is empty, and waits only for the owners that must resolve a position
+        LATEST. An idle stream has an empty batch per second.
         """
+        unavailable_links: set[str] = set()
         while True:
             catalog = await self.get_catalog()
             stream = await self.stream_workers.run_function(OrderedStream, cursor, catalog)
+            await resolve_latest_positions(self._context, stream)
+            unavailable_links = {
+                link
+                for link in stream.links
+                if link in unavailable_links or link not in self._context.owners
+            }
             readings = stream.apply_deltas({}, RowOptions(schema))
-            yield CheckpointedBatch(readings, stream.build_checkpoint())
+            yield CheckpointedBatch(readings, stream.build_checkpoint(unavailable_links))
             with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
+                poller.unavailable_links = unavailable_links
                 heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
                 while catalog is await self.get_catalog():
                     deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
@@ -164,9 +195,16 @@ class DeliveryService:
             self._stream_count -= 1
 
     def _request_page(self, page: Page) -> dict[str, asyncio.Task[bytes]]:
+        requests = page.build_requests()
+        for request in requests:
+            sensors = self._context.configuration.links[request.link]
+            request.sensors = {
+                address: replace(sensors[address], description="", attributes=(), changes=())
+                for address in {address for address, _, _ in request.spans}
+            }
         return {
             request.link: asyncio.create_task(
                 calls.call_owner(self._context, request.link, calls.READ, request)
             )
-            for request in page.build_requests()
+            for request in requests
         }

@@ -129,6 +129,10 @@ class SurveyHandlers:
         # The sender can have a newer inventory. It then repeats the request.
         if served is None or max(addresses, default=0) >= len(served.source.sensors):
             return None
+        if link in request.checksums and request.checksums[link] != (
+            calls.compute_inventory_checksum(served.source.sensors, addresses)
+        ):
+            return None
         if request.is_partial or all(
             series.is_fully_covered(request.start, request.end)
             for series in map(served.source.get_series, addresses)

@@ -8,12 +8,32 @@ const CSV_DIALECT = (0.5).toLocaleString().includes(",") ? "excel-semicolon" : "
 
 export class ConnectionError extends Error {}
 
+// The generation of the configuration in the last response.
+let generation = null;
+// The last change, while its outcome is unknown. Repeating it must not apply it twice.
+let pendingChange = null;
+
+function identifyChange(method, path, body) {
+  if (method === "GET" || path.endsWith("/preview") || generation === null) return null;
+  const content = JSON.stringify([method, path, body]);
+  if (pendingChange?.content !== content) {
+    const headers = { "Idempotency-Key": crypto.randomUUID(), "Rokstad-Generation": generation };
+    pendingChange = { content, headers };
+  }
+  return pendingChange;
+}
+
 export async function sendRequest(method, path, body, timeoutMs = TIMEOUT_MS) {
+  const change = identifyChange(method, path, body);
   let response, text;
   try {
     response = await fetch(path, {
       method,
-      headers: { "Content-Type": "application/json", "X-Requested-With": "dashboard" },
+      headers: {
+        "Content-Type": "application/json",
+        "X-Requested-With": "dashboard",
+        ...change?.headers,
+      },
       body: JSON.stringify(body),
       signal: AbortSignal.timeout(timeoutMs),
     });
@@ -21,6 +41,8 @@ export async function sendRequest(method, path, body, timeoutMs = TIMEOUT_MS) {
   } catch {
     throw new ConnectionError("This node does not answer");
   }
+  generation = response.headers.get("Rokstad-Generation") ?? generation;
+  if (response.ok && change === pendingChange) pendingChange = null;
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   const isJson = response.headers.get("Content-Type")?.includes("json");
   const content = isJson && text ? JSON.parse(text) : text;

@@ -1,0 +1,51 @@
+"""The position and the unavailable links that a checkpoint gives."""
+
+import asyncio
+
+import pytest
+
+from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor
+from rokstad.delivery.selection import Selection
+from rokstad.delivery.stream import OrderedStream
+from rokstad.errors import UnavailableError
+from rokstad.protocol.records import SeriesStart
+from tests.delivery.test_polling import SENSORS, Node
+from tests.delivery.test_stream import MOVED
+from tests.support.delivery import DeliveryHarness, create_block
+
+
+def test_first_cursor_of_a_latest_stream_skips_nothing():
+    async def run_test():
+        node = Node({"x": "live"}, SENSORS[:1])
+        node.commit_reading("x", 1)
+        first = await anext(node.service.follow_stream(Cursor(Selection(), LATEST)))
+        for second in 2, 3:
+            node.commit_reading("x", second)
+        node.stream = node.service.follow_stream(decode_cursor(first.checkpoint.cursor))
+        assert await node.receive_keys() == [("a", 1), ("a", 2), ("a", 3)]
+
+    asyncio.run(run_test())
+
+
+def test_latest_stream_issues_no_cursor_without_an_owner():
+    stream = Node({"x": "live"}).service.follow_stream(Cursor(Selection(), LATEST))
+
+    async def run_test():
+        with pytest.raises(UnavailableError, match="'y'"):
+            await anext(stream)
+
+    asyncio.run(run_test())
+
+
+def test_first_checkpoint_lists_a_link_without_an_owner():
+    batch = asyncio.run(Node({"x": "live"}).receive_batch(lambda _: True))
+    assert batch.checkpoint.unavailable_links == ["y"]
+
+
+def test_link_that_a_moved_sensor_has_left_is_not_listed_as_unavailable():
+    harness = DeliveryHarness(MOVED)
+    harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 10))
+    stream = OrderedStream(Cursor(Selection()), harness.catalog)
+    assert stream.build_checkpoint(["x"]).unavailable_links == ["x"]
+    harness.drain_stream(stream)
+    assert stream.build_checkpoint(["x", "y"]).unavailable_links == ["y"]
