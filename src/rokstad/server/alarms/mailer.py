@@ -21,7 +21,9 @@ from rokstad.net.transport import Transport
 from rokstad.server.alarms.senders import (
     NotificationError,
     NotificationSender,
+    RecipientRefusalError,
     RefusalError,
+    SessionRefusalError,
 )
 
 # The digests that reach the relay within this time share one email.
@@ -43,12 +45,17 @@ class _Submission(msgspec.Struct):
 class EmailResult(msgspec.Struct, frozen=True):
     """The wait before a digest may be submitted again, or 0 if only the deferred still need it.
 
-    `refusal` is the reason if the server has rejected every recipient.
+    `refusal` is the reason if the server has rejected the `refused_part` of the email.
     """
 
     delay_seconds: float = 0.0
     deferred_recipients: list[str] = []
     refusal: str = ""
+    refused_part: Literal["session", "recipients", "content"] | None = None
+
+
+# The result or the error of each digest of one window, by identity.
+_WindowTask = asyncio.Task[dict[str, EmailResult | str]]
 
 
 # The reply is None while the email is being sent, and the submitter then repeats its request.
@@ -68,9 +75,9 @@ class Mailer:
     ) -> None:
         self._transport, self._sender, self._get_live_nodes = transport, sender, get_live_nodes
         self._rate_limits: dict[EmailChannel, EmailRateLimit] = {}
-        self._windows: dict[EmailChannel, tuple[list[Digest], asyncio.Task[EmailResult | str]]] = {}
+        self._windows: dict[EmailChannel, tuple[list[Digest], _WindowTask]] = {}
         # The task that sends each digest, by channel and identity, until its result is returned.
-        self._tasks: dict[tuple[EmailChannel, str], asyncio.Task[EmailResult | str]] = {}
+        self._tasks: dict[tuple[EmailChannel, str], _WindowTask] = {}
         _SUBMIT.register_handler(transport, self._handle_submission)
 
     async def submit_digest(self, channel: EmailChannel, digest: Digest) -> EmailResult:
@@ -88,6 +95,17 @@ class Mailer:
         while result is None:
             result = await self._handle_submission(submission)
         return result
+
+    async def send_digest(self, channel: EmailChannel, digest: Digest) -> EmailResult:
+        """Send `digest` alone and without the rate limit, or raise `NotificationError`."""
+        try:
+            return EmailResult(0.0, await self._sender.send_email(channel, digest))
+        except SessionRefusalError as error:
+            return EmailResult(refusal=str(error), refused_part="session")
+        except RecipientRefusalError as error:
+            return EmailResult(refusal=str(error), refused_part="recipients")
+        except RefusalError as error:
+            return EmailResult(refusal=str(error), refused_part="content")
 
     async def _handle_submission(self, submission: _Submission) -> EmailResult | None:
         channel, digest = submission.channel, submission.digest
@@ -111,7 +129,7 @@ class Mailer:
         if not task.done():
             return None
         self._remove_task(key, task)
-        if isinstance(result := task.result(), str):
+        if isinstance(result := task.result()[digest.identity], str):
             raise NotificationError(result)
         return result
 
@@ -119,14 +137,25 @@ class Mailer:
         if self._tasks.get(key) is task:
             del self._tasks[key]
 
-    async def _close_window(self, channel: EmailChannel) -> EmailResult | str:
-        """Send the digests of the window that has just opened. Return the result or the error."""
+    async def _close_window(self, channel: EmailChannel) -> dict[str, EmailResult | str]:
+        """Send the digests of the window that has just opened."""
         await asyncio.sleep(WINDOW_SECONDS)
         digests, _ = self._windows.pop(channel)
-        try:
-            return EmailResult(0.0, await self._sender.send_email(channel, merge_digests(digests)))
-        except RefusalError as error:
-            return EmailResult(refusal=str(error))
-        except NotificationError as error:
+        results = await self._send_merged_digests(channel, digests)
+        if all(isinstance(each, str) or each.refusal for each in results.values()):
             self._rate_limits[channel].release_token(digests[0].urgency)
-            return str(error)
+        return results
+
+    async def _send_merged_digests(
+        self, channel: EmailChannel, digests: list[Digest]
+    ) -> dict[str, EmailResult | str]:
+        """Bisect `digests` while the server rejects the content, so that it affects one link."""
+        identities = [each.identity for each in digests]
+        try:
+            result = await self.send_digest(channel, merge_digests(digests))
+        except NotificationError as error:
+            return dict.fromkeys(identities, str(error))
+        if result.refused_part == "content" and (middle := len(digests) // 2):
+            results = await self._send_merged_digests(channel, digests[:middle])
+            return results | await self._send_merged_digests(channel, digests[middle:])
+        return dict.fromkeys(identities, result)

@@ -4,22 +4,23 @@ import asyncio
 import contextlib
 import itertools
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 import structlog
-from msgspec.structs import replace
 
 from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
-from rokstad.alarms.digest import create_digest, get_urgency
+from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.model import Alarm, AlarmEvent
 from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.alarms.mailer import EmailResult, Mailer
+from rokstad.server.alarms.emails import EmailPoster
+from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.senders import NotificationError, NotificationSender
 from rokstad.server.alarms.webhooks import WebhookPoster
 
@@ -97,6 +98,8 @@ class _ChannelFollower:
         self._has_deferral = asyncio.Event()
         self._refusal, self._is_refusal_new = "", False
         self._poster = self._create_poster()
+        # By the key of the cursor from which each sends.
+        self._email_posters: dict[str, EmailPoster] = defaultdict(self._create_email_poster)
         steps = [self._send_events, self._send_deferred_events]
         self._failure_counts = dict.fromkeys(steps, 0)
         self._tasks = [group.create_task(self._repeat_step(step)) for step in steps]
@@ -109,7 +112,8 @@ class _ChannelFollower:
 
     def take_refusal(self) -> str:
         is_new, self._is_refusal_new = self._is_refusal_new, False
-        if not (is_new or (self._poster and self._poster.refused_ids)):
+        posters = self._poster, *self._email_posters.values()
+        if not (is_new or any(poster and poster.refused_ids for poster in posters)):
             self._refusal = ""
         return self._refusal
 
@@ -121,6 +125,9 @@ class _ChannelFollower:
         if not isinstance(self._channel, WebhookChannel):
             return None
         return WebhookPoster(self._channel, self._outbox.sender, self._report_refusal)
+
+    def _create_email_poster(self) -> EmailPoster:
+        return EmailPoster(self._outbox.mailer, self._report_refusal)
 
     def _report_refusal(self, events: Sequence[AlarmEvent], reason: str) -> None:
         name = self._channel.name
@@ -177,17 +184,21 @@ class _ChannelFollower:
     async def _send_email(self, channel: EmailChannel, events: list[AlarmEvent]) -> None:
         omitted = _get_deferred_recipients(channel, self._log).keys()
         recipients = [each for each in channel.recipients if each not in omitted]
-        result, end = await self._mail_events(channel, recipients, events), events[-1].sequence + 1
-        if result.delay_seconds:
-            urgency = max(map(get_urgency, events), key=SEVERITY_RANKS.__getitem__)
-            return await self._pause_sending(result.delay_seconds, end, urgency)
-        if result.refusal:
-            self._report_refusal(events, result.refusal)
-        for recipient in (*omitted, *result.deferred_recipients):
-            self._log.cursors.setdefault(_get_cursor_key(channel, recipient), events[0].sequence)
-            self._has_deferral.set()
-        self._log.advance_cursor(channel.name, end)
-        self._outbox.request_commit()
+        poster, end = self._email_posters[channel.name], events[-1].sequence + 1
+        sensors, deferred = self._outbox.get_sensors(), list(omitted)
+        async for part, result in poster.mail_events(channel, recipients, events, sensors):
+            if result.delay_seconds:
+                urgency = max(map(get_urgency, events), key=SEVERITY_RANKS.__getitem__)
+                await self._pause_sending(result.delay_seconds, end, urgency)
+                continue
+            if result.refusal:
+                self._report_refusal(part, result.refusal)
+            deferred += result.deferred_recipients
+            for recipient in deferred:
+                self._log.cursors.setdefault(_get_cursor_key(channel, recipient), part[0].sequence)
+                self._has_deferral.set()
+            self._log.advance_cursor(channel.name, part[-1].sequence + 1)
+            self._outbox.request_commit()
 
     async def _send_deferred_events(self) -> None:
         """Try once to bring each deferred recipient up to the channel's cursor."""
@@ -199,23 +210,32 @@ class _ChannelFollower:
         assert isinstance(channel, EmailChannel)
         errors, delays = [], []
         for recipient, key in deferred.items():
-            end = log.cursors[channel.name]
-            events = [each for each in self._select_events(log.cursors[key]) if each.sequence < end]
             try:
-                # The deferral of an email's only recipient is an error. A rejection is final.
-                delays.append((await self._mail_events(channel, [recipient], events)).delay_seconds)
+                delays.append(await self._mail_deferred_recipient(channel, recipient, key))
             except NotificationError as error:
                 errors.append(error)
-                continue
-            if not delays[-1]:
-                log.advance_cursor(key, end)
-                if end >= log.cursors[channel.name]:
-                    del log.cursors[key]
-                self._outbox.request_commit()
         if errors:
             raise errors[0]
         # A more urgent event may end the delay, so the rate limit is asked again meanwhile.
         await asyncio.sleep(min(*delays, _WEBHOOK_INTERVAL_SECONDS))
+
+    async def _mail_deferred_recipient(
+        self, channel: EmailChannel, recipient: str, key: str
+    ) -> float:
+        """Send the events from the cursor `key`, or return the delay of the rate limit."""
+        log, sensors = self._log, self._outbox.get_sensors()
+        end, poster = log.cursors[channel.name], self._email_posters[key]
+        events = [each for each in self._select_events(log.cursors[key]) if each.sequence < end]
+        # The deferral of an email's only recipient is an error. Its rejection is final.
+        async for part, result in poster.mail_events(channel, [recipient], events, sensors):
+            if part and not result.delay_seconds:
+                log.advance_cursor(key, part[-1].sequence + 1)
+        if not result.delay_seconds:
+            log.advance_cursor(key, end)
+            if end >= log.cursors[channel.name]:
+                del log.cursors[key]
+            self._outbox.request_commit()
+        return result.delay_seconds
 
     async def _send_reminders(self) -> None:
         interval = self._channel.reminder_seconds
@@ -233,6 +253,7 @@ class _ChannelFollower:
         channel, sensors = self._channel, self._outbox.get_sensors()
         recipients = list(channel.recipients) if isinstance(channel, EmailChannel) else []
         poster, posted_ids = self._create_poster(), set[str]()
+        mail_events, deferred = self._create_email_poster().mail_events, list[str]()
         for attempt_count in itertools.count(1):
             alarms = (
                 each
@@ -248,22 +269,17 @@ class _ChannelFollower:
                     del events[:count]
                 if not isinstance(channel, EmailChannel):
                     return
-                result = await self._mail_events(channel, recipients, events)
+                async for part, result in mail_events(channel, recipients, events, sensors):
+                    posted_ids.update(each.id for each in part if not result.delay_seconds)
+                    deferred += result.deferred_recipients
             except NotificationError as error:
                 await self._wait_for_retry(error, attempt_count)
-                continue
-            if not (result.delay_seconds or (recipients := result.deferred_recipients)):
-                return
-            await asyncio.sleep(result.delay_seconds or compute_retry_delay(attempt_count))
-
-    async def _mail_events(
-        self, channel: EmailChannel, recipients: Sequence[str], events: Sequence[AlarmEvent]
-    ) -> EmailResult:
-        if not (recipients and events):
-            return EmailResult()
-        digest = create_digest(events, self._outbox.get_sensors())
-        addressed = replace(channel, recipients=tuple(recipients))
-        return await self._outbox.mailer.submit_digest(addressed, digest)
+            else:
+                if not (result.delay_seconds or deferred):
+                    return
+                await asyncio.sleep(result.delay_seconds or compute_retry_delay(attempt_count))
+            if deferred:
+                recipients, deferred, posted_ids = deferred, [], set()
 
     async def _pause_sending(self, seconds: float, start: int, urgency: Severity) -> None:
         """Wait for `seconds`, or until an event from `start` is more urgent than `urgency`."""

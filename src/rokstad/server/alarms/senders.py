@@ -25,8 +25,12 @@ SEND_TIMEOUT_SECONDS = 10
 _DATA_TIMEOUT_SECONDS = 300
 # The HTTP statuses with which a receiver can refuse the content of a request.
 _REFUSAL_STATUSES = frozenset({400, 403, 406, 409, 413, 415, 422})
+# The HTTP statuses that ask for the same request at a later time.
+_DEFERRAL_STATUSES = frozenset({429, 503})
 # The SMTP code that asks for authentication. It concerns the channel, and not a recipient.
 _AUTHENTICATION_REQUIRED = 530
+# The characters of a server's reply that an alarm's message can include.
+_MAX_REASON_LENGTH = 200
 _MAX_CONNECTIONS_PER_CHANNEL = 4
 _TRANSMISSION_ERRORS = (
     httpx.HTTPError,
@@ -45,8 +49,20 @@ class NotificationError(UnavailableError):
     """The receiver did not confirm a notification. The message holds no credential."""
 
 
+class DeferralError(NotificationError):
+    """The receiver is unreachable, unavailable or overloaded, whatever the content."""
+
+
 class RefusalError(NotificationError):
-    """The receiver has refused this notification, and would refuse a repetition."""
+    """The receiver has refused the content of this notification."""
+
+
+class RecipientRefusalError(NotificationError):
+    """The SMTP server has rejected every recipient."""
+
+
+class SessionRefusalError(NotificationError):
+    """The SMTP server has rejected the connection, the login or the sender."""
 
 
 class NotificationSender:
@@ -78,10 +94,13 @@ class NotificationSender:
             httpx.AsyncClient(verify=tls_context, trust_env=False, timeout=None) as client,
             client.stream("POST", channel.url, headers=headers, content=body) as response,
         ):
+            message = f"the webhook returned status {response.status_code}"
+            if response.status_code in _REFUSAL_STATUSES:
+                raise RefusalError(message)
+            if response.status_code in _DEFERRAL_STATUSES:
+                raise DeferralError(message)
             if not response.is_success:
-                is_refusal = response.status_code in _REFUSAL_STATUSES
-                error_type = RefusalError if is_refusal else NotificationError
-                raise error_type(f"the webhook returned status {response.status_code}")
+                raise NotificationError(message)
 
     async def send_email(self, channel: EmailChannel, digest: Digest | None) -> list[str]:
         """Send `digest` to at least one recipient. Return those that the server has deferred."""
@@ -103,7 +122,9 @@ class NotificationSender:
                 _logger.error("email_recipients_refused", channel=channel.name, refused=codes)
                 self.counts[channel.name, "recipient_refused"] += len(codes)
             if codes.keys() == set(channel.recipients):
-                error_type = NotificationError if deferred else RefusalError
+                error_type = NotificationError if deferred else RecipientRefusalError
+                if _AUTHENTICATION_REQUIRED in codes.values():
+                    error_type = SessionRefusalError
                 raise error_type(
                     f"the SMTP server refused every recipient with {sorted(set(codes.values()))}"
                 )
@@ -124,9 +145,21 @@ class NotificationSender:
         except TimeoutError:
             raise NotificationError("the receiver did not respond in time") from None
         except _TRANSMISSION_ERRORS as error:
-            raise NotificationError(f"{type(error).__name__}: {error}") from None
+            raise _translate_error(error) from None
         finally:
             self.counts[channel.name, result] += 1
+
+
+def _translate_error(error: Exception) -> NotificationError:
+    message = f"{type(error).__name__}: {error}"
+    if isinstance(error, httpx.ConnectError):
+        return DeferralError(message)
+    if not (isinstance(error, aiosmtplib.SMTPResponseException) and error.code // 100 == 5):
+        return NotificationError(message)
+    if isinstance(error, aiosmtplib.SMTPDataError):
+        # The reply's text can quote the rejected content, which would get the alarm rejected too.
+        return RefusalError(f"the SMTP server rejected the message with {error.code}")
+    return SessionRefusalError(message[:_MAX_REASON_LENGTH])
 
 
 def _create_smtp_client(channel: EmailChannel) -> aiosmtplib.SMTP:

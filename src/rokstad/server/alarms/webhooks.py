@@ -1,5 +1,6 @@
 """Division of events into webhook requests, and isolation of the events that a receiver refuses."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -7,11 +8,25 @@ import msgspec
 from rokstad.alarms.channels import WebhookChannel
 from rokstad.alarms.model import AlarmEvent
 from rokstad.alarms.views import EventView, create_event_view
+from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.alarms.senders import NotificationError, NotificationSender, RefusalError
+from rokstad.server.alarms.senders import (
+    DeferralError,
+    NotificationError,
+    NotificationSender,
+    RefusalError,
+)
 
 # The size of the events of one request. Common web frameworks refuse a body above 100 KiB.
 MAX_BATCH_BYTES = 60 << 10
+# An event is the cause of a refusal if that recurs this often, each time after an accepted probe.
+_REFUSAL_REPEAT_COUNT = 3
+# The same for other errors, which an unreliable receiver also returns at random.
+_FAILURE_REPEAT_COUNT = 12
+# The delay between those repetitions grows to that of this many failures, 4 s.
+_MAX_BACKOFF_COUNT = 4
+# A receiver that has failed this many probes and accepted none may accept no empty request.
+_MAX_FAILED_PROBE_COUNT = 6
 
 
 class WebhookPoster:
@@ -19,6 +34,9 @@ class WebhookPoster:
 
     Such an event is set aside only once the receiver has accepted a later one. A receiver that
     refuses everything is misconfigured, and must get all events after its repair.
+
+    No event is posted after a later one was accepted. So a later one is tried only once *probes*,
+    which are requests without events, have shown that the receiver works while that event fails.
     """
 
     def __init__(
@@ -31,6 +49,7 @@ class WebhookPoster:
         self._batch_bytes = MAX_BATCH_BYTES
         # The ids of the events that were refused alone, and are not set aside yet.
         self.refused_ids: set[str] = set()
+        self._has_accepted_probe, self._failed_probe_count = False, 0
 
     async def post_prefix(self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]) -> int:
         """Return how many of the first `events` were confirmed or set aside, which is at least 1.
@@ -44,14 +63,17 @@ class WebhookPoster:
             except NotificationError as error:
                 # A body that is too large can also cause a reset, a timeout or status 500.
                 self._batch_bytes = size // 2
-                if not isinstance(error, RefusalError):
+                if len(views) > 1 and isinstance(error, RefusalError):
+                    continue
+                if len(views) > 1 or isinstance(error, DeferralError):
                     raise
-                if len(views) == 1:
-                    return await self._skip_refused_events(events, sensors, error)
+                count = await self._skip_refused_events(events, sensors, error)
             else:
                 self._batch_bytes = min(2 * max(size, self._batch_bytes), MAX_BATCH_BYTES)
-                self.refused_ids.clear()
-                return len(views)
+                count = len(views)
+            self.refused_ids.clear()
+            self._failed_probe_count = 0
+            return count
 
     def _create_batch(
         self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]
@@ -68,28 +90,56 @@ class WebhookPoster:
         return views, size
 
     async def _skip_refused_events(
-        self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo], error: RefusalError
+        self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo], error: NotificationError
     ) -> int:
-        """Try each event after the refused first one once, until the receiver accepts one."""
+        """Confirm that the first event causes `error`, and then try each later one once."""
+        is_refusal = isinstance(error, RefusalError)
+        if is_refusal:
+            self._record_refusal(events[0], error)
+        if all(event.id in self.refused_ids for event in events):
+            raise error
+        for count in range(_REFUSAL_REPEAT_COUNT if is_refusal else _FAILURE_REPEAT_COUNT):
+            if not await self._probe_receiver(is_refusal):
+                raise error
+            await asyncio.sleep(compute_retry_delay(min(count + 1, _MAX_BACKOFF_COUNT)))
+            if await self._post_event(events[0], sensors, error) is None:
+                return 1
         self._record_refusal(events[0], error)
         for index, event in enumerate(events):
-            if event.id not in self.refused_ids and await self._post_event(event, sensors):
-                # The receiver may have been repaired since it refused these.
-                for earlier in events[:index]:
-                    await self._post_event(earlier, sensors)
-                self.refused_ids.clear()
-                return index + 1
+            if event.id not in self.refused_ids:
+                if (refusal := await self._post_event(event, sensors, error)) is None:
+                    return index + 1
+                self._record_refusal(event, refusal)
         raise error
 
-    async def _post_event(self, event: AlarmEvent, sensors: Sequence[SensorInfo]) -> bool:
+    async def _probe_receiver(self, is_refusal: bool) -> bool:
+        """Return False if a probe shows that the receiver fails whatever the content.
+
+        If it accepts no probe at all, only the status tells: `is_refusal` is then the result.
+        """
         try:
-            await self._sender.send_webhook(self._channel, [create_event_view(event, sensors)])
-        except RefusalError as error:
-            self._record_refusal(event, error)
+            await self._sender.send_webhook(self._channel, [])
+        except DeferralError:
             return False
+        except NotificationError:
+            self._failed_probe_count += is_refusal and not self._has_accepted_probe
+            return is_refusal and self._failed_probe_count > _MAX_FAILED_PROBE_COUNT
+        self._has_accepted_probe, self._failed_probe_count = True, 0
         return True
 
-    def _record_refusal(self, event: AlarmEvent, error: RefusalError) -> None:
+    async def _post_event(
+        self, event: AlarmEvent, sensors: Sequence[SensorInfo], expected: NotificationError
+    ) -> NotificationError | None:
+        """Return None on success, or a refusal or an error equal to `expected`. Raise any other."""
+        try:
+            await self._sender.send_webhook(self._channel, [create_event_view(event, sensors)])
+        except NotificationError as error:
+            if isinstance(error, RefusalError) or error.args == expected.args:
+                return error
+            raise
+        return None
+
+    def _record_refusal(self, event: AlarmEvent, error: NotificationError) -> None:
         if event.id not in self.refused_ids:
             self.refused_ids.add(event.id)
             self._report_refusal([event], str(error))

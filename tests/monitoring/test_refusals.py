@@ -1,0 +1,158 @@
+"""A message that a real SMTP or HTTP server refuses neither blocks nor reorders the others."""
+
+import asyncio
+import json
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from rokstad.alarms.channels import WebhookChannel
+from tests.monitoring import test_email_flood
+from tests.monitoring.test_email_flood import (
+    CRITICAL_VALUE,
+    WARNING_VALUE,
+    post_alarms,
+    start_links,
+)
+from tests.support.receivers import Mailbox, start_webhook_server
+
+channel, mailbox = test_email_flood.channel, test_email_flood.mailbox
+
+
+@pytest.fixture(autouse=True)
+def smtp_filter(monkeypatch):
+    """Shorten the retries. Return the pattern that the SMTP server rejects, by command."""
+    monkeypatch.setattr("rokstad.net.outbound._MAX_RETRY_SECONDS", 0.02)
+    patterns, accept_message = {}, Mailbox.handle_DATA
+
+    async def filter_sender(_mailbox, _server, _session, envelope, address, _options):
+        if "MAIL" in patterns:
+            return "553 Sender rejected"
+        envelope.mail_from = address
+        return "250 OK"
+
+    async def filter_message(mailbox, server, session, envelope):
+        if "DATA" in patterns and re.search(patterns["DATA"], envelope.content):
+            return "554 Content rejected"
+        return await accept_message(mailbox, server, session, envelope)
+
+    monkeypatch.setattr(Mailbox, "handle_MAIL", filter_sender, raising=False)
+    monkeypatch.setattr(Mailbox, "handle_DATA", filter_message)
+    return patterns
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(30):
+        while not (result := predicate()):  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+    return result
+
+
+def list_mailed_addresses(mailbox, dam, event_type="raised"):
+    text = "\n".join(message.get_content() for message in mailbox.messages)
+    return [int(each) for each in re.findall(rf"{event_type}: dam-{dam} / s(\d+):", text)]
+
+
+def test_rejected_content_blocks_no_other_event_of_any_link(
+    tmp_path, mailbox, channel, smtp_filter
+):
+    async def send_alarms():
+        async with start_links(tmp_path, channel) as (links, delays):
+            for link in links:
+                link.raise_alarms(WARNING_VALUE, 5)
+            await wait_until(lambda: all(link.is_notified() for link in links))
+            assert delays == []
+            return [link.notifier.take_refusals() for link in links]
+
+    smtp_filter["DATA"] = b"dam-3 / s[02]:"
+    *others, [refusal] = asyncio.run(send_alarms())
+    assert others == [[]] * 3 and "554" in refusal
+    assert [list_mailed_addresses(mailbox, dam) for dam in range(3)] == [list(range(5))] * 3
+    assert list_mailed_addresses(mailbox, 3) == [1, 3, 4]
+
+
+@pytest.mark.parametrize("command", ["MAIL", "DATA"])
+def test_server_that_rejects_every_email_is_reported_and_gets_all_after_its_repair(
+    tmp_path, mailbox, channel, smtp_filter, command
+):
+    async def send_alarms():
+        async with start_links(tmp_path, channel) as ((*_, link), _):
+            link.raise_alarms(WARNING_VALUE, 3)
+            await wait_until(lambda: link.notifier.failing_channels)
+            assert link.notifier.take_refusals() == link.notifier.take_refusals() != []
+            smtp_filter.clear()
+            await wait_until(link.is_notified)
+            assert link.notifier.take_refusals() == []
+
+    smtp_filter[command] = b"."
+    asyncio.run(send_alarms())
+    assert list_mailed_addresses(mailbox, 3) == [0, 1, 2]
+
+
+def test_rejected_content_does_not_block_a_deferred_recipient(
+    tmp_path, mailbox, channel, smtp_filter
+):
+    async def send_alarms():
+        settings = replace(channel, recipients=("b@example.org", "c@example.org"))
+        async with start_links(tmp_path, settings) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 2)
+            await wait_until(lambda: link.notifier.failing_channels)
+            smtp_filter["DATA"] = b"/ s0:"
+            mailbox.deferred_recipients.clear()
+            await wait_until(link.is_notified)
+
+    mailbox.deferred_recipients.add("c@example.org")
+    asyncio.run(send_alarms())
+    assert list_mailed_addresses(mailbox, 0) == [0, 1, 1]
+
+
+def test_rejected_reminder_does_not_block_the_others(
+    tmp_path, mailbox, channel, smtp_filter, monkeypatch
+):
+    async def send_alarms():
+        async with start_links(tmp_path, replace(channel, reminder_seconds=1)) as ((link, *_), _):
+            link.raise_alarms(CRITICAL_VALUE, 2)
+            return await wait_until(lambda: list_mailed_addresses(mailbox, 0, "reminder"))
+
+    monkeypatch.setattr("tests.support.alarms.NOW", 0.0)
+    smtp_filter["DATA"] = b"reminder: dam-0 / s0:"
+    assert asyncio.run(send_alarms()) == [1]
+
+
+@pytest.mark.parametrize("status", [403, 500])
+@pytest.mark.parametrize("failure_count", range(2, 9))
+def test_webhook_that_fails_briefly_gets_every_event_in_order(tmp_path, status, failure_count):
+    statuses = iter([status] * failure_count)
+    assert post_alarms(tmp_path, 4, lambda _: next(statuses, 200))[0] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("status", [302, 401, 404, 422, 451, 500, 502])
+def test_event_that_always_fails_blocks_no_later_one(tmp_path, status):
+    addresses, [refusal] = post_alarms(
+        tmp_path, 5, lambda body: status if re.search(b'"s[12]"', body) else 200
+    )
+    assert addresses == [0, 3, 4] and str(status) in refusal
+
+
+def test_refused_event_blocks_no_webhook_that_refuses_empty_requests_too(tmp_path):
+    def get_status(body):
+        return 400 if b'"s0"' in body or not json.loads(body)["events"] else 200
+
+    assert post_alarms(tmp_path, 3, get_status)[0] == [1, 2]
+
+
+@pytest.mark.parametrize("status", [400, 429, 500, 503])
+def test_webhook_that_accepts_only_empty_requests_loses_no_event(tmp_path, status):
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 3)
+            await wait_until(lambda: webhook.refused_count > 30)
+            webhook.get_status = lambda _: 200
+            await wait_until(link.is_notified)
+
+    with start_webhook_server() as webhook:
+        webhook.get_status = lambda body: status if json.loads(body)["events"] else 200
+        asyncio.run(send_alarms())
+    assert [event["sequence"] for event in webhook.get_events()] == [0, 1, 2]
