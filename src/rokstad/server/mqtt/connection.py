@@ -1,11 +1,12 @@
 """A connection to the broker on which a publication returns only if it was accepted."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from typing import Self
 
 import pyarrow as pa
 
+from rokstad.delivery.times import MIN_SECOND
 from rokstad.processes import run_concurrently
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.mqtt.messages import PayloadEncoder, format_topic
@@ -19,9 +20,18 @@ _PACKET_HEADER_BYTES = 10
 
 
 class BrokerConnection:
-    """An asynchronous context manager that publishes readings. It raises `BrokerError`."""
+    """An asynchronous context manager that publishes readings. It raises `BrokerError`.
 
-    def __init__(self, broker: BrokerSettings, client_id: str) -> None:
+    It keeps in `accepted_ends`, by sensor id, the second after the last reading that the broker
+    has accepted, and skips earlier ones. A feed's next connection so continues within a batch.
+    """
+
+    def __init__(
+        self, broker: BrokerSettings, client_id: str, accepted_ends: dict[str, int] | None = None
+    ) -> None:
+        # The readings that the broker has accepted, until the caller resets it.
+        self.reading_count = 0
+        self._accepted_ends = {} if accepted_ends is None else accepted_ends
         self._session = BrokerSession(broker, client_id)
         self._topic_prefix = broker.topic_prefix
         self._max_in_flight = _MAX_IN_FLIGHT
@@ -44,24 +54,31 @@ class BrokerConnection:
         self._session.close()
 
     async def publish_readings(
-        self, readings: pa.RecordBatch, sensors: Mapping[str, SensorInfo]
+        self,
+        readings: pa.RecordBatch,
+        sensors: Mapping[str, SensorInfo],
+        chains: Mapping[str, Sequence[SensorInfo]] | None = None,
     ) -> None:
-        """Publish a batch of the stream. `sensors` is keyed by id.
+        """Publish a batch of the stream. `sensors` is keyed by id, like `Catalog.chains`.
 
         A sensor has one message in flight at most, so none overtakes a refused one.
         """
         encoder = PayloadEncoder(readings)
-        remaining = (sensors[sensor_id] for sensor_id in encoder.row_ranges)
+        remaining = ((chains or {}).get(each) or [sensors[each]] for each in encoder.row_ranges)
         task_count = min(self._max_in_flight, len(encoder.row_ranges))
         await run_concurrently(
             *(self._publish_sensors(encoder, remaining) for _ in range(task_count))
         )
 
     async def _publish_sensors(
-        self, encoder: PayloadEncoder, sensors: Iterator[SensorInfo]
+        self, encoder: PayloadEncoder, chains: Iterator[Sequence[SensorInfo]]
     ) -> None:
-        for sensor in sensors:
-            topic = format_topic(self._topic_prefix, sensor)
-            max_bytes = self._max_packet_bytes - _PACKET_HEADER_BYTES - len(topic)
-            for payload in encoder.encode_payloads(sensor, max_bytes):
-                await self._session.publish_message(topic, payload)
+        for chain in chains:
+            first_second = self._accepted_ends.get(chain[0].sensor_id, MIN_SECOND)
+            for sensor, rows in encoder.split_rows(chain, first_second):
+                topic = format_topic(self._topic_prefix, sensor)
+                max_bytes = self._max_packet_bytes - _PACKET_HEADER_BYTES - len(topic)
+                for payload, seconds in encoder.encode_payloads(sensor, rows, max_bytes):
+                    await self._session.publish_message(topic, payload)
+                    self._accepted_ends[sensor.sensor_id] = seconds.stop
+                    self.reading_count += len(seconds)

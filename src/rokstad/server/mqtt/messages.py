@@ -1,8 +1,9 @@
 """Topics and payloads of the MQTT feed."""
 
 import string
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from urllib.parse import quote
 
@@ -11,7 +12,8 @@ import numpy as np
 import pyarrow as pa
 
 from rokstad.delivery.schemas import get_stream_schema
-from rokstad.delivery.times import convert_to_datetime
+from rokstad.delivery.selection import get_installed_range
+from rokstad.delivery.times import MAX_SECOND, convert_to_datetime
 from rokstad.delivery.views import convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
@@ -50,24 +52,41 @@ class PayloadEncoder:
         for start, end in pairwise(np.flatnonzero(is_boundary).tolist()):
             self.row_ranges[sensor_ids[start].as_py()].append((start, end))
 
-    def encode_payloads(self, sensor: SensorInfo, max_bytes: int) -> Iterator[bytes]:
-        """Yield the JSON payloads of `sensor` in time order. Each has at least one reading."""
+    def split_rows(
+        self, installations: Sequence[SensorInfo], first_second: int
+    ) -> Iterator[tuple[SensorInfo, range]]:
+        """Yield a sensor's runs from `first_second` on, each with the installation of its time.
+
+        `installations` are all of that sensor, in time order.
+        """
+        ends = [*(get_installed_range(each)[0] for each in installations[1:]), MAX_SECOND]
+        for start, end in self.row_ranges[installations[0].sensor_id]:
+            offset = int(self._seconds[start]) - start
+            row = max(start, first_second - offset)
+            while row < end:
+                index = bisect_right(ends, row + offset)
+                rows = range(row, min(end, ends[index] - offset))
+                yield installations[index], rows
+                row = rows.stop
+
+    def encode_payloads(
+        self, sensor: SensorInfo, rows: range, max_bytes: int
+    ) -> Iterator[tuple[bytes, range]]:
+        """Yield the JSON payloads of a run in time order, each with its seconds."""
         header_bytes = _MAX_FIXED_BYTES + len(msgspec.json.encode((sensor.sensor_id, sensor.unit)))
         count = max(1, min((max_bytes - header_bytes) // _MAX_VALUE_BYTES, MAX_MESSAGE_READINGS))
-        for start, end in self.row_ranges[sensor.sensor_id]:
-            for index in range(start, end, count):
-                values = self._values[index : min(end, index + count)]
-                elements = values.tolist()
-                for offset in np.flatnonzero(np.isinf(values)):
-                    elements[offset] = convert_to_json_float(values[offset])
-                yield msgspec.json.encode(
-                    {
-                        "version": PAYLOAD_VERSION,
-                        "sensor_id": sensor.sensor_id,
-                        "unit": sensor.unit,
-                        "start": convert_to_datetime(int(self._seconds[index])),
-                        "state": self._states[index].as_py(),
-                        "is_invalid": bool(self._is_invalid[index]),
-                        "values": elements,
-                    }
-                )
+        for index in rows[::count]:
+            values = self._values[index : min(rows.stop, index + count)]
+            second, elements = int(self._seconds[index]), values.tolist()
+            for offset in np.flatnonzero(np.isinf(values)):
+                elements[offset] = convert_to_json_float(values[offset])
+            payload = {
+                "version": PAYLOAD_VERSION,
+                "sensor_id": sensor.sensor_id,
+                "unit": sensor.unit,
+                "start": convert_to_datetime(second),
+                "state": self._states[index].as_py(),
+                "is_invalid": bool(self._is_invalid[index]),
+                "values": elements,
+            }
+            yield msgspec.json.encode(payload), range(second, second + len(elements))

@@ -6,8 +6,9 @@ A sensor stays in the feed of its first link, whose stream keeps it in order acr
 import asyncio
 import contextlib
 import hashlib
+import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
@@ -34,6 +35,8 @@ from rokstad.server.mqtt.settings import BrokerSettings, FeedSettings
 _STATE_KEY = "mqtt/cursor"
 # A new owner repeats at most this much of the feed.
 _CHECKPOINT_SECONDS = 10.0
+# An owner that resolves "latest" after this delay assumes that newer readings have been stored.
+_MAX_START_DELAY_SECONDS = 5.0
 
 _logger = structlog.get_logger()
 
@@ -48,10 +51,18 @@ class FeedPosition(msgspec.Struct, array_like=True):
 
 @dataclass
 class FeedStatus:
-    """`failure_count` counts the failures since the broker last accepted a batch."""
+    """`failure_count` counts the failures since the broker last accepted a message."""
 
     failure_count: int = 0
     reading_count: int = 0
+    # See `BrokerConnection`.
+    accepted_ends: dict[str, int] = field(default_factory=dict)
+
+    def take_progress(self, connection: BrokerConnection) -> None:
+        """Count the readings that `connection` has published since the last call."""
+        if connection.reading_count:
+            self.reading_count += connection.reading_count
+            self.failure_count = connection.reading_count = 0
 
 
 class MqttService:
@@ -104,14 +115,13 @@ class MqttService:
             # An old cursor only repeats readings, but a cursor that is overlooked skips them.
             await self._data_plane.confirm_ownership(owned.link)
         if (position := find_position(owned.summary, settings)) is None:
-            assert settings.broker is not None
-            cursor = await self._create_cursor(owned.link, settings.broker.get_start_position())
+            cursor = await self._create_cursor(owned.link, settings)
             position = FeedPosition(settings.feed_number, encode_cursor(cursor))
             await self._store_position(owned, position)
         return position
 
-    async def _create_cursor(self, link: str, start: int) -> Cursor:
-        selection = Selection(origin_link=link)
+    async def _create_cursor(self, link: str, settings: FeedSettings) -> Cursor:
+        selection, start = Selection(origin_link=link), settings.get_start_position()
         if start != LATEST:
             return Cursor(selection, start)
         # Resolved now, since LATEST would move with each failover or failed connection.
@@ -119,12 +129,20 @@ class MqttService:
         sensors = catalog.select_installations(selection)
         request = SurveyRequest(group_addresses(sensors))
         latest = await calls.survey_owners(self._context, calls.LATEST, request)
+        stored_seconds = self._estimate_stored_seconds(settings)
         positions = {
-            sensor.sensor_id: SensorPosition(report.second + 1)
+            sensor.sensor_id: SensorPosition(report.second + 1 - stored_seconds)
             for sensor in sensors
             if (report := latest[sensor.link].get(sensor.address))
         }
         return Cursor(selection, MIN_SECOND, catalog.generation, sensors=positions)
+
+    def _estimate_stored_seconds(self, settings: FeedSettings) -> int:
+        """Return the most by which an on-time series can have grown since the feed began."""
+        delay = 0.0 if settings.start_time is None else time.time() - settings.start_time
+        if delay <= _MAX_START_DELAY_SECONDS:
+            return 0
+        return math.ceil(delay) + 2 * self._context.configuration.max_age
 
     async def _publish_stream(
         self, owned: OwnedLink, broker: BrokerSettings, position: FeedPosition, status: FeedStatus
@@ -133,18 +151,19 @@ class MqttService:
         identity = msgspec.msgpack.encode((self._context.configuration.cluster_id, owned.link))
         client_id = f"rokstad{hashlib.blake2s(identity, digest_size=8).hexdigest()}"
         async with contextlib.AsyncExitStack() as stack:
+            connection = BrokerConnection(broker, client_id, status.accepted_ends)
+            stack.callback(status.take_progress, connection)
             async with self._connect_lock:
-                connection = await stack.enter_async_context(BrokerConnection(broker, client_id))
+                await stack.enter_async_context(connection)
             batches = self._delivery.follow_stream(decode_cursor(position.cursor), FEED_SCHEMA)
             stack.push_async_callback(batches.aclose)
             stored_cursor, deadline = position.cursor, time.monotonic()
             async for batch in batches:
                 if batch.readings.num_rows:
-                    inventory = self._context.configuration.links[owned.link]
-                    sensors = {sensor.sensor_id: sensor for sensor in inventory}
-                    await connection.publish_readings(batch.readings, sensors)
-                    status.reading_count += batch.readings.num_rows
-                    status.failure_count = 0
+                    catalog = await self._delivery.get_catalog()
+                    sensors = {sensor.sensor_id: sensor for sensor in catalog.links[owned.link]}
+                    await connection.publish_readings(batch.readings, sensors, catalog.chains)
+                    status.take_progress(connection)
                 position.cursor = batch.checkpoint.cursor
                 if position.cursor != stored_cursor and time.monotonic() >= deadline:
                     await self._store_position(owned, position)

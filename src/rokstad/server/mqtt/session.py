@@ -23,10 +23,18 @@ _TIMEOUT_SECONDS = 10
 _TIMER_SECONDS = 1.0
 # Stands for the CONNECT packet. No PUBLISH packet with QoS 1 has this identifier.
 _CONNECT_ID = 0
+# The reason code with which a broker applies a rate limit (MQTT 5.0, 3.4.2.1).
+_QUOTA_EXCEEDED = 0x97
+# The delays after which such a message is repeated on the same connection.
+_QUOTA_RETRY_SECONDS = tuple(0.01 * 2**index for index in range(9))
 
 
 class BrokerError(UnavailableError):
     """The broker is unreachable, or has refused a connection or a message."""
+
+
+class _QuotaError(BrokerError):
+    pass
 
 
 class BrokerSession:
@@ -69,9 +77,12 @@ class BrokerSession:
 
     async def publish_message(self, topic: str, payload: bytes) -> None:
         """Return once the broker has accepted the message with QoS 1."""
-        packet_id = self._client.publish(topic, payload, qos=1).mid
-        self._watch_output()
-        await self._wait_for_reply(packet_id, "a message")
+        for delay in _QUOTA_RETRY_SECONDS:
+            try:
+                return await self._send_message(topic, payload)
+            except _QuotaError:
+                await asyncio.sleep(delay)
+        await self._send_message(topic, payload)
 
     def close(self) -> None:
         """Disconnect, as soon as the executor's thread no longer uses the client."""
@@ -84,6 +95,11 @@ class BrokerSession:
         # paho leaves the socket open if its send buffer has no space for the DISCONNECT packet.
         if (tcp_socket := self._client.socket()) is not None:
             tcp_socket.close()
+
+    async def _send_message(self, topic: str, payload: bytes) -> None:
+        packet_id = self._client.publish(topic, payload, qos=1).mid
+        self._watch_output()
+        await self._wait_for_reply(packet_id, "a message")
 
     async def _wait_for_reply(self, packet_id: int, subject: str) -> Properties | None:
         reply = None
@@ -101,7 +117,8 @@ class BrokerSession:
         if reply is None:
             raise BrokerError(f"the connection to the broker ended: {self._close_reason}")
         if reply[0].is_failure:
-            raise BrokerError(f"the broker refused {subject}: {reply[0]}")
+            error_type = _QuotaError if reply[0].value == _QUOTA_EXCEEDED else BrokerError
+            raise error_type(f"the broker refused {subject}: {reply[0]}")
         return reply[1]
 
     def _set_reply(self, packet_id: int, code: ReasonCode, properties: Properties | None) -> None:

@@ -1,6 +1,7 @@
 """The broker of the MQTT feed in the cluster's configuration."""
 
-from typing import Annotated
+import time
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -51,13 +52,31 @@ class BrokerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         return msgspec.structs.replace(self, password=self.password and REDACTED)
 
 
-class FeedSettings(Document, frozen=True):
+class _FeedDocument(Document, frozen=True, kw_only=True):
+    version: Literal[1, 2] = 2  # type: ignore[assignment]
+
+
+class FeedSettings(_FeedDocument, frozen=True):
     """`broker` is None while the feed is off. A stored cursor is valid for one `feed_number`."""
 
     broker: BrokerSettings | None = None
     feed_number: int = 0
+    # The wall-clock time at which `feed_number` began, and its start. Version 1 has neither.
+    start_time: float | None = None
+    start: int | None = None
 
     def replace_broker(self, broker: BrokerSettings | None) -> "FeedSettings":
         """Return the settings with `broker`. The feed continues unless it has a `start`."""
-        is_continued = self.broker and broker and broker.start is None
-        return FeedSettings(broker=broker, feed_number=self.feed_number + (not is_continued))
+        if self.broker and broker and broker.start is None:
+            return msgspec.structs.replace(self, broker=broker)
+        return FeedSettings(
+            broker=broker,
+            feed_number=self.feed_number + 1,
+            start_time=time.time(),
+            start=broker.get_start_position() if broker else None,
+        )
+
+    def get_start_position(self) -> int:
+        """Return where a link begins that has stored no position of this feed yet."""
+        assert self.broker is not None
+        return self.broker.get_start_position() if self.start is None else self.start
