@@ -56,13 +56,15 @@ def _count_seconds(ranges: Sequence[Range]) -> int:
 class Series:
     """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
 
-    `start` is the device's first second, which may precede the installation. `prefix_end` is the
-    end of the known seconds that follow it without a gap, or None if either is missing.
+    `start` is the first unexpired second of the address's devices. An acknowledgement is
+    cumulative, so every second from there on is collected, also before `valid_from`. `valid_until`
+    includes any reading that was stored before the owner learned of the end. `prefix_end` is the
+    end of the known seconds that follow `installed_start` without a gap, or None without either.
     """
 
     __slots__ = (
-        "_known_count", "durable", "is_start_durable", "known", "newest", "prefix_end", "start",
-        "valid_from", "valid_until",
+        "_horizon", "_is_end_fixed", "_known_count", "durable", "is_start_durable", "known",
+        "newest", "prefix_end", "start", "valid_from", "valid_until",
     )  # fmt: skip
 
     def __init__(
@@ -72,6 +74,8 @@ class Series:
         self.valid_until = UNBOUNDED if sensor.valid_until is None else sensor.valid_until
         if sensor.is_abandoned:
             self.valid_until = -UNBOUNDED
+        self._is_end_fixed = sensor.is_abandoned or sensor.is_end_redated
+        self._horizon = -UNBOUNDED
         self.start = summary.series_starts.get(sensor.address)
         self.is_start_durable = self.start is not None
         self.newest = summary.newest.get(sensor.address)
@@ -82,6 +86,8 @@ class Series:
         for repairing_range in repairing:
             add_range(self.known, *repairing_range)
         self._known_count = _count_seconds(self.known)
+        if self.known:
+            self._extend_end(self.known[-1][1])
         self._update_prefix_end()
 
     @property
@@ -90,30 +96,42 @@ class Series:
         end = self.known[-1][1] if self.known else -UNBOUNDED
         return max(end, self.newest.end) if self.newest else end
 
+    @property
+    def installed_start(self) -> int:
+        """The first second that the installation has, or may have while `start` is unknown."""
+        return self.valid_from if self.start is None else max(self.start, self.valid_from)
+
+    def set_horizon(self, horizon: int) -> None:
+        """Neither request nor wait for the seconds before `horizon`, which no replica keeps."""
+        self._horizon = horizon
+        if self.start is not None and self.start < horizon:
+            self.start = horizon
+            self._update_prefix_end()
+
     def find_unknown(self, start: int, end: int) -> list[Range]:
-        """Return the parts of `[start, end)` that are in the installation and not yet known."""
-        if start < self.valid_from or end > self.valid_until:
-            start, end = max(start, self.valid_from), min(end, self.valid_until)
+        """Return the parts of `[start, end)` that are to be collected and not yet known."""
+        if start < self._horizon or end > self.valid_until:
+            start, end = max(start, self._horizon), min(end, self.valid_until)
         return find_gaps(self.known, start, end)
 
     def find_next_unknown(self, second: int) -> int:
-        """Return the installation's first unknown second from `second` on, or UNBOUNDED."""
-        known, second = self.known, max(second, self.valid_from)
+        """Return the first such second from `second` on, or UNBOUNDED."""
+        known, second = self.known, max(second, self._horizon)
         if (index := bisect_right(known, (second, UNBOUNDED))) and second < known[index - 1][1]:
             second = known[index - 1][1]
         return second if second < self.valid_until else UNBOUNDED
 
     def is_durable(self, second: int) -> bool:
         """Return whether `second` is on a majority of replicas, or will never be stored."""
-        is_installed = self.valid_from <= second < self.valid_until
-        return not (is_installed and find_gaps(self.durable, second, second + 1))
+        is_collected = self._horizon <= second < self.valid_until
+        return not (is_collected and find_gaps(self.durable, second, second + 1))
 
     def count_outstanding(self, end: int) -> int:
         """Return the number of unknown seconds of the series before `end`."""
         start, known = self.start, self.known
         if start is None or (known and known[0][0] <= start and end <= known[0][1]):
             return 0
-        start, end = max(start, self.valid_from), min(end, self.valid_until)
+        end = min(end, self.valid_until)
         # A backlog has many gaps, so the few outside it are subtracted from all unknown seconds.
         outside = find_gaps(known, -UNBOUNDED, start) + find_gaps(known, max(start, end), UNBOUNDED)
         return 2 * UNBOUNDED - self._known_count - _count_seconds(outside)
@@ -121,8 +139,11 @@ class Series:
     def record_bounds(self, address: int, first_second: int, oldest_second: int) -> list[Record]:
         """Return the records that follow from a device's first and oldest timestamps."""
         records: list[Record] = []
-        if self.start is None:
+        first_second = max(first_second, self._horizon)
+        # A successor may have begun before a device that reported its start, but no reading.
+        if self.start is None or first_second < self.start:
             self.start = min(first_second, self.known[0][0]) if self.known else first_second
+            self.start, self.is_start_durable = max(self.start, self._horizon), False
             records.append(SeriesStart(address, self.start))
             self._update_prefix_end()
         lost = self._claim_unknown(self.start, oldest_second)
@@ -163,29 +184,36 @@ class Series:
 
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""
+        self._extend_end(end)
         add_range(self.durable, start, end)
         self._add_known(start, end)
 
     def confirm_start(self, start: int) -> None:
         """Note that the series start `start` is on a majority of replicas."""
         if self.start is None or start <= self.start:
-            self.start, self.is_start_durable = start, True
+            self.start, self.is_start_durable = max(start, self._horizon), True
             self._update_prefix_end()
 
     def get_durable_end(self) -> int | None:
-        """Return the end of the durable prefix of the series, or None if it is empty."""
-        if self.start is None or not self.is_start_durable:
+        """Return the end of the durable or expired prefix of the series, or None if it is empty."""
+        if (first := self.start) is None or not self.is_start_durable:
             return None
-        first = max(self.start, self.valid_from)
         for start, end in self.durable:
             if start <= first < min(end, self.valid_until):
                 return min(end, self.valid_until)
-        return None
+        return first if self._horizon == first < self.valid_until else None
+
+    def _extend_end(self, stored_end: int) -> None:
+        if stored_end > self.valid_until and not self._is_end_fixed:
+            self.valid_until = stored_end
 
     def _claim_unknown(self, start: int, end: int) -> list[Range]:
-        """Mark `[start, end)` as known, and return the parts that were not."""
-        first = self.valid_from if self.start is None else max(self.start, self.valid_from)
-        return self._add_known(max(start, first), min(end, self.valid_until))
+        """Mark `[start, end)` as known, and return the parts that were not, cut at `valid_from`."""
+        first = self._horizon if self.start is None else self.start
+        start, end = max(start, first), min(end, self.valid_until)
+        if start < self.valid_from < end:
+            return self._add_known(start, self.valid_from) + self._add_known(self.valid_from, end)
+        return self._add_known(start, end)
 
     def _add_known(self, start: int, end: int) -> list[Range]:
         gaps = find_gaps(self.known, start, end)
@@ -199,7 +227,7 @@ class Series:
     def _update_prefix_end(self) -> None:
         self.prefix_end: int | None = None
         if self.start is not None and self.known:
-            self.prefix_end = min(self.find_next_unknown(self.start), self.known_end)
+            self.prefix_end = min(self.find_next_unknown(self.installed_start), self.known_end)
 
 
 def load_series(

@@ -170,6 +170,11 @@ class LinkCollector:
         """Request the readings of each address from its second on, ahead of any backlog."""
         self.scheduler.urgent_starts = starts
 
+    def set_horizon(self, horizon: int) -> None:
+        """Note that the retention has expired the seconds before `horizon`."""
+        for series in self._series:
+            series.set_horizon(horizon)
+
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
         for record in records:
@@ -336,14 +341,17 @@ class LinkCollector:
         verdict = self._unbound.judge_report(address, report, series_id, series, self.second)
         if verdict is Verdict.COPIED:
             self.rate_controller.revoke_admission(address)
-        if verdict in (Verdict.COPIED, Verdict.UNBOUND):
-            return
         if verdict is Verdict.SUCCESSOR:
             self.scheduler.start_generation()
             self.scheduler.resume_sensor(address)
-        if verdict is Verdict.SUCCESSOR or not series_id:
+        if verdict is Verdict.SUCCESSOR or (verdict is Verdict.BOUND and not series_id):
             self.rate_controller.bind_series(address, report.series_id, is_admission_due=True)
-        self._add_records(series.record_bounds(address, report.first_second, report.oldest_second))
+        if verdict in (Verdict.COPIED, Verdict.SUCCESSOR):
+            # The sender of these packets will not be asked for its rate.
+            self._dispatch_events(self.receiver.release_packets(address))
+        if verdict in (Verdict.BOUND, Verdict.SUCCESSOR):
+            bounds = report.first_second, report.oldest_second
+            self._add_records(series.record_bounds(address, *bounds))
 
     def _add_records(self, records: list[Record]) -> None:
         self._records += records

@@ -124,10 +124,10 @@ class RequestFinder:
         series, length = row.series, self.grid.block_length
         if series.start is not None:
             start = self._find_unrequested(row, max(first, series.start))
-        elif self.origin is None or series.known or row.blocks or first > self.origin:
+        elif (origin := self._estimate_start(row)) is None or row.blocks or first > origin:
             return None
         else:
-            start = self.grid.get_boundary(row.address, series.find_next_unknown(self.origin))
+            start = self.grid.get_boundary(row.address, origin)
         end = self.grid.get_boundary(row.address, start) + length
         if row.sampled_until is not None and start >= row.sampled_until:
             return None
@@ -146,7 +146,8 @@ class RequestFinder:
     def create_block(self, row: SensorRow, start: int, end: int) -> BlockId:
         """Return the block from `start` to the last second before `end` that is still needed."""
         if row.series.start is not None:
-            end = min([end, *(other.start for other in row.blocks if other.start > start)])
+            limits = row.series.valid_from, *(other.start for other in row.blocks)
+            end = min([end, *(limit for limit in limits if limit > start)])
             end = row.series.find_unknown(start, end)[-1][1]
         return BlockId(end, row.address, start)
 
@@ -157,16 +158,30 @@ class RequestFinder:
             if not (state.slot_count or state.is_held):
                 ready_second = min(block.end, block.start + self.grid.block_length)
                 yield self._create_block_request(row, block, ready_second)
-        if (request := self.find_block_request(row, -UNBOUNDED)) and request.block:
+        series = row.series
+        if (request := self.find_block_request(row, series.valid_from)) and request.block:
             yield request
             first = self.urgent_starts.get(row.address, -UNBOUNDED)
             if first >= request.block.end and (urgent := self.find_block_request(row, first)):
                 yield urgent
+        # Samples from before the installation have their own request, so that they delay no stream.
+        if series.start is not None and series.start < series.valid_from:
+            request = self.find_block_request(row, series.start)
+            if request and request.block and request.block.start < series.valid_from:
+                yield request
+
+    def _estimate_start(self, row: SensorRow) -> int | None:
+        """Return a second whose block probably shows the start, or None if that needs a report."""
+        series, origin = row.series, self.origin
+        if origin is None or series.known or series.valid_from > -UNBOUNDED:
+            return None
+        return origin if series.find_next_unknown(origin) == origin else None
 
     def _is_behind(self, row: SensorRow) -> bool:
         """A retry does not put a sensor behind, but a backlog lasts until it is decoded."""
-        if (start := row.series.start) is None:
+        if row.series.start is None:
             return False
+        start = row.series.installed_start
         if row.is_behind:
             first, block_count = row.series.find_next_unknown(start), MAX_SPAN
         else:
@@ -193,7 +208,7 @@ class RequestFinder:
             need = Need.EXCESS
         elif self.table.is_unlikely_to_answer(row):
             need = Need.PROBE
-        elif row.is_behind and not is_ahead:
+        elif (row.is_behind and not is_ahead) or block.end <= row.series.valid_from:
             need = Need.BACKLOG
         # A lost packet's retry is rarely the last chance of a punctual block, so it waits longest.
         wait_seconds = self.wait_seconds
@@ -209,14 +224,15 @@ class RequestFinder:
             return row.needed_report
         if not row.is_reachable or row.sampled_until == NEVER_SAMPLED or row.rate.is_revoked:
             return None
-        lacks_start = series.start is None and (self.origin is None or series.known or has_stopped)
+        lacks_start = series.start is None and (has_stopped or self._estimate_start(row) is None)
         # A device that has stopped sends no block that could introduce it. Neither may one whose
         # series was stored without an id, by radio format 1.
         lacks_id = not row.rate.series_id and (has_stopped or series.start is not None)
         if row.needed_report or lacks_start or lacks_id:
             return GrantKind.SERIES_REPORT
-        # A stopped device sends no block that shows whether it took an earlier owner's command.
-        if row.rate.is_doubted or (has_stopped and row.rate.state is RateState.INHERITED):
+        # Without further blocks, nothing else shows whether it took an earlier owner's command.
+        has_ended = has_stopped or series.valid_until <= self.second
+        if row.rate.is_doubted or (has_ended and row.rate.state is RateState.INHERITED):
             return GrantKind.RATE_REPORT if row.rate.series_id else GrantKind.SERIES_REPORT
         return None
 

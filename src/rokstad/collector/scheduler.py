@@ -447,7 +447,7 @@ class Scheduler:
             row, count = table.rows[address], len(requests)
             series = row.series
             if second < series.valid_until + _RETIREMENT_SECONDS or (
-                series.find_next_unknown(series.start or -UNBOUNDED) < UNBOUNDED
+                series.find_next_unknown(series.installed_start) < UNBOUNDED
             ):
                 requests += finder.iterate_requests(row)
             elif row.presence is not Presence.RETIRED:

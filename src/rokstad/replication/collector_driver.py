@@ -22,7 +22,8 @@ from rokstad.replication.remote_collector import RemoteCollector
 from rokstad.replication.remote_predictor import RemotePredictor
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.side_information import SideInformation
-from rokstad.storage.coverage import Coverage, subtract_coverage
+from rokstad.storage.coverage import MIN_SECOND, Coverage, subtract_coverage
+from rokstad.storage.summary import get_horizon
 
 # Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
@@ -58,6 +59,8 @@ class CollectorDriver:
         self._repairing: Coverage = {}
         # The ranges that sensors have reported as overwritten.
         self._overwritten: Coverage = {}
+        # The retention horizon that the collector has been told.
+        self._horizon = MIN_SECOND
         self.session: GatewaySession | None = None
         self.has_quorum = True
         self._is_outdated = False
@@ -116,6 +119,9 @@ class CollectorDriver:
         collector = self._collector or self._start_collector(session)
         if collector is None or self._writer.is_congested:
             return
+        if (horizon := get_horizon(self._durable)) > self._horizon:
+            self._horizon = horizon
+            collector.remote.submit_request(worker_messages.SetHorizon(horizon))
         tick = session.ticks.popleft()
         if tick.second <= self._fault.second:
             tick = replace(tick, arrivals=[])

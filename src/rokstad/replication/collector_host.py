@@ -56,6 +56,8 @@ class CollectorHost:
                 return messages.StatusReport(collector.get_status(), sensors)
             case messages.ConfirmCoverage(covered):
                 self._collectors[object_id].confirm_coverage(covered)
+            case messages.SetHorizon(horizon):
+                self._collectors[object_id].set_horizon(horizon)
             case messages.SetLimits(limits):
                 self._collectors[object_id].set_limits(limits)
             case messages.SetUrgentStarts(starts):

@@ -76,6 +76,12 @@ class ConfirmCoverage(_Message):
     covered: Coverage
 
 
+class SetHorizon(_Message):
+    """Tell a collector the first second that has not expired."""
+
+    horizon: int
+
+
 class SetLimits(_Message):
     """Give a collector its sensors' critical limits."""
 
@@ -135,6 +141,7 @@ Request = (
     | ProcessTick
     | ConfirmRecords
     | ConfirmCoverage
+    | SetHorizon
     | SetLimits
     | SetUrgentStarts
     | ReportStatus

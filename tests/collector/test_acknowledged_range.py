@@ -1,0 +1,91 @@
+"""An acknowledgement covers only stored samples, and every collected device gets one."""
+
+import pytest
+from msgspec.structs import replace
+
+from rokstad.formats.scenario import RadioSettings
+from rokstad.protocol.rates import Epoch
+from rokstad.protocol.records import RateRecord, SeriesStart
+from rokstad.storage.summary import merge_records
+from tests.collector.test_devices import Rival
+from tests.support.link import START, LinkRun, create_values
+
+LOSSLESS = RadioSettings(loss=0.0)
+
+
+def change_installation(run, epoch_number=2, **fields):
+    """Restart the collector with `fields` in the installation at address 0."""
+    first, *others = run.config.sensors
+    run.config = replace(run.config, sensors=(replace(first, **fields), *others))
+    run.start_collector(Epoch(epoch_number, 1))
+
+
+def get_acknowledged_until(run):
+    return run.field.devices[0].sensor.settings.acknowledged_until
+
+
+def test_successor_of_a_device_that_only_reported_delivers_its_earlier_samples():
+    run = LinkRun(create_values(3, 300), max_age=20)
+    run.field.devices[0].reboot(START + 100)
+    rate = run.run_until(90).get_sensor_rates()[0]
+    merge_records(run.summary, [SeriesStart(0, START + 60), RateRecord(0, (1, 99), rate, None, 7)])
+    run.start_collector(Epoch(2, 1))
+    assert run.run_to_completion().summary.series_starts[0] == START
+
+
+@pytest.mark.parametrize("first_contact", [0, 200])
+@pytest.mark.parametrize("valid_from", [150, 1000])
+def test_samples_before_the_installation_are_stored(first_contact, valid_from):
+    run = LinkRun(create_values(3, 300), max_age=20)
+    run.field.devices[0].reboot(START + first_contact)
+    change_installation(run, valid_from=START + valid_from)
+    assert run.run_to_completion(300).summary.covered[0] == [(START, START + 300)]
+    blocks = [block for block in run.blocks if block.address == 0]
+    assert not any(block.start < START + valid_from < block.end for block in blocks)
+
+
+def test_samples_before_the_installation_are_requested_after_its_own():
+    run = LinkRun(create_values(2, 3100), max_age=20, radio=LOSSLESS)
+    run.field.devices[0].reboot(START + 3020)
+    change_installation(run, valid_from=START + 3000)
+    starts = [block.start - START for block in run.run_to_completion().blocks if not block.address]
+    assert max(starts[: starts.index(3000)], default=0) < 1500
+
+
+@pytest.mark.parametrize("valid_until", [30, 60])
+def test_installation_that_ends_before_the_first_reading_of_its_link_is_collected(valid_until):
+    run = LinkRun(create_values(3, 300), max_age=20)
+    run.transform_arrivals = lambda arrivals: []
+    change_installation(run.run_until(60), valid_until=START + valid_until)
+    run.transform_arrivals = list
+    assert run.run_until(250).summary.covered.get(0) == [(START, START + valid_until)]
+    assert get_acknowledged_until(run) == START + valid_until
+
+
+def test_gap_before_a_reading_that_was_stored_after_the_end_is_collected():
+    run = LinkRun(create_values(3, 300), max_age=20, radio=LOSSLESS).run_until(150)
+    [(_, stored_end)] = run.summary.covered[0]
+    run.summary.covered[0] = [(START, START + 100), (START + 110, stored_end)]
+    run.ages[100:110, 0] = -1
+    change_installation(run, valid_until=START + 100)
+    assert run.run_until(250).summary.covered[0] == [(START, stored_end)]
+
+
+def test_ended_installation_is_acknowledged_although_a_failover_interrupted_its_admission():
+    run = LinkRun(create_values(3, 600), max_age=20, radio=LOSSLESS)
+    change_installation(run, valid_until=START + 5)
+    while not (0 in run.summary.rates and run.summary.rates[0].pending):
+        assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 100
+    run.start_collector(Epoch(3, 1))
+    assert get_acknowledged_until(run.run_until(300)) == START + 5
+
+
+def test_block_that_waited_for_the_rate_of_a_replaced_device_is_requested_again():
+    run = LinkRun(create_values(6, 900), max_age=20, radio=LOSSLESS).run_until(300)
+    boundary = run.grid.get_boundary(0, START + 340) - START
+    run.run_until(boundary - 2).start_collector(Epoch(2, 1), is_rate_table_complete=False)
+    successor = Rival(run, offset=0.0)
+    run.run_until(boundary).field.devices[0].reboot(START + 9999)
+    run.run_until(800)
+    assert (run.ages[boundary - 2 : 700, 0] >= 0).all()
+    assert successor.sensor.settings.acknowledged_until > START + 700
