@@ -145,8 +145,9 @@ def _end_installations(
     from rokstad.server.admin.calls import EndRequest
 
     ids, author = tuple(sensor_ids), _create_author(reason)
-    request = EndRequest(ids, None if at is None else parse_time("--at", at), abandons_backlog)
+    requested_second = None if at is None else parse_time("--at", at)
     with Administrator(directory) as administrator:
+        request = EndRequest(ids, requested_second, abandons_backlog, int(time.time()))
         second = administrator.resolve_end(request)
     command = EndInstallations(action, ids, second, author, fields, at is None, abandons_backlog)
     commit_command(directory, command)

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from rokstad.collector.coverage import Series
-from rokstad.protocol.reports import SeriesReport
+from rokstad.protocol.reports import COPY_ID_BITS, SeriesReport
 
 # An unbound device is forgotten after this many block lengths without a report.
 _UNBOUND_TIMEOUT_BLOCKS = 8
@@ -21,6 +21,11 @@ _OUTLIER_PERIOD_BLOCKS = 30
 _COPY_RETURNS = 2
 # This many changes of the boot id are remembered per address.
 _MAX_BOOT_IDS = 6
+
+
+def get_inheritance_key(address: int) -> str:
+    """Return the key of the empty `StateRecord` of a series that starts with inherited samples."""
+    return f"collector/inherited/1/{address}"
 
 
 class Verdict(enum.Enum):
@@ -93,7 +98,8 @@ class UnboundDevices:
         """Return what the sender of `report` is, given the bound `series_id`, or 0.
 
         A device of another series never takes over if that overlaps the stored one, since it would
-        be told that those readings are saved.
+        be told that those readings are saved. The samples that a copy has inherited from the bound
+        flash are no such overlap.
         """
         is_bound_series, has_new_boot_id = series_id in (0, report.series_id), False
         if is_bound_series:
@@ -112,7 +118,9 @@ class UnboundDevices:
         device.last_second, device.report_count = second, device.report_count + 1
         if has_new_boot_id:
             device.uncontested_since = second
-        if not is_bound_series and report.first_second < series.known_end:
+        is_copy = report.series_id >> COPY_ID_BITS == series_id >> COPY_ID_BITS
+        own_start = report.first_second if is_copy else report.start
+        if not is_bound_series and own_start < series.known_end:
             device.is_duplicate = True
             return Verdict.UNBOUND
         # Displaced copies answer rarely, so it takes long to know that only one is left.

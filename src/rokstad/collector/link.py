@@ -18,7 +18,7 @@ from rokstad.collector import events, risk
 from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import Refusal
-from rokstad.collector.identity import UnboundDevices, Verdict
+from rokstad.collector.identity import UnboundDevices, Verdict, get_inheritance_key
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
@@ -350,8 +350,12 @@ class LinkCollector:
             # The sender of these packets will not be asked for its rate.
             self._dispatch_events(self.receiver.release_packets(address))
         if verdict in (Verdict.BOUND, Verdict.SUCCESSOR):
-            bounds = report.first_second, report.oldest_second
-            self._add_records(series.record_bounds(address, *bounds))
+            previous_start = series.start
+            records = series.record_bounds(address, report.start, report.oldest_second)
+            if series.start != previous_start and report.start < report.first_second:
+                key = get_inheritance_key(address)
+                self._records.append(StateRecord(key, self._get_revision(), b""))
+            self._add_records(records)
 
     def _add_records(self, records: list[Record]) -> None:
         self._records += records

@@ -43,6 +43,13 @@ def retire_sensors(
     author: Author | None = None,
 ) -> Configuration:
     """Collect no reading of the sensors from `second` on. Their stored readings stay."""
+    retired = _end_installations(configuration, sensor_ids, second, author)
+    return _clear_provisional_ends(_update_installations(configuration, retired), retired)
+
+
+def _end_installations(
+    configuration: Configuration, sensor_ids: Collection[str], second: int, author: Author | None
+) -> list[SensorInfo]:
     retired = []
     for sensor in find_installed(configuration, sensor_ids):
         if sensor.valid_from is not None and second < sensor.valid_from:
@@ -51,7 +58,7 @@ def retire_sensors(
                 f"second {sensor.valid_from}, got {second}"
             )
         retired.append(log_change(replace(sensor, valid_until=second), "retired", author))
-    return _update_installations(configuration, retired)
+    return retired
 
 
 def reinstall_sensors(
@@ -71,13 +78,24 @@ def reinstall_sensors(
         _validate_link(configuration, new.link)
         new = _begin_installation(new, second, is_provisional=is_provisional)
         added.append(log_change(new, action, author, compare_fields(old, new)))
-    return _append_installations(retire_sensors(configuration, sensor_ids, second), added)
+    ended = _end_installations(configuration, sensor_ids, second, None)
+    configuration = _append_installations(_update_installations(configuration, ended), added)
+    return _clear_provisional_ends(configuration, ended)
 
 
 def redate_installation(
-    configuration: Configuration, link: str, address: int, second: int, author: Author
+    configuration: Configuration,
+    link: str,
+    address: int,
+    second: int,
+    author: Author,
+    *,
+    replaces_readings: bool = True,
 ) -> Configuration:
-    """Fix a provisional start, at `second` if that is earlier. The predecessors end by then."""
+    """Fix a provisional start, at `second` if that is earlier. The predecessors end by then.
+
+    With `replaces_readings`, any later readings of theirs leave the sensor's series.
+    """
     sensor = configuration.links[link][address]
     if not sensor.is_start_provisional or sensor.valid_from is None:
         return configuration
@@ -92,10 +110,13 @@ def redate_installation(
             )
             if valid_until != earlier.valid_until:
                 redated = replace(
-                    earlier, valid_from=valid_from, valid_until=valid_until, is_end_redated=True
+                    earlier,
+                    valid_from=valid_from,
+                    valid_until=valid_until,
+                    is_end_redated=earlier.is_end_redated or replaces_readings,
                 )
                 updated.append(log_change(redated, "redated", author))
-    return _mark_provisional_ends(_update_installations(configuration, updated), updated)
+    return _clear_provisional_ends(_update_installations(configuration, updated), updated)
 
 
 def abandon_backlogs(
@@ -104,11 +125,11 @@ def abandon_backlogs(
     """Make the seconds lost that the ended `installations` have not delivered."""
     current = (configuration.links[sensor.link][sensor.address] for sensor in installations)
     updated = [
-        log_change(replace(sensor, is_abandoned=True), "abandoned", author)
+        log_change(replace(sensor, is_abandoned=True, is_end_provisional=True), "abandoned", author)
         for sensor in current
         if not sensor.is_abandoned
     ]
-    return _mark_provisional_ends(_update_installations(configuration, updated), updated)
+    return _clear_provisional_ends(_update_installations(configuration, updated), updated)
 
 
 def edit_sensors(
@@ -163,18 +184,21 @@ def index_installations(
     return installations
 
 
-def _mark_provisional_ends(
+def _clear_provisional_ends(
     configuration: Configuration, sensors: Iterable[SensorInfo]
 ) -> Configuration:
-    """Derive `is_end_provisional` for all installations with the ids of `sensors`."""
+    """Clear `is_end_provisional` where no successor can move back, for the ids of `sensors`.
+
+    It is never set again, since streams may then have delivered the lost seconds.
+    """
     updated = []
     for chain in index_installations(configuration, {each.sensor_id for each in sensors}).values():
         is_provisional = False
         for sensor in reversed(chain):
             if is_collectable(sensor):
                 is_provisional = sensor.is_start_provisional
-            elif sensor.is_abandoned and sensor.is_end_provisional != is_provisional:
-                updated.append(replace(sensor, is_end_provisional=is_provisional))
+            elif sensor.is_end_provisional and not is_provisional:
+                updated.append(replace(sensor, is_end_provisional=False))
     return _update_installations(configuration, updated)
 
 

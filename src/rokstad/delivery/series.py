@@ -3,19 +3,21 @@
 An installation's series begins at `valid_from`, or without one at the device's first sample. It
 includes every stored reading, also those after `valid_until` that were acknowledged before the
 owner learned of that end, unless a redated successor provides those seconds. Then only a query of
-this installation alone returns them. The seconds from `valid_from` to the first sample have no
-reading.
+this installation alone returns them, as it does any before `valid_from`. The seconds from
+`valid_from` to the first sample have no reading.
 """
 
 from dataclasses import dataclass
 
+from rokstad.collector.identity import get_inheritance_key
 from rokstad.delivery.messages import GapReport
 from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.times import MIN_SECOND, format_time
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary
+from rokstad.storage.coverage import clip_ranges
 from rokstad.storage.summary import get_horizon
 
 
@@ -48,7 +50,10 @@ class StoredSeries:
 
     def __init__(self, sensor: SensorInfo, summary: LinkSummary) -> None:
         self.sensor = sensor
-        self.covered = summary.covered.get(sensor.address, [])
+        self._summary = summary
+        self.covered = self._device_covered = summary.covered.get(sensor.address, [])
+        if self.covered and self.covered[0][0] < (valid_from := get_installed_range(sensor)[0]):
+            self.covered = clip_ranges(self.covered, valid_from, MAX_SECOND)
         self._lost = summary.lost.get(sensor.address, [])
         # The newest reading of the installation, if it is ahead of the blocks.
         self.newest = summary.newest.get(sensor.address)
@@ -60,6 +65,25 @@ class StoredSeries:
         self.first_sample = summary.series_starts.get(sensor.address)
         self._horizon = max(MIN_SECOND, get_horizon(summary))
 
+    @property
+    def has_inherited_samples(self) -> bool:
+        """Whether the first samples are from a flash that was copied or reassigned after them."""
+        return get_inheritance_key(self.sensor.address) in self._summary.states
+
+    def clamp_to_start(self, second: int) -> int:
+        """Return the first second from `second` on that the series has, or may have."""
+        first = self.first_sample if self.sensor.valid_from is None else self.sensor.valid_from
+        return max(second, self._horizon, MIN_SECOND if first is None else first)
+
+    def find_undelivered_second(self, start: int) -> int:
+        """Return the first second from `start` on that is yet to be sent, or MAX_SECOND."""
+        start = self.clamp_to_start(start)
+        if self.first_sample is not None:
+            start = max(start, self.first_sample)
+        uncovered = find_gaps(self.covered, start, get_installed_range(self.sensor)[1])
+        gaps = subtract_ranges(uncovered, self._lost)
+        return gaps[0][0] if gaps else MAX_SECOND
+
     def get_start(self) -> int | None:
         """Return the first second, or None until the device has reported its first sample."""
         if self.sensor.valid_from is not None:
@@ -70,25 +94,28 @@ class StoredSeries:
 
     def get_stored_end(self) -> int:
         """Return the end of the last block, lost range or newest reading, or MIN_SECOND."""
-        ends = [ranges[-1][1] for ranges in (self.covered, self._lost) if ranges]
-        return max([*ends, self.newest.end if self.newest else MIN_SECOND])
+        end = self._get_device_end()
+        return end if end > get_installed_range(self.sensor)[0] else MIN_SECOND
 
     def may_start_earlier(self) -> bool:
         """Return whether a provisional start has yet to move back, or may have to."""
-        sensor, first_sample = self.sensor, self.first_sample
-        is_earlier = first_sample is None or first_sample < get_installed_range(sensor)[0]
+        sensor = self.sensor
+        first = self._horizon if self.first_sample is None else self.first_sample
+        is_earlier = first < get_installed_range(sensor)[0]
         return sensor.is_start_provisional and is_earlier and is_collectable(sensor)
 
     def plan_span(self, start: int, end: int) -> SpanPlan:
         """Return the state of the seconds `[start, end)`, which are within the series."""
         if start < self._horizon:
             raise UnavailableError("the readings expired while the request was running")
-        sampled = uncovered = find_gaps(self.covered, start, end)
+        sampled = uncovered = find_gaps(self._device_covered, start, end)
         if self.first_sample is not None and start < self.first_sample:
-            sampled = find_gaps(self.covered, self.first_sample, end)
+            sampled = find_gaps(self._device_covered, self.first_sample, end)
         undecoded = [] if self.sensor.is_abandoned else subtract_ranges(sampled, self._lost)
         if (valid_until := self.sensor.valid_until) is not None and valid_until < end:
-            # No collector requests a second after the end of the installation.
+            # No collector requests a second after both the end and the last stored reading.
+            if not self.sensor.is_end_redated:
+                valid_until = max(valid_until, self.get_stored_end())
             undecoded = subtract_ranges(undecoded, [(valid_until, end)])
         lost = subtract_ranges(sampled, undecoded)
         return SpanPlan(self.sensor, start, end, uncovered, undecoded, lost)
@@ -99,8 +126,9 @@ class StoredSeries:
         Raises UnavailableError if that query depends on a first sample that the device has yet to
         report. A device with no reading since `silent_before` is not expected to report it, and one
         second stands for the unknown prefix. The extent is empty if its end is not after its start.
+        It includes the device's seconds before `valid_from`.
         """
-        first, last = self.get_start(), self.get_stored_end()
+        first, last = self.get_start(), self._get_device_end()
         if first is None:
             first = self._estimate_start()
             known_start = self._find_known_start()
@@ -111,6 +139,8 @@ class StoredSeries:
                     f"readings before {format_time(known_start)}; retry, or "
                     "use that as start"
                 )
+        if self.first_sample is not None:
+            first = min(first, self.first_sample)
         if self.sensor.is_abandoned:
             last = max(last, get_installed_range(self.sensor)[1])
         return first, last
@@ -119,7 +149,7 @@ class StoredSeries:
         """Return whether the answer for `[start, end)` is independent of any further record."""
         if self.first_sample is not None:
             start = max(start, self.first_sample)
-        return not find_gaps(self.covered, start, end)
+        return not find_gaps(self._device_covered, start, end)
 
     def list_gaps(self, start: int, end: int, now: int = MIN_SECOND) -> list[GapReport]:
         """Return the undecoded and lost ranges of the series within `[start, end)`, in order.
@@ -142,11 +172,21 @@ class StoredSeries:
         return sorted(gaps, key=lambda gap: gap.start)
 
     def has_backlog(self, now: int) -> bool:
-        """Return whether the installation has ended by link time `now` with undecoded seconds."""
+        """Return whether the installation has ended by link time `now`, and streams wait for it."""
         valid_until = get_installed_range(self.sensor)[1]
-        return valid_until <= now and not all(
-            gap.is_lost for gap in self.list_gaps(MIN_SECOND, valid_until, now)
+        return valid_until <= now and (
+            self.may_start_earlier()
+            or not all(gap.is_lost for gap in self.list_gaps(MIN_SECOND, MAX_SECOND, now))
         )
+
+    def is_waiting_for_successor(self) -> bool:
+        """Return whether streams lack stored readings behind a gap that a successor may fill."""
+        is_provisional = self.sensor.is_end_provisional
+        return is_provisional and self.find_undelivered_second(MIN_SECOND) < self.get_stored_end()
+
+    def _get_device_end(self) -> int:
+        ends = [ranges[-1][1] for ranges in (self._device_covered, self._lost) if ranges]
+        return max([*ends, self.newest.end if self.newest else MIN_SECOND])
 
     def _find_known_start(self) -> int:
         starts = [ranges[0][0] for ranges in (self.covered, self._lost) if ranges]

@@ -1,6 +1,7 @@
 """The files that `rokstad provision` writes for a link's gateway and for each of its sensors."""
 
 import math
+import time
 from pathlib import Path
 from typing import Annotated, Final, Literal, TypeVar
 
@@ -71,14 +72,15 @@ def write_device_files(
 ) -> dict[Path, str]:
     """Write files that only their owner can read. Return the sensor id of each sensor's file.
 
-    `includes_former` adds the ended installations whose backlog is not abandoned.
+    `includes_former` adds the installations that have ended by now, unless they are abandoned.
     """
     datagram_key = derive_datagram_key(config.derive_beacon_key())
     gateway = GatewayFile(FORMAT_VERSION, config.link, datagram_key, config.budget)
     write_private_file(output_directory / GATEWAY_FILE, msgspec.toml.encode(gateway))
     sensor_ids = {}
     for sensor, provisioning in zip(config.sensors, provision_sensors(config), strict=True):
-        if sensor.valid_until is None or (includes_former and not sensor.is_abandoned):
+        has_ended = sensor.valid_until is not None and sensor.valid_until <= time.time()
+        if (includes_former or not has_ended) and not sensor.is_abandoned:
             path = output_directory / f"sensor-{sensor.address:04d}.toml"
             content = SensorFile(FORMAT_VERSION, sensor.sensor_id, config.link, provisioning)
             write_private_file(path, msgspec.toml.encode(content))

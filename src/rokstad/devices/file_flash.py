@@ -11,12 +11,14 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import structlog
+from msgspec.structs import replace
 
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_system_us
 from rokstad.protocol.link import MICROSECONDS
+from rokstad.protocol.rates import INITIAL_RATE
 from rokstad.sensor.flash import Flash, UnformattedFlashError, count_sectors, create_memory_flash
 from rokstad.sensor.journal import Journal
 from rokstad.sensor.nor import (
@@ -26,7 +28,9 @@ from rokstad.sensor.nor import (
     MemoryDevice,
     NorDevice,
     clear_bits,
+    compute_checksum,
 )
+from rokstad.sensor.settings import Admission, decode_settings, encode_settings
 from rokstad.storage.files import sync_descriptor
 from rokstad.storage.private_files import write_private_file
 
@@ -42,6 +46,10 @@ _LABEL_RECORD = struct.Struct("<4sB32s32sd256p")
 _WRITE_MARK = struct.Struct("<Qq")
 # The write mark ends sector 0, and is overwritten in place.
 _WRITE_MARK_OFFSET = SECTOR_BYTES - _WRITE_MARK.size
+# `Flash.inherited_count` and its checksum. Without a valid checksum, the count is 0.
+_FORK_MARK = struct.Struct("<4s4s")
+# The fork mark precedes the write mark, and is overwritten in place too.
+_FORK_MARK_OFFSET = _WRITE_MARK_OFFSET - _FORK_MARK.size
 # Writes within this time share one mark.
 _WRITE_MARK_INTERVAL_US = 500_000
 # A file's status change time minus its mark, if only the sensor has changed it. The lower limit
@@ -87,6 +95,15 @@ class FileDevice:
         descriptor, self._marked_us = self._file.fileno(), read_system_us()
         mark = _WRITE_MARK.pack(os.fstat(descriptor).st_ino, self._marked_us)
         os.pwrite(descriptor, mark, _WRITE_MARK_OFFSET)
+
+    def read_inherited_count(self) -> int:
+        """Return the count in the fork mark."""
+        count, checksum = _FORK_MARK.unpack(self.read_bytes(0, _FORK_MARK_OFFSET, _FORK_MARK.size))
+        return int.from_bytes(count, "little") if checksum == compute_checksum(count) else 0
+
+    def write_inherited_count(self, inherited_count: int) -> None:
+        """Replace the fork mark."""
+        self._write_bytes(0, _FORK_MARK_OFFSET, _encode_fork_mark(inherited_count))
 
     def read_bytes(self, sector: int, offset: int, size: int) -> bytes:
         """Return `size` bytes from `offset`. Those that a truncated file lacks read as erased."""
@@ -137,23 +154,43 @@ def open_flash(
             if source:
                 write_private_file(path.resolve(), _build_image(source, installation))
                 device = FileDevice(stack.enter_context(_lock_file(path)))
-            yield _mount_flash(device, start_us, is_new=source is not None)
+            yield _mount_flash(device, rng, start_us, is_new=source is not None)
     except BlockingIOError as error:
         raise RokstadError(f"{path}: the flash file is locked by another process") from error
     except (OSError, UnformattedFlashError) as error:
         raise RokstadError(f"{path}: cannot use the flash file: {error}") from error
 
 
-def _mount_flash(device: FileDevice, start_us: int, *, is_new: bool = False) -> Flash:
-    """Mount the flash. After a restore, its downtime until `start_us` counts as lost."""
+def _mount_flash(
+    device: FileDevice, rng: random.Random, start_us: int, *, is_new: bool = False
+) -> Flash:
+    """Mount the flash. A copy begins a new series, and its downtime until `start_us` is lost."""
     status = device.read_status()
-    flash = Flash(device)
+    flash = Flash(device, device.read_inherited_count())
     newest_sample_us = flash.bounds.next_second * MICROSECONDS if flash.bounds else 0
     if not is_new and device.was_replaced(status, newest_sample_us):
         _logger.warning("the flash file was restored or changed; the downtime is reported as lost")
         flash.record_rollback(derive_clock_id(), start_us // MICROSECONDS + 1)
+        _fork_copy(device, flash, rng)
     device.write_mark()
     return flash
+
+
+def _fork_copy(device: FileDevice, flash: Flash, rng: random.Random) -> None:
+    """Give up the series id and the admission of the original, which may still be running."""
+    settings, inherited_count = decode_settings(flash.settings), flash.inherited_count
+    if settings.admission is not Admission.DISPLACED:
+        # The samples of a displaced or never admitted copy may differ from the stored ones.
+        if settings.rate.admission_id or not inherited_count:
+            inherited_count = flash.cell_count
+        settings = replace(settings, rate=INITIAL_RATE, admission=Admission.UNKNOWN)
+    device.write_inherited_count(inherited_count)
+    flash.fork_series(rng, inherited_count, encode_settings(settings))
+
+
+def _encode_fork_mark(inherited_count: int) -> bytes:
+    count = inherited_count.to_bytes(4, "little")
+    return _FORK_MARK.pack(count, compute_checksum(count))
 
 
 @contextmanager
@@ -181,6 +218,8 @@ def _build_image(flash: Flash, installation: Installation) -> bytes:
     fields = _hash_text(description), _hash_text(sensor_id), error_bound, description.encode()
     label = MemoryDevice()
     _open_label(label).append_record(_LABEL_RECORD.pack(_MAGIC, FORMAT_VERSION, *fields))
+    if flash.inherited_count:
+        label.program_bytes(0, _FORK_MARK_OFFSET, _encode_fork_mark(flash.inherited_count))
     return b"".join(
         (flash.device if sector else label).read_bytes(sector, 0, SECTOR_BYTES)
         for sector in range(count_sectors(flash.capacity))
@@ -218,8 +257,9 @@ def _prepare_replacement(
         raise InvalidInputError(
             f"{mismatch}; use a new file, or pass --reassign-flash if a restore changed the address"
         )
-    flash = _mount_flash(device, start_us)
-    flash.write_settings(b"")
+    flash = _mount_flash(device, rng, start_us)
+    device.write_inherited_count(flash.cell_count)
+    flash.fork_series(rng, flash.cell_count, b"")
     return flash
 
 

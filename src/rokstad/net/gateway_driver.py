@@ -19,8 +19,10 @@ from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.replication.messages import CHANNEL
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 
-# A gateway's request for a node's clocks.
-READ_CLOCKS = Call("clocks/1/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY,))
+# A request for a node's clocks.
+READ_CLOCKS = Call(
+    "clocks/1/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY, PeerKind.NODE)
+)
 
 _ADDRESS_REFRESH_SECONDS = 60.0
 

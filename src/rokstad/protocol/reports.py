@@ -24,6 +24,8 @@ from rokstad.protocol.uplink import SERIES_ID_BYTES, Identity
 NEVER_SAMPLED = -(1 << 35)
 # The width of a boot id.
 BOOT_ID_BITS = 16
+# A copy of a flash draws this many low bits of its series id again, and keeps the others.
+COPY_ID_BITS = 16
 # The width of a rate's digest.
 _DIGEST_BITS = 16
 # The tag length of an alert.
@@ -36,7 +38,8 @@ _READING = struct.Struct(">qq")
 class SeriesReport(msgspec.Struct, frozen=True):
     """A device's series, its first timestamp, and the oldest one that its flash holds.
 
-    `boot_id` is random, and tells apart the devices that run from copies of one flash.
+    A copied or reassigned flash begins a new series, and has inherited any samples from
+    `oldest_second` to `first_second`. `boot_id` is random, and tells apart undetected copies.
     """
 
     series_id: int
@@ -44,6 +47,11 @@ class SeriesReport(msgspec.Struct, frozen=True):
     oldest_second: int
     boot_id: int = 0
     is_displaced: bool = False
+
+    @property
+    def start(self) -> int:
+        """The first second of the series or of its inherited samples."""
+        return min(self.first_second, self.oldest_second)
 
 
 class RateReport(msgspec.Struct, frozen=True):
@@ -113,7 +121,7 @@ def decode_report(payload: bytes, second: int, terms: Terms) -> tuple[int, Repor
         return tag, Reading(second - 1 - reader.read_number(), fields.read_symbol(reader))
     series_id = fields.validate_field("series_id", reader.read_bits(8 * SERIES_ID_BYTES), 1, 2**32)
     oldest_second = second - fields.validate_field("age", fields.read_symbol(reader), 0, 2**36)
-    lost_count = fields.validate_field("lost_count", fields.read_symbol(reader), 0, 2**36)
+    lost_count = fields.validate_field("lost_count", fields.read_symbol(reader), -(2**36), 2**36)
     boot_id, is_displaced = reader.read_bits(BOOT_ID_BITS), bool(reader.read_bits(1))
     first_second = oldest_second - lost_count
     return tag, SeriesReport(series_id, first_second, oldest_second, boot_id, is_displaced)

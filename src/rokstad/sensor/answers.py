@@ -111,7 +111,7 @@ class AnswerEncoder:
             return None
         if kind != GrantKind.NEWEST_REPORT:
             return reports.SeriesReport(
-                flash.series_id, flash.bounds.first_second, oldest_second, self._boot_id,
+                flash.series_id, flash.find_own_start(), oldest_second, self._boot_id,
                 settings.admission == Admission.DISPLACED,
             )  # fmt: skip
         end = min(flash.bounds.next_second, second)

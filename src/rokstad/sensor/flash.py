@@ -15,6 +15,7 @@ import numpy as np
 from rokstad.arrays import IntArray
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.errors import RokstadError
+from rokstad.protocol.reports import COPY_ID_BITS
 from rokstad.sensor.cell_ring import SECTOR_CELLS, CellRing, count_ring_sectors
 from rokstad.sensor.journal import Journal
 from rokstad.sensor.nor import MemoryDevice, NorDevice
@@ -101,7 +102,8 @@ def create_memory_flash(rng: random.Random, capacity: int = DEFAULT_CAPACITY) ->
 class Flash:
     """A mounted flash. A reboot is a new instance on the same `device`.
 
-    Each second of link time is written once. The public attributes are read-only.
+    Each second of link time is written once. The public attributes are read-only. The first
+    `inherited_count` cells were written under another series id or address.
     """
 
     series_id: int
@@ -110,8 +112,8 @@ class Flash:
     # None until a sample has link time.
     bounds: Bounds | None
 
-    def __init__(self, device: NorDevice) -> None:
-        self.device = device
+    def __init__(self, device: NorDevice, inherited_count: int = 0) -> None:
+        self.device, self.inherited_count = device, inherited_count
         self._settings_journal = Journal(device, _SETTINGS_SECTORS, _SETTINGS_RECORD.size)
         self._run_journal = Journal(device, _RUN_SECTORS, _RUN_RECORD.size, keeps_history=True)
         self._head_journal = Journal(device, _HEAD_SECTORS, _HEAD_RECORD.size)
@@ -137,6 +139,18 @@ class Flash:
         record = _SETTINGS_RECORD.pack(self.series_id, self.capacity, settings)
         self._settings_journal.append_record(record)
         self.settings = settings
+
+    def fork_series(self, rng: random.Random, inherited_count: int, settings: bytes) -> None:
+        """Take another, related series id together with `settings`, atomically and durably."""
+        original_id, self.inherited_count = self.series_id, inherited_count
+        while self.series_id in (0, original_id):
+            self.series_id = original_id ^ rng.getrandbits(COPY_ID_BITS)
+        self.write_settings(settings)
+
+    @property
+    def cell_count(self) -> int:
+        """The number of cells that have ever been written."""
+        return self._ring.next_index
 
     @property
     def has_unstamped_samples(self) -> bool:
@@ -213,6 +227,20 @@ class Flash:
             return self.bounds.first_second
         runs = self._iterate_runs(self.bounds.first_second)
         return min((run.gap_start for run in runs), default=self.bounds.next_second)
+
+    def find_own_start(self) -> int:
+        """Return the second of the first cell that is not inherited. Requires `bounds`."""
+        assert self.bounds is not None
+        if not (index := self.inherited_count):
+            return self.bounds.first_second
+        if (overwritten_count := self.cell_count - self.capacity - index) > 0:
+            return self.get_oldest_second() - overwritten_count
+        starts = (
+            run.start + max(0, index - run.first_index)
+            for run in self._iterate_runs(self.bounds.first_second)
+            if index < run.first_index + run.cell_count
+        )
+        return min(starts, default=self.bounds.next_second)
 
     def read_block(self, start: int, end: int) -> IntArray | None:
         """Return the symbols of `[start, end)`, or None if the series has not reached `start`.

@@ -10,7 +10,10 @@ from rokstad.server.context import NodeContext
 # A new collector has this many times `max_age` to find a duplicate again before its alarm clears.
 _DETECTION_FACTOR = 8
 # The alarm's message.
-_MESSAGE = "a second device uses this sensor's file, and its readings are not stored"
+_MESSAGE = (
+    "a second device uses this sensor's file, and its readings are not stored; stop it, or run "
+    "`rokstad cluster replace-sensors` and start it with the new file and `--reassign-flash`"
+)
 
 
 class DuplicateDevices:

@@ -2,29 +2,50 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 
+import msgspec
 import structlog
 
 from rokstad.alarms.findings import Finding
+from rokstad.arrays import IntArray
+from rokstad.codec.packing import unpack_symbols
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.register import Author
-from rokstad.delivery.messages import EndReport, SurveyRequest
+from rokstad.delivery.messages import ReadRequest, SurveyRequest
+from rokstad.delivery.redating import InstallationReport, choose_start, report_installation
 from rokstad.delivery.selection import get_installed_range, group_addresses
-from rokstad.delivery.times import format_time
+from rokstad.delivery.times import MIN_SECOND, format_time
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range
 from rokstad.replication.events import OwnedLink
 from rokstad.server.admin.calls import RESOLVE_END, EndRequest
+from rokstad.server.clocks import vote_link_time
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
+from rokstad.server.delivery.owned import ServedLink
 from rokstad.server.delivery.service import DeliveryService
 
 # The time between two checks of the provisional starts of the owned links.
 _CHECK_INTERVAL_SECONDS = 2.0
+# Two clocks agree on the time of a command within this, since its request can be repeated.
+_CLOCK_TOLERANCE_SECONDS = 60
 
 _logger = structlog.get_logger()
+
+
+class _LinkSurvey(msgspec.Struct, array_like=True):
+    """`second` is the extrapolated link time, or None if the owner has had no tick."""
+
+    second: int | None
+    has_read_quorum: bool
+    reports: dict[int, InstallationReport]
+
+
+_SURVEY_INSTALLATIONS = Call("inventory/1/survey", SurveyRequest, dict[str, _LinkSurvey])
 
 
 class InstallationService:
@@ -33,20 +54,25 @@ class InstallationService:
     def __init__(self, context: NodeContext, delivery: DeliveryService) -> None:
         self._context, self._delivery = context, delivery
         RESOLVE_END.register_handler(context.transport, self._resolve_end)
+        _SURVEY_INSTALLATIONS.register_handler(context.transport, self._answer_survey)
 
     async def run(self) -> None:
-        """Move each provisional start back to an earlier first sample, until cancelled.
+        """Fix each provisional start once it is known how far it moves back, until cancelled.
 
-        A device cannot sample before its installation exists, unless a restore has undone the
-        installation and an operator has repeated it. Those samples may have been acknowledged.
+        A device has samples from before its installation if its flash was reassigned, or if a
+        restore has undone the installation and an operator has repeated it.
         """
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             for served in list(self._delivery.served.links.values()):
-                starts = served.owned.summary.series_starts
                 for sensor in served.owned.sensors:
-                    if sensor.is_start_provisional and sensor.address in starts:
-                        await self._check_start(sensor, starts[sensor.address])
+                    try:
+                        if sensor.is_start_provisional and served.has_read_quorum:
+                            await self._check_start(served, sensor)
+                    except UnavailableError as error:
+                        _logger.warning(
+                            "redating_delayed", sensor_id=sensor.sensor_id, error=str(error)
+                        )
 
     def list_overdue_backlogs(self, owned: OwnedLink) -> list[Finding] | None:
         """Return the ended installations of a link whose last readings are overdue."""
@@ -54,32 +80,51 @@ class InstallationService:
         if served is None or not served.has_read_quorum:
             return None
         due_second = served.estimate_second() - 2 * self._context.configuration.max_age
-        return [
-            Finding(
-                sensor.address,
-                sensor.valid_until,
-                f"The device that was in use until {format_time(sensor.valid_until)} has not "
-                "delivered all its readings, and streams wait for them. Reconnect it, or give "
-                "them up with `rokstad instrument abandon-backlog`.",
+        findings = []
+        for sensor in owned.sensors:
+            if sensor.valid_until is None or sensor.valid_until > due_second:
+                continue
+            series, end = served.source.get_series(sensor.address), format_time(sensor.valid_until)
+            if series.has_backlog(due_second):
+                remedy = "Reconnect it, or give them up with `rokstad instrument abandon-backlog`."
+            elif series.is_waiting_for_successor():
+                remedy = (
+                    "Its successor may have them: start that device, or end its installation with "
+                    "`rokstad cluster retire-sensors --abandon-backlog`."
+                )
+            else:
+                continue
+            message = (
+                f"The device that was in use until {end} has not delivered all its readings, "
+                f"and streams wait for them. {remedy}"
             )
-            for sensor in owned.sensors
-            if sensor.valid_until is not None
-            and served.source.get_series(sensor.address).has_backlog(due_second)
-        ]
+            findings.append(Finding(sensor.address, sensor.valid_until, message))
+        return findings
 
     async def _resolve_end(self, request: EndRequest) -> int:
         """Return the second at which the installations end, or raise `InvalidInputError`."""
         installed = await self._delivery.query_workers.run_function(
             sensor_changes.find_installed, self._context.configuration, request.sensor_ids
         )
-        reports = await _survey_ends(self._context, installed)
-        now = max((max(report.now, report.stored_end) for _, report in reports), default=0)
+        # No read quorum is needed, since an end that precedes stored readings does not hide them.
+        surveys = await _survey_installations(self._context, installed)
+        votes = [] if request.administrator_second is None else [request.administrator_second]
+        times = (await _vote_link_times(self._context, surveys, votes)).values()
+        stored_ends = [surveys[each.link].reports[each.address].stored_end for each in installed]
+        # An end that is too early drops samples. One that is too late is redated by the successor.
+        now = max([0, *stored_ends, *(latest for _, latest in times)])
         if request.second is None:
-            return now
-        for sensor, report in reports:
-            if request.second < report.stored_end:
+            spread = max((latest - earliest for earliest, latest in times), default=0)
+            if request.abandons_backlog and spread > _CLOCK_TOLERANCE_SECONDS:
                 raise InvalidInputError(
-                    f"--at must not precede {format_time(report.stored_end)}, the end of the "
+                    f"--abandon-backlog needs --at while the clocks of the nodes and of this "
+                    f"machine differ by {spread:,} s"
+                )
+            return now
+        for sensor, stored_end in zip(installed, stored_ends, strict=True):
+            if request.second < stored_end:
+                raise InvalidInputError(
+                    f"--at must not precede {format_time(stored_end)}, the end of the "
                     f"stored readings of {sensor.sensor_id!r}, got {format_time(request.second)}; "
                     "to mark readings as invalid, use `rokstad annotation flag`"
                 )
@@ -90,53 +135,89 @@ class InstallationService:
             )
         return request.second
 
-    async def _check_start(self, sensor: SensorInfo, first_sample: int) -> None:
+    async def _answer_survey(self, request: SurveyRequest) -> dict[str, _LinkSurvey]:
+        return {
+            link: _LinkSurvey(
+                None if served.owned.second is None else served.estimate_second(),
+                served.has_read_quorum,
+                {
+                    address: report_installation(served.source.get_series(address), request.start)
+                    for address in addresses
+                },
+            )
+            for link, addresses in request.addresses.items()
+            if (served := self._delivery.served.links.get(link))
+        }
+
+    async def _check_start(self, served: ServedLink, sensor: SensorInfo) -> None:
         valid_from = get_installed_range(sensor)[0]
-        chain = (await self._delivery.get_catalog()).chains[sensor.sensor_id]
+        chain = (await self._delivery.get_catalog()).chains.get(sensor.sensor_id, ())
         earlier = [each for each in chain if get_installed_range(each)[0] < valid_from]
-        # A change restarts the link's collector, so it is made only if it has an effect.
-        if first_sample >= valid_from and not any(each.is_end_provisional for each in earlier):
+        redating = await choose_start(
+            served.source, sensor.address, earlier, self._survey_predecessors, self._read_symbols
+        )
+        if redating is None:
             return
         reason = (
             f"the new device's first sample precedes the assumed time {format_time(valid_from)}; "
             "`rokstad export --address` reads all that one device has delivered"
         )
-        try:
-            # A device that began after a predecessor had replaced it before the restore. Any other
-            # has a predecessor's flash, whose stored readings stay with that predecessor.
-            ends = [
-                report.stored_end
-                for _, report in await _survey_ends(self._context, earlier)
-                if report.first_sample is None or report.first_sample >= first_sample
-            ]
-            await self._context.update_configuration(
-                partial(
-                    sensor_changes.redate_installation,
-                    link=sensor.link,
-                    address=sensor.address,
-                    second=max([first_sample, *ends]),
-                    author=Author(self._context.name, int(time.time()), reason),
-                )
+        await self._context.update_configuration(
+            partial(
+                sensor_changes.redate_installation,
+                link=sensor.link,
+                address=sensor.address,
+                second=redating.second,
+                replaces_readings=redating.replaces_readings,
+                author=Author(self._context.name, int(time.time()), reason),
             )
-        except UnavailableError as error:
-            _logger.warning("redating_delayed", sensor_id=sensor.sensor_id, error=str(error))
+        )
+
+    async def _survey_predecessors(
+        self, sensors: Sequence[SensorInfo], start: int
+    ) -> list[InstallationReport]:
+        surveys = await _survey_installations(self._context, sensors, start)
+        for link, survey in surveys.items():
+            if not survey.has_read_quorum:
+                raise UnavailableError(f"link {link!r} has no recovered majority of replicas")
+        return [surveys[sensor.link].reports[sensor.address] for sensor in sensors]
+
+    async def _read_symbols(self, sensor: SensorInfo, start: int, end: int) -> IntArray:
+        request = ReadRequest(sensor.link, [(sensor.address, start, end)], None)
+        reply = await calls.call_owner(self._context, sensor.link, calls.READ, request)
+        return unpack_symbols([reply])
 
 
 async def abandon_backlogs(
     context: NodeContext, sensors: Sequence[SensorInfo], author: Author
 ) -> list[SensorInfo]:
     """Give up those of `sensors` that have ended with undelivered readings, and return them."""
-    reports = await _survey_ends(context, sensors)
-    waiting = [sensor for sensor, report in reports if report.has_backlog]
+    surveys = await _survey_installations(context, sensors)
+    times = await _vote_link_times(context, surveys)
+    waiting = [
+        sensor
+        for sensor in sensors
+        if surveys[sensor.link].reports[sensor.address].has_backlog
+        and get_installed_range(sensor)[1] <= times[sensor.link][0]
+    ]
     configuration = await context.update_configuration(
         partial(sensor_changes.abandon_backlogs, installations=waiting, author=author)
     )
     return [configuration.links[sensor.link][sensor.address] for sensor in waiting]
 
 
-async def _survey_ends(
-    context: NodeContext, sensors: Sequence[SensorInfo]
-) -> list[tuple[SensorInfo, EndReport]]:
-    request = SurveyRequest(group_addresses(sensors))
-    reports = await calls.survey_owners(context, calls.ENDS, request)
-    return [(sensor, reports[sensor.link][sensor.address]) for sensor in sensors]
+async def _survey_installations(
+    context: NodeContext, sensors: Sequence[SensorInfo], start: int = MIN_SECOND
+) -> dict[str, _LinkSurvey]:
+    request = SurveyRequest(group_addresses(sensors), start)
+    return await calls.survey_owners(context, _SURVEY_INSTALLATIONS, request)
+
+
+async def _vote_link_times(
+    context: NodeContext, surveys: Mapping[str, _LinkSurvey], other_seconds: Sequence[int] = ()
+) -> dict[str, Range]:
+    votes = (
+        vote_link_time(context, link, survey.second, other_seconds)
+        for link, survey in surveys.items()
+    )
+    return dict(zip(surveys, await asyncio.gather(*votes), strict=True))

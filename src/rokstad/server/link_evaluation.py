@@ -4,6 +4,7 @@ import asyncio
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property
 from itertools import islice
 from typing import Generic, TypeVar
 
@@ -23,7 +24,7 @@ from rokstad.server.link_tasks import (
     wait_for_current_configuration,
     wait_for_current_state,
 )
-from rokstad.storage.coverage import Coverage, SensorRange
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange, clip_ranges
 
 # The period of a worker's steps, unless its queue or a request asks for one earlier.
 _TICK_SECONDS = 2.0
@@ -40,7 +41,10 @@ _logger = structlog.get_logger()
 
 
 class ReadingFeed:
-    """The committed readings of a link: from a queue, or from the store if that missed any."""
+    """The committed readings of a link: from a queue, or from the store if that missed any.
+
+    It omits a device's readings from before its installation, which are not part of any series.
+    """
 
     def __init__(self, context: NodeContext, owned: OwnedLink) -> None:
         self._context, self._owned = context, owned
@@ -49,10 +53,20 @@ class ReadingFeed:
         self.is_behind = True
         self.wakeup, self.wakeup_count = asyncio.Event(), DEFAULT_WAKEUP_COUNT
 
+    @cached_property
+    def _installation_starts(self) -> dict[int, int]:
+        sensors = self._owned.sensors
+        return {each.address: each.valid_from for each in sensors if each.valid_from is not None}
+
     def add_records(self, records: Sequence[Record]) -> None:
         """Queue the `records` of a `RecordsCommitted`."""
         if records and len(self._records) < _MAX_QUEUED_RECORDS:
-            self._records += [each for each in records if isinstance(each, SymbolRecord)]
+            self._records += [
+                each
+                for each in records
+                if isinstance(each, SymbolRecord)
+                and each.end > self._installation_starts.get(each.address, MIN_SECOND)
+            ]
         else:
             self.is_behind = True
         if len(self._records) + (not records) >= self.wakeup_count:
@@ -70,7 +84,12 @@ class ReadingFeed:
         if not self.is_behind:
             return [], False
         self.is_behind = False
-        ranges = list(islice(find_missing(self._owned.summary.covered), _MAX_CATCH_UP_RANGES))
+        covered = self._owned.summary.covered.copy()
+        for address in covered.keys() & self._installation_starts.keys():
+            start = self._installation_starts[address]
+            if installed := clip_ranges(covered.pop(address), start, MAX_SECOND):
+                covered[address] = installed
+        ranges = list(islice(find_missing(covered), _MAX_CATCH_UP_RANGES))
         blocks = await self.read_blocks(ranges, _MAX_CATCH_UP_READINGS)
         is_partial = sum(block.end - block.start for block in blocks) < _count_readings(ranges)
         is_partial |= len(ranges) == _MAX_CATCH_UP_RANGES

@@ -7,11 +7,15 @@ from rokstad.net.transport import PeerKind
 
 
 class EndRequest(msgspec.Struct, array_like=True):
-    """Asks whether the sensors' installations can end at `second`, or if None at link time."""
+    """Asks whether the sensors' installations can end at `second`, or if None at link time.
+
+    `administrator_second` is the sender's system clock, which takes part in the vote on link time.
+    """
 
     sensor_ids: tuple[str, ...]
     second: int | None
     abandons_backlog: bool
+    administrator_second: int | None = None
 
 
 # The reply is the second at which the installations end.

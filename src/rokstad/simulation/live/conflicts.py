@@ -6,6 +6,7 @@ being stored. A real sensor never repeats a timestamp, but a simulated one start
 
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
@@ -14,12 +15,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rokstad.client import Client
+from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import convert_to_datetime
-from rokstad.delivery.views import LatestList
+from rokstad.delivery.views import SensorList
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.simulation.live.verification import count_wrong_values
+from rokstad.storage.coverage import DAY_SECONDS
 
 # The time for which a cluster may be starting, which includes compiling its kernels.
 _TIMEOUT_SECONDS = 300.0
@@ -28,56 +31,85 @@ _LINKS_PER_REQUEST = 50
 
 
 def validate_stored_readings(
-    scenario: Scenario, configs: Mapping[str, LinkConfig], cluster_directory: Path, start: int
+    scenario: Scenario,
+    configs: Mapping[str, LinkConfig],
+    cluster_directory: Path,
+    start: int,
+    *,
+    has_retention: bool = False,
 ) -> None:
-    """Raise `InvalidInputError` if a stored reading from second `start` on is not the scenario's.
+    """Raise `InvalidInputError` unless a run from second `start` repeats or continues each series.
 
     A comparison that fails raises its error, so that the run does not start unchecked.
     """
     try:
         with Client.from_directory(cluster_directory, retry_seconds=_TIMEOUT_SECONDS) as client:
-            conflict = next(_find_conflicts(client, scenario, configs, start), None)
+            conflict = next(_find_conflicts(client, scenario, configs, start, has_retention), None)
     except (InvalidInputError, UnavailableError) as error:
         raise type(error)(f"the stored readings cannot be compared: {error}") from error
-    if conflict:
-        link, newest_second = conflict
+    if conflict is not None:
         raise InvalidInputError(
             f"{scenario.path}: the run would start at {convert_to_datetime(start)}, but link "
-            f"{link!r} already has other readings until {convert_to_datetime(newest_second)}; "
+            f"{conflict!r} already has other readings from that time on; "
             "start later or use a new cluster"
         )
 
 
 def _find_conflicts(
-    client: Client, scenario: Scenario, configs: Mapping[str, LinkConfig], start: int
-) -> Iterator[tuple[str, int]]:
-    """Yield each link that has conflicting readings, with the second of its newest reading."""
+    client: Client,
+    scenario: Scenario,
+    configs: Mapping[str, LinkConfig],
+    start: int,
+    has_retention: bool,
+) -> Iterator[str]:
+    """Yield each link that has conflicting rows. A `no_reading` row is as final as a value."""
     links, deadline = list(configs), time.monotonic() + _TIMEOUT_SECONDS
     for index in range(0, len(links), _LINKS_PER_REQUEST):
         batch = links[index : index + _LINKS_PER_REQUEST]
-        newest_seconds = _fetch_newest_seconds(client, batch, deadline)
+        series_starts = _fetch_series_starts(client, batch, deadline)
+        if has_retention:
+            # A series whose earlier days have expired starts at midnight.
+            series_starts = {key: each for key, each in series_starts.items() if each % DAY_SECONDS}
         for link in batch:
-            link_ids = {sensor.sensor_id for sensor in configs[link].sensors}
-            if sensor_ids := [each for each in link_ids if newest_seconds.get(each, -1) >= start]:
-                newest_second = max(newest_seconds[each] for each in sensor_ids)
-                is_after_scenario = newest_second >= start + scenario.row_count
-                if is_after_scenario or _has_other_values(
-                    client, scenario, configs[link], sensor_ids, start
-                ):
-                    yield link, newest_second
+            config = configs[link]
+            sensor_ids = sorted({sensor.sensor_id for sensor in config.sensors})
+            if _precedes_series(config, series_starts, start) or (
+                _has_rows(client, link, start)
+                and (
+                    _has_rows(client, link, start + scenario.row_count)
+                    or _has_other_values(client, scenario, config, sensor_ids, start)
+                )
+            ):
+                yield link
 
 
-def _fetch_newest_seconds(client: Client, links: Sequence[str], deadline: float) -> dict[str, int]:
-    """Return the newest second by sensor id. Wait for the owners until the monotonic `deadline`."""
+def _fetch_series_starts(client: Client, links: Sequence[str], deadline: float) -> dict[str, int]:
+    """Return the first second by sensor id. Wait for the owners until the monotonic `deadline`."""
     while True:
-        response = client.send_request("GET", "/api/v1/latest", {"link": links, "partial": True})
-        body = msgspec.json.decode(response.content, type=LatestList)
+        response = client.send_request("GET", "/api/v1/sensors", {"link": links})
+        body = msgspec.json.decode(response.content, type=SensorList)
         if not body.unavailable_links or time.monotonic() >= deadline:
             break
         time.sleep(_POLL_SECONDS)
     if body.unavailable_links:
         raise UnavailableError(f"link {body.unavailable_links[0]!r} has no owner")
-    return {row.sensor_id: int(row.timestamp.timestamp()) for row in body.readings if row.timestamp}
+    return {
+        row.sensor_id: int(row.series_start.timestamp()) for row in body.sensors if row.series_start
+    }
+
+
+def _precedes_series(config: LinkConfig, series_starts: Mapping[str, int], start: int) -> bool:
+    """Return whether a device would sample before its series, where no stream returns."""
+    for sensor in config.sensors:
+        valid_from, valid_until = get_installed_range(sensor)
+        if max(start, valid_from) < series_starts.get(sensor.sensor_id, start) < valid_until:
+            return True
+    return False
+
+
+def _has_rows(client: Client, link: str, start: int) -> bool:
+    with closing(client.iterate_readings(link=link, start=start)) as batches:
+        return next(batches, None) is not None
 
 
 def _has_other_values(

@@ -59,7 +59,13 @@ def run_field(
     configuration = run_until_signal(_fetch_configuration(options.cluster_directory))
     configs = build_link_configs(scenario, configuration, options.cluster_directory, options.links)
     start = _get_next_second() if options.starts_now else scenario.start
-    validate_stored_readings(scenario, configs, options.cluster_directory, start)
+    validate_stored_readings(
+        scenario,
+        configs,
+        options.cluster_directory,
+        start,
+        has_retention=bool(configuration.retention_days),
+    )
     return run_links(scenario, configs, options, report_progress)
 
 

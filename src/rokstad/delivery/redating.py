@@ -1,0 +1,139 @@
+"""How far a provisional start may move back without hiding a stored reading. No I/O of its own."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import starmap
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from rokstad.arrays import BoolArray, IntArray
+from rokstad.codec.quantizer import MISSING
+from rokstad.delivery.batches import LOST, UNDECODED
+from rokstad.delivery.selection import get_installed_range
+from rokstad.delivery.series import StoredSeries
+from rokstad.delivery.source import LinkSource
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range
+
+# One read compares this many seconds.
+_PAGE_SECONDS = 6 * 3600
+
+# Returns the symbols of an installation in `[start, end)`, with UNDECODED and LOST in its gaps.
+ReadSymbols = Callable[[SensorInfo, int, int], Awaitable[IntArray]]
+
+
+class InstallationReport(msgspec.Struct, frozen=True, array_like=True):
+    """What an installation has stored, from a given second on."""
+
+    stored_start: int
+    stored_end: int
+    first_sample: int | None
+    # The first second that its device has neither sent nor reported as lost, or MAX_SECOND.
+    first_undelivered: int
+    # Whether it has an end, and streams would wait for its device after that.
+    has_backlog: bool
+
+
+class Redating(NamedTuple):
+    """The arguments of `sensor_changes.redate_installation`."""
+
+    second: int
+    replaces_readings: bool = False
+
+
+def report_installation(series: StoredSeries, start: int = MIN_SECOND) -> InstallationReport:
+    """Return the report of the seconds from `start` on."""
+    valid_until = series.sensor.valid_until
+    return InstallationReport(
+        series.clamp_to_start(start),
+        series.get_stored_end(),
+        series.first_sample,
+        series.find_undelivered_second(start),
+        valid_until is not None and series.has_backlog(valid_until),
+    )
+
+
+async def choose_start(
+    source: LinkSource,
+    address: int,
+    predecessors: Sequence[SensorInfo],
+    survey_installations: Callable[
+        [Sequence[SensorInfo], int], Awaitable[list[InstallationReport]]
+    ],
+    read_symbols: ReadSymbols,
+) -> Redating | None:
+    """Return how to fix the provisional start of `address`, or None to keep it provisional."""
+    series = source.get_series(address)
+    valid_from, first_sample = get_installed_range(series.sensor)[0], series.first_sample
+    if first_sample is not None and first_sample < valid_from and not series.sensor.is_abandoned:
+        reports = await survey_installations(predecessors, first_sample)
+        pairs = list(zip(predecessors, reports, strict=True))
+        return await _find_earliest_start(
+            source.get_series(address), first_sample, pairs, read_symbols
+        )
+    # A change restarts the link's collector, so it is made only if it has an effect.
+    has_effect = any(each.is_end_provisional for each in predecessors)
+    return Redating(valid_from) if has_effect and not series.may_start_earlier() else None
+
+
+async def _find_earliest_start(
+    series: StoredSeries,
+    start: int,
+    predecessors: Sequence[tuple[SensorInfo, InstallationReport]],
+    read_symbols: ReadSymbols,
+) -> Redating | None:
+    """Return None until the device has sent the seconds that its `predecessors` have stored too."""
+    sensor, is_inherited = series.sensor, series.has_inherited_samples
+    start = max([start, *starmap(_get_final_end, predecessors)])
+    if is_inherited:
+        # These samples belong to a predecessor, and only supply what that has not delivered.
+        undelivered = (report.first_undelivered for _, report in predecessors)
+        start = max(start, min(undelivered, default=MAX_SECOND))
+    if start >= (valid_from := get_installed_range(sensor)[0]):
+        return Redating(valid_from)
+    overlaps = [
+        (each, overlap)
+        for each, report in predecessors
+        if (overlap := _find_overlap(each, report, start))
+    ]
+    if any(series.plan_span(*each).undecoded for _, each in overlaps):
+        return None
+    for predecessor, (first, end) in reversed(overlaps):
+        while (page_start := max(start, first, end - _PAGE_SECONDS)) < end:
+            old = await read_symbols(predecessor, page_start, end)
+            new = await read_symbols(sensor, page_start, end)
+            conflicts = np.flatnonzero(_find_conflicts(old, new, is_inherited=is_inherited))
+            if conflicts.size:
+                start = page_start + int(conflicts[-1]) + 1
+            end = page_start
+    return Redating(min(start, valid_from), replaces_readings=bool(overlaps) or not is_inherited)
+
+
+def _get_final_end(sensor: SensorInfo, report: InstallationReport) -> int:
+    """Return the end of the rows that streams deliver although no record has their seconds."""
+    valid_until = get_installed_range(sensor)[1]
+    if sensor.is_abandoned and not sensor.is_end_provisional:
+        return valid_until
+    return MIN_SECOND if report.first_sample is None else min(report.first_sample, valid_until)
+
+
+def _find_overlap(sensor: SensorInfo, report: InstallationReport, start: int) -> Range | None:
+    """Return the seconds from `start` on that `sensor` provides, up to its last stored one."""
+    start, end = max(start, report.stored_start), report.stored_end
+    if sensor.is_end_redated:
+        end = min(end, get_installed_range(sensor)[1])
+    return (start, end) if start < end else None
+
+
+def _find_conflicts(old: IntArray, new: IntArray, *, is_inherited: bool) -> BoolArray:
+    """Return where a successor's `new` symbols must not replace a predecessor's `old` ones.
+
+    A device that took them at its own address was in use before a restore undid its installation.
+    They were the series then, so they take precedence wherever the device still has them.
+    """
+    is_stored = ~np.isin(old, (UNDECODED, LOST))
+    if is_inherited:
+        return is_stored & np.not_equal(old, new)
+    return is_stored & np.not_equal(old, MISSING) & np.equal(new, LOST)

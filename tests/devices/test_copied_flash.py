@@ -1,0 +1,125 @@
+"""A copied, restored or reassigned flash file against a collector, in virtual time."""
+
+import copy
+import random
+import shutil
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+from rokstad.collector.identity import get_inheritance_key
+from rokstad.devices.file_flash import Installation, open_flash
+from rokstad.machine_clocks import derive_clock_id
+from rokstad.protocol.link import MICROSECONDS
+from rokstad.sensor.device import Sensor
+from rokstad.sensor.flash import Flash, create_memory_flash
+from rokstad.sensor.provisioning import provision_sensors
+from tests.collector.test_acknowledged_range import change_installation
+from tests.collector.test_devices import Rival
+from tests.support.link import START, LinkRun, create_values
+
+OWNER = Installation("s0 at address 0", "s0")
+
+
+class FlashFiles:
+    """A link whose device at address 0 runs from the file `original`."""
+
+    def __init__(self, directory, stack):
+        self.run = LinkRun(create_values(3, 900), max_age=20)
+        self._directory, self._stack, self._rng = directory, stack, random.Random(1)
+        self.original = self.run.field.devices[0]
+        self.original.flash = self.open_file("original")
+        self.original.sensor = Sensor(provision_sensors(self.run.config)[0], self.original.flash)
+
+    def copy_file(self, source, target):
+        shutil.copy(self._directory / source, self._directory / target)
+
+    def open_file(self, name, owner=OWNER):
+        """Return the flash of a sensor that starts now, and gets link time at once."""
+        second = self.run.field.second
+        options = {"may_reassign": True, "start_us": (second - 1) * MICROSECONDS}
+        opened = open_flash(self._directory / name, owner, self._rng, **options)
+        flash = self._stack.enter_context(opened)
+        flash.stamp_samples(derive_clock_id(), second, second)
+        return flash
+
+    def stop_original(self):
+        self.original.reboot(START + 9999)
+
+
+@pytest.fixture
+def files(tmp_path, monkeypatch):
+    monkeypatch.setattr("rokstad.devices.file_flash.sync_descriptor", lambda descriptor: None)
+    with ExitStack() as stack:
+        yield FlashFiles(tmp_path, stack)
+
+
+@pytest.mark.parametrize("copy_second", [0, 200])
+def test_copy_beside_its_original_is_neither_stored_nor_acknowledged(files, copy_second):
+    run = files.run.run_until(copy_second)
+    files.copy_file("original", "copy")
+    rival = Rival(run.run_until(200), flash=files.open_file("copy"))
+    acknowledged_until = rival.sensor.settings.acknowledged_until
+    assert run.run_until(500).collector.list_duplicate_addresses() == [0]
+    assert (run.ages[:460, 0] >= 0).all()
+
+    files.stop_original()
+    assert run.run_until(600) and rival.sensor.settings.acknowledged_until == acknowledged_until
+    files.copy_file("copy", "second-copy")
+    rival = Rival(run, flash=files.open_file("second-copy"))
+    assert run.run_until(800).collector.list_duplicate_addresses() == [0]
+    assert rival.sensor.settings.acknowledged_until == acknowledged_until
+
+
+@pytest.mark.parametrize(("copy_second", "is_backlog_lost"), [(300, False), (100, True)])
+def test_moved_or_restored_file_takes_over_with_its_backlog(files, copy_second, is_backlog_lost):
+    run = files.run
+    for second in (100, 200, 300):
+        files.original.take_samples(run.run_until(second).field._probes, START + second)
+        if second == 200:
+            files.stop_original()
+        if second == copy_second:
+            files.copy_file("original", "copy")
+    successor = Rival(run, offset=0.0, flash=files.open_file("copy"))
+    assert (run.run_until(600).ages[300:560, 0] >= 0).all()
+    assert bool(run.summary.lost) == is_backlog_lost == (run.ages[:300, 0] < 0).any()
+    assert successor.sensor.settings.acknowledged_until > START + 500
+    assert not run.collector.list_duplicate_addresses()
+
+
+def test_copy_of_an_unrelated_flash_does_not_take_over_stored_seconds(files):
+    files.open_file("unrelated").append_symbols(START + 100, np.arange(100))
+    run = files.run.run_until(200)
+    files.stop_original()
+    files.copy_file("unrelated", "copy")
+    rival = Rival(run.run_until(230), flash=files.open_file("copy"))
+    assert run.run_until(500).collector.list_duplicate_addresses() == [0]
+    assert rival.sensor.settings.acknowledged_until is None
+
+
+def test_reassigned_samples_are_recorded_as_inherited(files):
+    files.stop_original()
+    run, former = files.run, files.open_file("former", Installation("s0 elsewhere", "s0"))
+    Sensor(provision_sensors(run.config)[0], former).record_samples(START, run.values[:200, 0])
+    files.copy_file("former", "moved")
+    Rival(run.run_until(200), offset=0.0, flash=files.open_file("moved"))
+    change_installation(run, valid_from=START + 200)
+    assert (run.run_until(300).ages[:260, 0] >= 0).all()
+    assert get_inheritance_key(0) in run.summary.states
+
+
+def test_own_start_is_kept_when_the_ring_overwrites_it():
+    flash = create_memory_flash(random.Random(1), capacity=100)
+    flash.append_symbols(0, np.arange(50))
+    flash.fork_series(random.Random(2), flash.cell_count, b"")
+    for end in range(50, 300, 25):
+        assert flash.find_own_start() == 50
+        flash.append_symbols(end, np.arange(25))
+
+
+@pytest.mark.xfail(strict=True, reason="no write mark shows a clone of a whole disk or a chip")
+def test_undetected_copy_is_never_stored():
+    run = LinkRun(create_values(3, 400), max_age=20).run_until(200)
+    Rival(run, flash=Flash(copy.deepcopy(run.field.devices[0].flash.device)))
+    assert (run.run_until(300).ages[:260, 0] >= 0).all()

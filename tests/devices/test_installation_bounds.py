@@ -1,0 +1,74 @@
+"""The first and last seconds of installations and of `field` runs, against a real node."""
+
+import re
+import subprocess
+import time
+
+import numpy as np
+import pytest
+
+from rokstad.delivery.times import format_time, parse_time
+from rokstad.formats.scenario import ScenarioSettings, write_scenario
+from rokstad.protocol.inventory import SensorInfo
+from tests.support.cluster import run_command, start_cluster
+from tests.support.devices import DeviceLink, start_with_wrong_clock
+from tests.support.link import START
+
+SLOW = SensorInfo("slow", "dam", "simulated", "joint", interval_seconds=20)
+EARLY = SensorInfo("early", "dam", "real", "strain", valid_max=100)
+UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "ab"]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("bounds") / "cluster"
+    with start_cluster(directory, [SLOW, EARLY, *UNCONNECTED], max_age=6) as started:
+        yield started
+
+
+def test_field_refuses_stored_seconds_without_a_sample_and_an_earlier_start(cluster, tmp_path):
+    def run_field(start, end, sampled_until, expected_status):
+        directory, indices = tmp_path / f"{start}-{end}", np.arange(start, end)
+        values = np.where((indices % 20 == 0) & (indices < sampled_until), indices, np.nan)
+        write_scenario(directory, ScenarioSettings(), [SLOW], START + start, values[None])
+        options = f"--cluster={cluster.directory}", f"--output={directory}/field", "--speed=500"
+        arguments = "field", directory / "scenario.toml", "--links=simulated", *options
+        return run_command(*arguments, expected_status=expected_status).stderr
+
+    run_field(0, 400, 100, expected_status=0)
+    assert "already has other readings" in run_field(200, 600, 600, expected_status=2)
+    assert "already has other readings" in run_field(-100, 400, 100, expected_status=2)
+    run_field(400, 500, 500, expected_status=0)
+
+
+def test_samples_before_a_future_installation_are_stored_outside_the_series(cluster, tmp_path):
+    at = format_time(int(time.time()) + 3600)
+    run_command("cluster", "replace-sensors", cluster.directory, "early", "--at", at)
+    link = DeviceLink(cluster, "real", tmp_path)
+    assert (tmp_path / "sensor-0000.toml").exists()
+    link.start_gateway()
+    assert link.start_sensor(1, values=[200, 201, 202]).wait(120) == 0
+    with cluster.create_client() as client:
+        values = client.read_readings(sensor="early", address=1)["value"]
+        np.testing.assert_allclose(values, [200, 201, 202], atol=0.05)
+        assert not client.read_readings(sensor="early")["value"].drop_null()
+        assert not client.get_latest(sensor="early")["value"].drop_null()
+    assert not link.get_alarm_messages("invalid_value")
+
+
+def test_one_wrong_clock_does_not_backdate_an_end(cluster):
+    def replace_sensor(sensor_id, clock_error_seconds, *options):
+        arguments = "cluster", "replace-sensors", cluster.directory, sensor_id, *options
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+        return start_with_wrong_clock(clock_error_seconds, *arguments, **pipes).communicate()[0]
+
+    def parse_end(output):
+        return parse_time("end", re.search(r"from (\S+Z)", output)[1])
+
+    assert int(time.time()) <= parse_end(replace_sensor("a", -600)) <= time.time()
+    cluster.kill_nodes("node-00")
+    node = start_with_wrong_clock(-600, "node", cluster.directory / "node-00", process_group=0)
+    cluster.processes["node-00"] = node
+    cluster.wait_until_healthy()
+    assert "needs --at" in replace_sensor("b", 0, "--abandon-backlog")
+    assert int(time.time()) <= parse_end(replace_sensor("b", 0)) <= time.time()
