@@ -26,6 +26,9 @@ PUT_INVENTORY = Call("inventory.put", bytes, type(None))
 _FORCE_RECOVERY = Call("configuration.force", type(None), type(None))
 _UPDATE_COPY = CompressedCall("configuration.update", CopyUpdate, CopyReport)
 
+# The node itself waits at most this long for its disk, which may have stalled.
+_LOCAL_SYNC_SECONDS = 3.0
+
 _Result = TypeVar("_Result")
 
 _logger = structlog.get_logger()
@@ -48,6 +51,9 @@ class ConfigurationReplica:
         # What this process has written. It starts empty, which rewrites missing or damaged files.
         self._synced = CopyUpdate()
         self._sync_error = ""
+        # The digest and the encoding of the last fetched inventory, which the disk may still lack.
+        self._adopted_inventory = "", b""
+        self._sync_task: asyncio.Task[None] | None = None
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
         self.read_barrier = ReadBarrier(
             lambda: self.run_operation(synchronize_copy(copy, Freshness.CURRENT))
@@ -91,10 +97,12 @@ class ConfigurationReplica:
         )
 
     async def apply_update(self, update: CopyUpdate, source: str) -> None:
-        """Merge `update` from node `source`, and write whatever the disk lacks.
+        """Merge `update` from node `source`, and wait briefly for the disk to have the copy."""
+        await self._merge_update(update, source)
+        await asyncio.wait([self._start_sync(source)], timeout=_LOCAL_SYNC_SECONDS)
 
-        A node whose disk is full still adopts a configuration, so that it honours a revocation.
-        """
+    async def _merge_update(self, update: CopyUpdate, source: str) -> None:
+        """Write nothing, so that a node with a full or stalled disk still follows changes."""
         async with self._lock:
             previous = self.copy.configuration
             if update.configuration and update.configuration.version > previous.version:
@@ -106,13 +114,26 @@ class ConfigurationReplica:
                 self._refuse_removed_nodes()
                 _logger.info("configuration_changed", generation=self.copy.configuration.generation)
                 self._on_change()
-            try:
+
+    @property
+    def _is_synced(self) -> bool:
+        return self._synced == CopyUpdate(self.copy.acceptor, self.copy.configuration)
+
+    def _start_sync(self, source: str) -> asyncio.Task[None]:
+        """Return the only task that writes the copy. It ends when all is synced, or at an error."""
+        if self._sync_task is None or self._sync_task.done():
+            self._sync_task = asyncio.create_task(self._sync_copy(source))
+        return self._sync_task
+
+    async def _sync_copy(self, source: str) -> None:
+        try:
+            while not self._is_synced:
                 await self._sync_files(source)
-                self._sync_error = ""
-            except (OSError, UnavailableError) as error:
-                if str(error) != self._sync_error:
-                    _logger.error("configuration_not_saved", error=str(error))
-                self._sync_error = str(error)
+            self._sync_error = ""
+        except (OSError, UnavailableError) as error:
+            if str(error) != self._sync_error:
+                _logger.error("configuration_not_saved", error=str(error))
+            self._sync_error = str(error)
 
     def _refuse_removed_nodes(self) -> None:
         self._transport.removed_nodes = self.copy.configuration.removed_nodes - {self.copy.name}
@@ -136,8 +157,7 @@ class ConfigurationReplica:
             return replace(offered, links=current.links)
         self._transport.set_nodes(current.nodes | offered.nodes)
         data = await self._fetch_inventory(offered, source)
-        with contextlib.suppress(OSError):
-            await self._save_inventory(data)
+        self._adopted_inventory = offered.inventory_digest, data
         return replace(
             offered, links=await asyncio.to_thread(decode_inventory, data, current.links)
         )
@@ -168,10 +188,9 @@ class ConfigurationReplica:
 
     async def _answer_update(self, peer: str, update: CopyUpdate) -> CopyReport:
         if update.acceptor or update.configuration:
-            # A cancellation would release the lock while a thread still writes.
-            await asyncio.shield(self.apply_update(update, peer))
-        is_synced = self._synced == CopyUpdate(self.copy.acceptor, self.copy.configuration)
-        report = self.copy.create_report(update, is_synced=is_synced)
+            await asyncio.shield(self._merge_update(update, peer))
+            await asyncio.shield(self._start_sync(peer))
+        report = self.copy.create_report(update, is_synced=self._is_synced)
         if report.content:
             report = replace(report, content=remove_inventories(report.content))
         return report
@@ -203,4 +222,6 @@ class ConfigurationReplica:
         except (OSError, InvalidInputError):
             if digest == self.copy.configuration.inventory_digest:
                 self._synced = replace(self._synced, configuration=None)
+            if digest and digest == self._adopted_inventory[0]:
+                return self._adopted_inventory[1]
             raise
