@@ -137,7 +137,12 @@ async def drive_gateway(
     """Relay between one link's radio and its owner, until cancelled."""
     duty_cycle = load_duty_cycle(settings.budget.downlink_duty_cycle, airtime_path)
     async with aclosing(ClusterSession(cluster_directory, PeerKind.GATEWAY)) as session:
-        if settings.link not in (await session.fetch_configuration()).links:
+        # The link's replicas may be a minority of the nodes, and that may not know a new link.
+        known_links = (await session.fetch_configuration(needs_majority=False)).links
+        if (
+            settings.link not in known_links
+            and settings.link not in (await session.fetch_configuration()).links
+        ):
             raise InvalidInputError(
                 f"{cluster_directory}: the cluster has no link {settings.link!r}"
             )

@@ -80,5 +80,5 @@ class GatewayDriver:
             await asyncio.sleep(0.5)
             await wait_for_event(self._unknown_node_event, _ADDRESS_REFRESH_SECONDS)
             with contextlib.suppress(UnavailableError):
-                await self._session.fetch_configuration(has_inventory=False)
+                await self._session.fetch_configuration(has_inventory=False, needs_majority=False)
                 self.host.set_nodes(list(self._session.nodes))

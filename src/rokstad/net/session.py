@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import Counter
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -56,7 +57,6 @@ class ClusterSession:
         # The encoded inventory of the latest configuration that was returned with one.
         self.inventory_data = b""
         self._timeout_seconds = timeout_seconds
-        self._version = (0, 0)
         self._source = ""
         self._failure_counts: Counter[str] = Counter()
         self._inventory: tuple[str, Inventory] = ("", {})
@@ -64,12 +64,17 @@ class ClusterSession:
     async def aclose(self) -> None:
         self.transport.close()
 
-    async def fetch_configuration(self, *, has_inventory: bool = True) -> Configuration:
-        """Return the newest configuration of a majority, or of all the nodes that respond."""
+    async def fetch_configuration(
+        self, *, has_inventory: bool = True, needs_majority: bool = True
+    ) -> Configuration:
+        """Return the newest configuration of a majority, which has every confirmed change.
+
+        Without `needs_majority`, any node suffices, and the result may be out of date.
+        """
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             try:
-                configuration = await self._fetch_newest()
+                configuration = await self._fetch_newest(needs_majority=needs_majority)
                 return await self._add_inventory(configuration) if has_inventory else configuration
             except UnavailableError:
                 if time.monotonic() > deadline:
@@ -116,34 +121,44 @@ class ClusterSession:
                     raise
             await asyncio.sleep(_RETRY_SECONDS)
 
-    async def _fetch_newest(self) -> Configuration:
+    async def _fetch_newest(self, *, needs_majority: bool = True) -> Configuration:
+        """The result may have a lower generation than an earlier one, after a restore."""
+        requested = self.nodes
         copies = await GET_CONFIGURATION.gather_replies(
-            self.transport,
-            self.nodes,
-            None,
-            timeout_seconds=5,
-            is_sufficient=lambda copies: 2 * len(copies) > len(self.nodes),
+            self.transport, requested, None, timeout_seconds=5, is_sufficient=_has_majority
         )
-        # An isolated node also answers, but it cannot commit a command.
-        source = max(
-            copies,
-            key=lambda name: (copies[name].version, -self._failure_counts[name]),
-            default=None,
-        )
-        if source is None or copies[source].version < self._version:
-            raise UnavailableError(
-                f"none of the {len(self.nodes)} nodes is reachable and in contact with a majority"
+        if copies:
+            self._source = max(
+                copies, key=lambda name: (copies[name].version, -self._failure_counts[name])
             )
-        configuration = copies[source]
-        self._source, self._version, self.nodes = source, configuration.version, configuration.nodes
-        self.transport.set_nodes(self.nodes)
-        return configuration
+            configuration, has_majority = copies[self._source], _has_majority(copies)
+            # A minority may not know the newest nodes, so it can only add addresses.
+            self.nodes = configuration.nodes if has_majority else configuration.nodes | requested
+            self.transport.set_nodes(self.nodes)
+            if not has_majority and self.nodes.keys() > requested.keys():
+                return await self._fetch_newest(needs_majority=needs_majority)
+            if has_majority or not needs_majority:
+                return configuration
+        raise UnavailableError(
+            f"{len(copies) or 'none'} of the {len(self.nodes)} nodes gave a configuration; "
+            "a majority must be reachable"
+        )
 
     async def _add_inventory(self, configuration: Configuration) -> Configuration:
         digest = configuration.inventory_digest
         if digest != self._inventory[0]:
-            self.inventory_data = await GET_INVENTORY.send_request(
-                self.transport, self._source, digest, TRANSFER_TIMEOUT_SECONDS
-            )
+            try:
+                self.inventory_data = await GET_INVENTORY.send_request(
+                    self.transport, self._source, digest, TRANSFER_TIMEOUT_SECONDS
+                )
+            except UnavailableError:
+                self._failure_counts[self._source] += 1
+                raise
             self._inventory = digest, decode_inventory(self.inventory_data, self._inventory[1])
         return replace(configuration, links=self._inventory[1])
+
+
+def _has_majority(copies: Mapping[str, Configuration]) -> bool:
+    """Return whether the nodes of `copies` are a majority in the newest one."""
+    newest = max(copies.values(), key=lambda copy: copy.version, default=None)
+    return newest is not None and newest.is_majority(copies)
