@@ -26,15 +26,17 @@ def rotate_authorities(directory: DirectoryArgument, force: _ForceOption = False
     from rokstad.server.admin.administrator import Administrator
     from rokstad.server.admin.directory import ClusterDirectory, RotationStep
 
-    if not force:
+    def print_step(step: RotationStep) -> None:
+        typer.echo(f"Step {list(RotationStep).index(step) + 1} of 3: {step.value}.")
+        typer.echo(_COPY_INSTRUCTION)
+        if step is not RotationStep.RETIRED:
+            typer.echo("Once nodes, gateways and consumers have them, run this command again.")
+
+    cluster_directory = ClusterDirectory(directory)
+    if not (force or cluster_directory.find_unfinished_step()):
         with Administrator(directory) as administrator:
             administrator.confirm_certificates()
-    cluster_directory = ClusterDirectory(directory)
-    step = cluster_directory.rotate_authorities(cluster_directory.read_nodes())
-    typer.echo(f"Step {list(RotationStep).index(step) + 1} of 3: {step.value}.")
-    typer.echo(_COPY_INSTRUCTION)
-    if step is not RotationStep.RETIRED:
-        typer.echo("Once nodes, gateways and consumers have them, run this command again.")
+    cluster_directory.rotate_authorities(cluster_directory.read_nodes(), print_step)
 
 
 def rotate_link_key(

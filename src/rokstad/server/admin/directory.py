@@ -7,7 +7,7 @@ import re
 import secrets
 import time
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -38,6 +38,7 @@ from rokstad.server.admin.certificates import (
 )
 from rokstad.server.admin.issued_certificates import IssuedCertificates
 from rokstad.server.control.configuration_store import ConfigurationStore
+from rokstad.storage.files import sync_path
 from rokstad.storage.private_files import write_private_file
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -173,24 +174,52 @@ class ClusterDirectory:
             write_private_file(path, issue_identity(authority, kind.value))
         self._write_trust(nodes)
 
-    def rotate_authorities(self, nodes: Sequence[NodeInfo]) -> RotationStep:
-        """Take the next step. Every process must have its files before the next."""
-        purposes = (_NODE_AUTHORITY, _CLIENT_AUTHORITY)
-        get_path = self._get_authority_path
-        if get_path(purposes[-1], "next").exists():
-            for purpose in (purpose for purpose in purposes if get_path(purpose, "next").exists()):
+    def find_unfinished_step(self) -> RotationStep | None:
+        """Return the step of a rotation that was interrupted."""
+        return next((step for step in RotationStep if self._get_step_path(step).exists()), None)
+
+    def rotate_authorities(
+        self,
+        nodes: Sequence[NodeInfo],
+        report_step: Callable[[RotationStep], None] = lambda _: None,
+    ) -> RotationStep:
+        """Take the next step. Every process must have its files before the next.
+
+        A step is repeated until it has been written and passed to `report_step`.
+        """
+        step, get_path = (
+            self.find_unfinished_step() or self._find_next_step(),
+            self._get_authority_path,
+        )
+        write_private_file(self._get_step_path(step), b"")
+        for purpose in (_NODE_AUTHORITY, _CLIENT_AUTHORITY):
+            has_next = get_path(purpose, "next").exists()
+            if step is RotationStep.TRUSTED and not has_next:
+                write_private_file(get_path(purpose, "next"), create_authority(purpose))
+            elif step is RotationStep.ISSUED and has_next:
                 write_private_file(get_path(purpose, "previous"), get_path(purpose).read_bytes())
                 get_path(purpose, "next").replace(get_path(purpose))
-            self.renew_certificates(nodes)
-            return RotationStep.ISSUED
-        is_issued = get_path(purposes[-1], "previous").exists()
-        for purpose in purposes:
-            if is_issued:
+            elif step is RotationStep.RETIRED:
                 get_path(purpose, "previous").unlink(missing_ok=True)
-            else:
-                write_private_file(get_path(purpose, "next"), create_authority(purpose))
-        self._write_trust(nodes)
-        return RotationStep.RETIRED if is_issued else RotationStep.TRUSTED
+        sync_path(self._get_step_path(step).parent)
+        if step is RotationStep.ISSUED:
+            self.renew_certificates(nodes)
+        else:
+            self._write_trust(nodes)
+        report_step(step)
+        self._get_step_path(step).unlink()
+        return step
+
+    def _find_next_step(self) -> RotationStep:
+        if self._get_authority_path(_CLIENT_AUTHORITY, "next").exists():
+            return RotationStep.ISSUED
+        if self._get_authority_path(_CLIENT_AUTHORITY, "previous").exists():
+            return RotationStep.RETIRED
+        return RotationStep.TRUSTED
+
+    def _get_step_path(self, step: RotationStep) -> Path:
+        """Return the empty file that exists while `step` is unfinished."""
+        return self.path / PeerKind.ADMIN / "authorities" / f"unfinished-{step.name.lower()}"
 
     def add_radio_key(self, nodes: Sequence[NodeInfo]) -> None:
         """Append a radio key. Links keep their keys until each is rotated."""
