@@ -34,6 +34,7 @@ def start_process(
     environment: Mapping[str, str] | None = None,
     output: IO[bytes] | None = None,
     has_own_group: bool = False,
+    descriptors: Collection[int] = (),
 ) -> subprocess.Popen[bytes]:
     """Start a child. Call this from a thread that lives as long as the child should."""
     return subprocess.Popen(
@@ -42,6 +43,7 @@ def start_process(
         stdin=subprocess.DEVNULL,
         stdout=output,
         stderr=output,
+        pass_fds=descriptors,
         process_group=0 if has_own_group else None,
         preexec_fn=request_parent_death_signal,
     )

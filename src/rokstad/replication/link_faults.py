@@ -66,6 +66,7 @@ class LinkFaults:
         """Count and report `failure`. `second` is that of the last tick that the collector got."""
         runtime, previous = self._runtime, self.get_fault(link)
         is_fatal = previous.is_fatal or failure.is_fatal
-        self._faults[link] = LinkFault(previous.count + 1, runtime.clock.now, is_fatal, second)
+        if failure.is_attributable:
+            self._faults[link] = LinkFault(previous.count + 1, runtime.clock.now, is_fatal, second)
         runtime.counters["collector_failures"] += 1
         runtime.events.append(CollectorFailed(link, failure))

@@ -130,6 +130,8 @@ class Failure(_Message):
     cause: str
     traceback: str = ""
     is_fatal: bool = False
+    # False if the worker ended or blocked between requests, so that no link is the cause.
+    is_attributable: bool = True
 
 
 Request = (

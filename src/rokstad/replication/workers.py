@@ -209,6 +209,11 @@ class WorkerPool:
             if worker.is_stopping:
                 cause = f"blocked its worker process for {failed.timeout_seconds:g} s"
             failed.on_failure(messages.Failure(cause, is_fatal=True))
+        else:
+            for remote in list(worker.objects.values()):
+                remote.on_failure(
+                    messages.Failure("lost its worker process", is_attributable=False)
+                )
 
     def _list_shared_workers(self) -> list[Worker]:
         workers = self.workers.values()

@@ -6,11 +6,13 @@ A node cannot fork safely once it has threads, and its children would inherit it
 import os
 import signal
 import socket
+import subprocess
 import traceback
 from collections.abc import Callable
 from functools import partial
 
-from rokstad.errors import RokstadError
+import structlog
+
 from rokstad.processes import request_parent_death_signal
 
 # The size of a request, which is the integer argument of a worker.
@@ -18,33 +20,61 @@ _REQUEST_BYTES = 4
 
 WorkerMain = Callable[[socket.socket, int], None]
 
+_logger = structlog.get_logger()
+
 
 class ForkServer:
-    """Create it on the main thread, before the process opens a file or starts an event loop."""
+    """Create it on the main thread, before the process opens a file or starts an event loop.
 
-    def __init__(self, run_worker: WorkerMain) -> None:
+    If the server dies, `start_replacement` gets the descriptor of a control socket. It must start
+    a program that passes that socket to `serve_requests`.
+    """
+
+    def __init__(
+        self, run_worker: WorkerMain, start_replacement: Callable[[int], subprocess.Popen[bytes]]
+    ) -> None:
+        self._start_replacement = start_replacement
+        self._replacement: subprocess.Popen[bytes] | None = None
         self._control, server_end = socket.socketpair()
         with server_end:
-            serve_requests = partial(_serve_requests, server_end, run_worker)
-            self._process_id = _fork_process(serve_requests, self._control)
+            run_server = partial(serve_requests, server_end, run_worker)
+            self._process_id = _fork_process(run_server, self._control)
 
     def start_worker(self, argument: int) -> socket.socket:
-        """Return a socket whose other end, with `argument`, goes to `run_worker` in a child."""
+        """Return a socket whose other end, with `argument`, goes to `run_worker` in a child.
+
+        If no child can be started, that end is closed, as if the worker had exited.
+        """
         node_end, worker_end = socket.socketpair()
         with worker_end:
-            request = argument.to_bytes(_REQUEST_BYTES)
+            request = [argument.to_bytes(_REQUEST_BYTES)], [worker_end.fileno()]
             try:
-                socket.send_fds(self._control, [request], [worker_end.fileno()])
+                try:
+                    socket.send_fds(self._control, *request)
+                except ConnectionError:
+                    self._replace_server()
+                    socket.send_fds(self._control, *request)
             except OSError as error:
-                node_end.close()
-                raise RokstadError(f"cannot start a worker process: {error}") from error
+                _logger.error("worker_not_started", error=str(error))
         return node_end
 
     def close(self) -> None:
         """Kill the server. Its workers exit with it, or at the end of their sockets."""
         self._control.close()
-        os.kill(self._process_id, signal.SIGKILL)
-        os.waitpid(self._process_id, 0)
+        if self._replacement:
+            self._replacement.kill()
+            self._replacement.wait()
+        else:
+            os.kill(self._process_id, signal.SIGKILL)
+            os.waitpid(self._process_id, 0)
+
+    def _replace_server(self) -> None:
+        control, server_end = socket.socketpair()
+        with server_end:
+            replacement = self._start_replacement(server_end.fileno())
+        self.close()
+        self._control, self._replacement = control, replacement
+        _logger.error("fork_server_replaced")
 
 
 def _fork_process(run_child: Callable[[], None], parent_socket: socket.socket) -> int:
@@ -61,7 +91,8 @@ def _fork_process(run_child: Callable[[], None], parent_socket: socket.socket) -
         os._exit(0)
 
 
-def _serve_requests(control: socket.socket, run_worker: WorkerMain) -> None:
+def serve_requests(control: socket.socket, run_worker: WorkerMain) -> None:
+    """Fork a worker for each request on `control`, until that is closed."""
     # A terminal or a service manager signals the whole group, but the node stops its workers.
     # With SIGCHLD ignored, the kernel reaps them.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):

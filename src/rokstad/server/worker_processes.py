@@ -8,16 +8,19 @@ import mmap
 import os
 import signal
 import socket
+import subprocess
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from rokstad.processes import wait_for_event
+from rokstad.kernel_loading import compile_kernels
+from rokstad.processes import start_process, wait_for_event
 from rokstad.replication import worker_messages as messages
 from rokstad.replication.collector_host import CollectorHost
 from rokstad.replication.workers import WorkerPool
-from rokstad.server.fork_server import ForkServer
+from rokstad.server.fork_server import ForkServer, serve_requests
 
 # The size of a frame's length field.
 _LENGTH_BYTES = 4
@@ -34,26 +37,16 @@ def count_available_cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
-class WorkerLauncher:
-    """Starts workers. Each has a slot in shared memory, which is readable after it has crashed.
+class _WorkerSlots:
+    """Each worker has a slot in the shared memory `descriptor`, which outlasts a crash."""
 
-    See `ForkServer` for when to create it.
-    """
-
-    def __init__(self) -> None:
-        self.process_ids = memoryview(mmap.mmap(-1, 8 * _SLOT_COUNT)).cast("q")
+    def __init__(self, descriptor: int) -> None:
+        slots = memoryview(mmap.mmap(descriptor, 0)).cast("q")
+        self.process_ids = slots[:_SLOT_COUNT]
         # The object whose request the worker is executing, or 0.
-        self.object_ids = memoryview(mmap.mmap(-1, 8 * _SLOT_COUNT)).cast("q")
-        self._server = ForkServer(self._run_worker)
+        self.object_ids = slots[_SLOT_COUNT:]
 
-    def start_worker(self, slot: int) -> socket.socket:
-        self.process_ids[slot] = self.object_ids[slot] = 0
-        return self._server.start_worker(slot)
-
-    def close(self) -> None:
-        self._server.close()
-
-    def _run_worker(self, connection: socket.socket, slot: int) -> None:
+    def run_worker(self, connection: socket.socket, slot: int) -> None:
         self.process_ids[slot] = os.getpid()
         faulthandler.enable()
         host, stream = CollectorHost(), connection.makefile("rb")
@@ -75,6 +68,29 @@ class WorkerLauncher:
             if encoded is requests[-1] or time.monotonic() >= deadline:
                 connection.sendall(_add_length(messages.ENCODER.encode(results)))
                 results, deadline = [], time.monotonic() + _MAX_BATCH_SECONDS
+
+
+class WorkerLauncher(_WorkerSlots):
+    """Starts workers. See `ForkServer` for when to create it."""
+
+    def __init__(self) -> None:
+        self._descriptor = os.memfd_create("worker-slots")
+        os.ftruncate(self._descriptor, 2 * 8 * _SLOT_COUNT)
+        super().__init__(self._descriptor)
+        self._server = ForkServer(self.run_worker, self._start_server)
+
+    def start_worker(self, slot: int) -> socket.socket:
+        self.process_ids[slot] = self.object_ids[slot] = 0
+        return self._server.start_worker(slot)
+
+    def close(self) -> None:
+        self._server.close()
+        os.close(self._descriptor)
+
+    def _start_server(self, control_descriptor: int) -> subprocess.Popen[bytes]:
+        descriptors = control_descriptor, self._descriptor
+        command = [sys.executable, "-P", "-m", __name__, *map(str, descriptors)]
+        return start_process(command, descriptors=descriptors)
 
 
 @dataclass
@@ -158,3 +174,14 @@ class WorkerProcesses:
 
 def _add_length(frame: bytes) -> bytes:
     return len(frame).to_bytes(_LENGTH_BYTES) + frame
+
+
+def _run_replacement_server(control_descriptor: int, slot_descriptor: int) -> None:
+    compile_kernels()
+    serve_requests(
+        socket.socket(fileno=control_descriptor), _WorkerSlots(slot_descriptor).run_worker
+    )
+
+
+if __name__ == "__main__":
+    _run_replacement_server(*map(int, sys.argv[1:]))
