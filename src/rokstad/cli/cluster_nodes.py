@@ -84,9 +84,10 @@ def remove_node(
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        _print_drain_progress(
-            name, administrator.drain_node(name, is_removal=True, is_forced=force)
-        )
+        if name not in administrator.fetch_configuration().removed_nodes:
+            _print_drain_progress(
+                name, administrator.drain_node(name, is_removal=True, is_forced=force)
+            )
         serial_numbers = administrator.remove_node(name)
     typer.echo(f"{name} is removed.")
     _print_consumer_instruction(directory)
@@ -111,10 +112,8 @@ def replace_node(
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        old = get_node(administrator.execute_command(ChangeSettings(), is_forced=force), name)
-        (added,) = administrator.add_nodes(
-            None if host else 1, [host] if host else [], split_list(old.zone), base_port, name
-        )
+        administrator.execute_command(ChangeSettings(), is_forced=force)
+        added = administrator.add_successor(name, host, base_port)
         print_start_commands(directory, [added])
         typer.echo(f"Waiting for {added.name} to start", err=True)
         while get_node(administrator.fetch_configuration(), added.name).state == "joining":

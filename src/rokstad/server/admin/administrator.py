@@ -14,14 +14,14 @@ from rokstad.configuration.model import Configuration, NodeInfo
 from rokstad.configuration.node_commands import AddNodes, DrainNode, RemoveNode
 from rokstad.configuration.requests import AnyCommand
 from rokstad.configuration.sensor_commands import RotateLinkKey
-from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.credentials import Credentials
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server.admin.calls import RESOLVE_END, EndRequest
 from rokstad.server.admin.creation import list_hosts
-from rokstad.server.admin.directory import ClusterDirectory, plan_nodes
+from rokstad.server.admin.directory import LOOPBACK_HOST, ClusterDirectory, plan_nodes
 from rokstad.server.key_service import KEY_STATUS, KeyStatus
 from rokstad.server.retention import PREVIEW_RETENTION, RetentionPreview
 from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
@@ -82,10 +82,30 @@ class Administrator:
                 if self.fetch_configuration().next_node_index == base.next_node_index:
                     raise
         names = [node.name for node in nodes]
-        self._write_configurations(configuration)
-        self._directory.write_nodes(configuration, names, is_local=not hosts)
-        self._directory.write_addresses(configuration)
+        self._write_nodes(configuration, names, is_local=not hosts)
         return [configuration.nodes[name] for name in names]
+
+    def add_successor(self, name: str, host: str, base_port: int | None) -> NodeInfo:
+        """Return the node that replaces `name`. It is added unless an earlier call has done so."""
+        configuration = self.fetch_configuration()
+        successors = (
+            node
+            for node in configuration.nodes.values()
+            if node.predecessor == name
+            and (node.state == "joining" or name not in configuration.placement_nodes)
+        )
+        if (successor := next(successors, None)) is None:
+            zone = node_changes.get_node(configuration, name).zone
+            hosts, zones = [host] if host else [], [zone] if zone else []
+            return self.add_nodes(None if host else 1, hosts, zones, base_port, name)[0]
+        if successor.host != (host or LOOPBACK_HOST):
+            raise InvalidInputError(
+                f"{successor.name} on {successor.host} already replaces {name}; pass that --host, "
+                f"or first remove {successor.name}"
+            )
+        if successor.state == "joining":
+            self._write_nodes(configuration, [successor.name], is_local=not host)
+        return successor
 
     def drain_node(
         self, name: str, *, is_removal: bool = False, is_forced: bool = False
@@ -93,14 +113,20 @@ class Administrator:
         """Begin a drain, and yield the number of assignments left until it is zero."""
         configuration = self.execute_command(DrainNode(name, is_removal), is_forced=is_forced)
         while remaining_count := node_changes.count_assignments(configuration, name):
+            if configuration.nodes[name].state == "active":
+                raise RokstadError(f"another command has cancelled the drain of {name}")
             yield remaining_count
             time.sleep(_POLL_SECONDS)
             configuration = self.fetch_configuration()
 
     def remove_node(self, name: str) -> tuple[str, ...]:
-        """Remove a drained node, which exits if it runs. Return the revoked serial numbers."""
+        """Remove a drained node, which exits if it runs. Return the revoked serial numbers.
+
+        For a node that is already removed, only the cluster directory is updated.
+        """
         serial_numbers = self._directory.list_serial_numbers(name)
-        configuration = self.execute_command(RemoveNode(name, serial_numbers))
+        if name not in (configuration := self.fetch_configuration()).removed_nodes:
+            configuration = self.execute_command(RemoveNode(name, serial_numbers))
         self._directory.write_addresses(configuration)
         self._write_configurations(configuration)
         self._directory.retire_node(name)
@@ -144,6 +170,13 @@ class Administrator:
                 "the current radio.key; copy it there and restart the node",
             )
         return self.execute_command(RotateLinkKey(link, index))
+
+    def _write_nodes(
+        self, configuration: Configuration, names: Sequence[str], *, is_local: bool
+    ) -> None:
+        self._write_configurations(configuration)
+        self._directory.write_nodes(configuration, names, is_local=is_local)
+        self._directory.write_addresses(configuration)
 
     def _write_configurations(self, configuration: Configuration) -> None:
         self._directory.write_configurations(configuration, self._session.inventory_data)
