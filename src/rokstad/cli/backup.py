@@ -33,7 +33,7 @@ def back_up_node(
     """Add the data of a node, which may be running, to BACKUP."""
     from rokstad.server.backup import create_backup
 
-    _run_merge(partial(create_backup, node_directory, output, verify=verify))
+    _run_merge(partial(create_backup, node_directory, output, verify=verify), output)
 
 
 def restore_node(
@@ -43,7 +43,7 @@ def restore_node(
     """Add the data in BACKUP to a stopped node. The node's newer data is kept."""
     from rokstad.server.backup import restore_backup
 
-    _run_merge(partial(restore_backup, backup_directory, node_directory))
+    _run_merge(partial(restore_backup, backup_directory, node_directory), backup_directory)
 
 
 def _format_report(report: "MergeReport") -> str:
@@ -53,12 +53,18 @@ def _format_report(report: "MergeReport") -> str:
     )
 
 
-def _run_merge(merge: Callable[[Callable[["MergeReport"], None]], "MergeReport"]) -> None:
+def _run_merge(
+    merge: Callable[[Callable[["MergeReport"], None]], "MergeReport"], backup_directory: Path
+) -> None:
+    from rokstad.server.backup import list_superseded_backups
+
     with create_progress() as progress:
         task = progress.add_task("Reading", total=None)
         report = merge(lambda report: progress.update(task, description=_format_report(report)))
     typer.echo(_format_report(report))
+    for directory in list_superseded_backups(backup_directory):
+        typer.echo(f"{directory} is a separate backup, of a history that a restore has replaced")
     if report.damage:
         raise RokstadError(
-            "\n  ".join(["damaged parts of the source were skipped:", *report.damage])
+            "\n  ".join(["these parts are damaged or were skipped:", *report.damage])
         )

@@ -5,20 +5,22 @@ these it calls `drain_output` and performs the result. It also drives the runtim
 docs/replication.md explains the protocol.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from rokstad.configuration.model import Configuration, Freshness
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import RadioBudget
 from rokstad.replication import messages
 from rokstad.replication.disk import DiskOperation
-from rokstad.replication.events import Event, ReplicaStatus
+from rokstad.replication.events import Event, ReplicaStatus, ResignationRequested
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, NODE_DECODER, decode_frame
 from rokstad.replication.owner import Owner
 from rokstad.replication.runtime import LinkContext, Runtime
 from rokstad.replication.shard import Shard
 from rokstad.replication.side_information import SideInformation
 from rokstad.replication.transfers import TransferScheduler
+from rokstad.storage.identities import Identities, IdentityMap, is_prefix, list_identities
 
 
 @dataclass(slots=True)
@@ -38,6 +40,11 @@ class DataPlane:
         self._radio_key = radio_key
         self._incarnation = runtime.rng.getrandbits(63)
         self._shards: dict[str, Shard] = {}
+        # The configured identities of the links whose stored addresses denote other installations.
+        self._conflicts: IdentityMap = {}
+        self._locked_links: set[str] = set()
+        # By link: its sensors in the last configuration, and their identities.
+        self._identity_cache: dict[str, tuple[Sequence[SensorInfo], Identities]] = {}
         self._transfers = TransferScheduler()
         self._side_information = SideInformation(runtime, configuration)
         self.apply_configuration(configuration, {}, Freshness.UNCHECKED)
@@ -48,7 +55,24 @@ class DataPlane:
         return shard.get_owner() if shard else None
 
     def get_replica_statuses(self) -> dict[str, ReplicaStatus]:
-        return {link: shard.get_status() for link, shard in self._shards.items()}
+        return {link: shard.get_status() for link, shard in self._shards.items()} | {
+            link: ReplicaStatus("recovering", self._runtime.store.get_epoch(link), 0)
+            for link in self._conflicts
+        }
+
+    def lock_conflicting_links(self) -> IdentityMap:
+        """Return the links to readdress. They stay unused until `unlock_conflicting_links`."""
+        runtime = self._runtime
+        # Otherwise the configuration may be older than the store.
+        if runtime.configuration_freshness is Freshness.RECOVERED:
+            self._locked_links = {
+                link for link in self._conflicts if not runtime.disk.has_pending_write(link)
+            }
+        return {link: self._conflicts[link] for link in self._locked_links}
+
+    def unlock_conflicting_links(self) -> None:
+        """Let the next `apply_configuration` compare the locked links with the store again."""
+        self._locked_links = set()
 
     def prepare_ownership(self, link: str) -> bool:
         """See `Shard.prepare_ownership`."""
@@ -66,12 +90,20 @@ class DataPlane:
         for link in [link for link in self._shards if link not in self._placements]:
             self._shards.pop(link).release_roles()
         stored_links = set(runtime.store.get_links())
+        self._conflicts = {}
         for link, replica_set in self._placements.items():
+            if not (
+                link in self._shards or runtime.name in replica_set.nodes or link in stored_links
+            ):
+                continue
+            identities = self._get_identities(link, configuration.links[link])
+            if self._has_conflict(link, identities):
+                self._suspend_link(link, identities, is_owner=owners.get(link) == runtime.name)
+                continue
             if link not in self._shards:
-                if runtime.name not in replica_set.nodes and link not in stored_links:
-                    continue
                 context = LinkContext(runtime, link, replica_set)
                 self._shards[link] = Shard(context, self._transfers, self._side_information)
+            self._shards[link].set_identities(identities)
             config = None
             if owners.get(link) == runtime.name and runtime.name in replica_set.nodes:
                 config = configuration.build_link_config(link, self._radio_key, RadioBudget())
@@ -124,6 +156,27 @@ class DataPlane:
         runtime, operations = self._runtime, self.start_disk_operations()
         events, runtime.events = runtime.events, []
         return Output(runtime.outbox.drain_frames(), operations, events)
+
+    def _get_identities(self, link: str, sensors: Sequence[SensorInfo]) -> Identities:
+        cached = self._identity_cache.get(link)
+        if cached is None or cached[0] is not sensors:
+            cached = self._identity_cache[link] = sensors, list_identities(sensors)
+        return cached[1]
+
+    def _has_conflict(self, link: str, identities: Identities) -> bool:
+        """Return whether an address that is stored or in use has another of `identities`."""
+        disk = self._runtime.disk
+        used = [self._runtime.store.identities.links.get(link, ())]
+        if link in self._shards or disk.has_pending_write(link):
+            used.append(disk.identities[link])
+        return link in self._locked_links or not all(is_prefix(each, identities) for each in used)
+
+    def _suspend_link(self, link: str, identities: Identities, *, is_owner: bool) -> None:
+        self._conflicts[link] = identities
+        if shard := self._shards.pop(link, None):
+            shard.release_roles()
+        if is_owner and self._runtime.configuration_freshness is not Freshness.UNCHECKED:
+            self._runtime.events.append(ResignationRequested(link, "local_replica_behind"))
 
     def _route_node_message(
         self, node: str, link: str, fingerprint: int, message: messages.NodeMessage

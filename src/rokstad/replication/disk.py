@@ -14,6 +14,7 @@ from rokstad.protocol.records import Block, LogChunk
 from rokstad.storage.batches import PackedRecord
 from rokstad.storage.coverage import SensorRange
 from rokstad.storage.errors import StorageError
+from rokstad.storage.identities import IdentityMap
 from rokstad.storage.store import Store
 
 # Slightly more than the archive's unit of decoding, 32 sensors for one hour.
@@ -32,14 +33,18 @@ class WriteOperation:
     records: dict[str, list[PackedRecord]] = field(default_factory=dict)
     epochs: dict[str, Epoch] = field(default_factory=dict)
     dropped_links: list[str] = field(default_factory=list)
+    # Those of `dropped_links` that the store has kept for a backup in progress.
+    retained_links: list[str] = field(default_factory=list)
+    identities: IdentityMap = field(default_factory=dict)
     callbacks: list[tuple[str, WriteCallback]] = field(default_factory=list)
     record_count: int = 0
     errors: dict[str, Exception] = field(default_factory=dict)
 
     def execute_on(self, store: Store) -> None:
         try:
-            for link in self.dropped_links:
-                store.drop_link(link)
+            self.retained_links = [link for link in self.dropped_links if not store.drop_link(link)]
+            for link, identities in self.identities.items():
+                store.identities.extend_link(link, identities)
             if self.records:
                 self._write_links(store, list(self.records))
         except StorageError as error:
@@ -59,7 +64,7 @@ class WriteOperation:
 
     def run_callbacks(self) -> None:
         for link, callback in self.callbacks:
-            callback(link not in self.errors)
+            callback(link not in self.errors and link not in self.retained_links)
 
 
 @dataclass(eq=False)
@@ -93,6 +98,8 @@ class DiskQueue:
     """The operations of a node that have not completed."""
 
     def __init__(self) -> None:
+        # What the addresses of the records that are submitted from now on denote.
+        self.identities: IdentityMap = {}
         self._next_write = WriteOperation()
         self._reads: deque[ReadOperation] = deque()
         self._active_write: WriteOperation | None = None
@@ -117,6 +124,7 @@ class DiskQueue:
             return
         if records or epoch:
             write.records.setdefault(link, []).extend(records)
+            write.identities[link] = self.identities.get(link, ())
         if epoch:
             write.epochs[link] = epoch
         write.record_count += len(records) + 1

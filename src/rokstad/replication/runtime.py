@@ -1,9 +1,12 @@
 """The inputs and outputs that the state machines of a node share."""
 
+import hashlib
 import random
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+
+import msgspec
 
 from rokstad.configuration.model import Freshness
 from rokstad.configuration.replica_set import ReplicaSet
@@ -15,6 +18,7 @@ from rokstad.replication.gateway_selection import GatewaySelector
 from rokstad.replication.messages import NodeMessage
 from rokstad.replication.timers import Clock
 from rokstad.replication.workers import WorkerPool
+from rokstad.storage.identities import Identities
 from rokstad.storage.store import Store
 
 
@@ -58,6 +62,18 @@ class LinkContext:
     link: str
     replica_set: ReplicaSet
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
+    _identities_hash: int = field(default=0, init=False)
+
+    @property
+    def fingerprint(self) -> int:
+        """Nodes exchange records only if they agree on the replica set and on every address."""
+        return self.replica_set.fingerprint ^ self._identities_hash
+
+    def set_identities(self, identities: Identities) -> None:
+        """Set the installations that the addresses in later messages and writes denote."""
+        self.runtime.disk.identities[self.link] = identities
+        digest = hashlib.blake2s(msgspec.msgpack.encode(identities), digest_size=8).digest()
+        self._identities_hash = int.from_bytes(digest, signed=True)
 
     def get_local_summary(self) -> LinkSummary:
         """Return a copy of the summary of what is synced on this node's disk."""
@@ -67,10 +83,10 @@ class LinkContext:
         return [node for node in self.replica_set.nodes if node != self.runtime.name]
 
     def send_message(self, node: str, message: NodeMessage) -> None:
-        self.runtime.send_message(node, self.link, message, self.replica_set.fingerprint)
+        self.runtime.send_message(node, self.link, message, self.fingerprint)
 
     def broadcast_message(self, message: NodeMessage) -> None:
         """Send `message` to every replica, including a local one."""
-        fingerprint = self.replica_set.fingerprint
+        fingerprint = self.fingerprint
         for node in self.replica_set.nodes:
             self.runtime.send_message(node, self.link, message, fingerprint)

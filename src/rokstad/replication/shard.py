@@ -13,6 +13,7 @@ from rokstad.replication.runtime import LinkContext
 from rokstad.replication.side_information import SideInformation
 from rokstad.replication.standby import Standby
 from rokstad.replication.transfers import TransferScheduler
+from rokstad.storage.identities import Identities
 
 
 class Shard:
@@ -75,8 +76,12 @@ class Shard:
         if config and self.replica and self._candidacy is None:
             self._candidacy = Candidacy(self._context, config, self._side_information)
 
+    def set_identities(self, identities: Identities) -> None:
+        """See `LinkContext.set_identities`."""
+        self._context.set_identities(identities)
+
     def release_roles(self) -> None:
-        """Stop all work, because the configuration no longer has the link."""
+        """Stop all work, because the configuration lacks the link or has reassigned an address."""
         self.assign_roles(self._context.replica_set, None)
         self._end_standby()
         if self.replica:
@@ -106,7 +111,7 @@ class Shard:
         if type(message) is messages.BlockRequest:
             is_recovered = self.replica is not None and self.replica.is_recovered
             answer_block_request(context, node, message, is_recovered=is_recovered)
-        elif fingerprint != context.replica_set.fingerprint:
+        elif fingerprint != context.fingerprint:
             context.runtime.counters["replica_set_mismatches"] += 1
         elif context.runtime.configuration_freshness is Freshness.UNCHECKED:
             # Its vote could complete a quorum of a replica set that has been replaced.

@@ -10,17 +10,24 @@ from msgspec.structs import replace
 
 from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError
-from rokstad.server.backup_secrets import ENCRYPTED_DOCUMENT, decrypt_secrets, encrypt_secrets
-from rokstad.server.control.configuration_store import (
-    ConfigurationStore,
-    NodeConfigurationStore,
-    load_node_configuration,
+from rokstad.server.backup_configuration import (
+    CONFIGURATION_DIRECTORIES,
+    BackupConfiguration,
+    extends_inventory,
+    read_node_configuration,
 )
-from rokstad.server.settings import CONFIGURATION_DIRECTORY, load_settings, read_radio_key
-from rokstad.storage.backup import MergeReport, merge_store
-from rokstad.storage.database import DATABASE_NAME
+from rokstad.server.backup_secrets import ENCRYPTED_DOCUMENT, decrypt_secrets, encrypt_secrets
+from rokstad.server.control.configuration_store import ConfigurationStore, NodeConfigurationStore
+from rokstad.server.settings import NodeSettings, load_settings, read_radio_key
+from rokstad.server.store_identities import find_highest_address
+from rokstad.storage.backup import MergeInventories, MergeReport, merge_store
+from rokstad.storage.errors import translate_os_errors
+from rokstad.storage.files import STORE_DIRECTORY, SUPERSEDED_DIRECTORY, block_deletions
+from rokstad.storage.identities import UNKNOWN_IDENTITY, IdentityTable, build_identity_map
+from rokstad.storage.store import Store
 
-STORE_DIRECTORY = "store"
+# All that a backup's directory may contain.
+_BACKUP_NAMES = {STORE_DIRECTORY, SUPERSEDED_DIRECTORY, *CONFIGURATION_DIRECTORIES, "lost+found"}
 # An empty file, whose modification time is the start of the last backup that skipped nothing.
 _BACKUP_MARKER = "last-backup"
 
@@ -35,32 +42,30 @@ def create_backup(
     """Add a running or stopped node's data to a new backup, or to one of the same cluster."""
     start_time = time.time()
     settings = load_settings(node_directory)
-    configuration = load_node_configuration(settings)
     source = _require_store(settings.data_directory)
     if backup_directory.resolve().is_relative_to(settings.data_directory.resolve()):
         raise InvalidInputError(f"--output must be outside the node's data, got {backup_directory}")
-    names = {path.name for path in backup_directory.glob("*")}
-    if names - {STORE_DIRECTORY, CONFIGURATION_DIRECTORY, "lost+found"}:
+    if {path.name for path in backup_directory.glob("*")} - _BACKUP_NAMES:
         raise InvalidInputError(f"--output must be empty or a backup, got {backup_directory}")
-    previous = _load_backup_configuration(backup_directory, configuration.cluster_id)
-    backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    destination = _open_configuration_store(backup_directory)
-    origin: ConfigurationStore = NodeConfigurationStore(settings)
-    if previous is not None and previous.version > configuration.version:
-        # It is written again, since earlier releases did not encrypt its credentials.
-        configuration, origin = previous, destination
-    radio_key = read_radio_key(settings.directory)
-    destination.copy_configuration(encrypt_secrets(configuration, radio_key), origin)
-    report = merge_store(
-        source,
-        backup_directory / STORE_DIRECTORY,
-        now=time.time(),
-        verify_destination=verify,
-        report_progress=report_progress,
-    )
+    with translate_os_errors(), block_deletions(source):
+        report = _copy_node(settings, backup_directory, report_progress, verify=verify)
+        for directory in list_superseded_backups(settings.data_directory):
+            report.damage += merge_store(
+                directory / STORE_DIRECTORY,
+                backup_directory / SUPERSEDED_DIRECTORY / directory.name / STORE_DIRECTORY,
+                now=time.time(),
+                is_backup=True,
+                verify_destination=verify,
+            ).damage
     if not report.damage:
         _record_backup_time(settings.data_directory, start_time)
     return report
+
+
+def list_superseded_backups(directory: Path) -> list[Path]:
+    """Return the backups of other histories within a backup or a node's data directory."""
+    paths = directory.glob(f"{SUPERSEDED_DIRECTORY}/*/{STORE_DIRECTORY}")
+    return sorted(path.parent for path in paths)
 
 
 def read_backup_time(data_directory: Path) -> float:
@@ -76,20 +81,41 @@ def restore_backup(
 ) -> MergeReport:
     """Add a backup's data to a stopped node, which keeps whatever it has that is newer."""
     settings = load_settings(node_directory)
-    current = load_node_configuration(settings)
+    node_store = NodeConfigurationStore(settings)
+    current = read_node_configuration(settings, [])
     source = _require_store(backup_directory)
-    configuration = _load_backup_configuration(backup_directory, current.cluster_id)
-    if configuration is None:
-        raise InvalidInputError(f"{backup_directory}: not a backup: it has no configuration")
+    backup = BackupConfiguration(backup_directory, current.cluster_id, node_store)
+    configuration, damage = backup.configuration, backup.damage
+    if configuration is None and backup_directory.resolve().parent.name == SUPERSEDED_DIRECTORY:
+        damage.clear()
+    if configuration is None or configuration.version <= current.version:
+        configuration = current
+    elif not extends_inventory(configuration, current):
+        configuration = current
+        damage.append(
+            "the backup's configuration, since the node has installations that it lacks or has at "
+            "other addresses"
+        )
     settings.data_directory.mkdir(mode=0o700, exist_ok=True)
     report = merge_store(
         source,
         settings.data_directory / STORE_DIRECTORY,
         now=time.time(),
+        inventories=MergeInventories(
+            build_identity_map(backup.read_inventory() or node_store.read_provisioned_inventory()),
+            build_identity_map(node_store.read_stored_inventory() or configuration.links),
+            build_identity_map(configuration.links),
+            find_highest_address,
+        ),
         verify_destination=True,
         report_progress=report_progress,
     )
-    if configuration.version > current.version and ENCRYPTED_DOCUMENT in configuration.documents:
+    report.damage += damage + [
+        f"link {link!r}, which is restored but not served until its sensors are added again"
+        for link, identities in IdentityTable(source).links.items()
+        if link not in configuration.links and set(identities) != {UNKNOWN_IDENTITY}
+    ]
+    if configuration is not current and ENCRYPTED_DOCUMENT in configuration.documents:
         radio_key = read_radio_key(settings.directory)
         configuration, is_decrypted = decrypt_secrets(configuration, radio_key)
         if not is_decrypted:
@@ -100,10 +126,73 @@ def restore_backup(
                 "decrypt; restore again with the current radio.key, or set them again"
             )
     if configuration.version > current.version:
-        NodeConfigurationStore(settings).copy_configuration(
-            configuration, _open_configuration_store(backup_directory)
-        )
+        node_store.copy_configuration(configuration, backup.inventory_store)
     return report
+
+
+def _copy_node(
+    settings: NodeSettings,
+    backup_directory: Path,
+    report_progress: ProgressCallback,
+    *,
+    verify: bool,
+) -> MergeReport:
+    node_store, radio_key = NodeConfigurationStore(settings), read_radio_key(settings.directory)
+    current = read_node_configuration(settings, [])
+    backup = BackupConfiguration(backup_directory, current.cluster_id, node_store)
+    previous = backup.configuration
+
+    def save_configuration(directory: Path, configuration: Configuration) -> None:
+        origin = backup.inventory_store if configuration is previous else node_store
+        # The previous one is written again, since earlier releases did not encrypt credentials.
+        encrypted = encrypt_secrets(configuration, radio_key)
+        for name in CONFIGURATION_DIRECTORIES:
+            ConfigurationStore(directory / name).copy_configuration(encrypted, origin)
+
+    backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    report = merge_store(
+        settings.data_directory / STORE_DIRECTORY,
+        backup_directory / STORE_DIRECTORY,
+        now=time.time(),
+        inventories=MergeInventories(
+            build_identity_map(node_store.read_stored_inventory() or current.links),
+            build_identity_map(backup.read_inventory() or node_store.read_provisioned_inventory()),
+            build_identity_map(_choose_configuration(current, previous, []).links),
+            find_highest_address,
+        ),
+        is_backup=True,
+        verify_destination=verify,
+        report_progress=report_progress,
+    )
+    # It is read after the store, so that it has the sensors that were added meanwhile.
+    current = read_node_configuration(settings, report.damage)
+    chosen = _choose_configuration(current, previous, report.damage)
+    if previous and not (
+        chosen.version >= previous.version and extends_inventory(chosen, previous)
+    ):
+        name = f"generation-{previous.generation}_{previous.updated_at_ns}"
+        Store(backup_directory / SUPERSEDED_DIRECTORY / name / STORE_DIRECTORY).close()
+        save_configuration(backup_directory / SUPERSEDED_DIRECTORY / name, previous)
+    save_configuration(backup_directory, chosen)
+    return report
+
+
+def _choose_configuration(
+    current: Configuration, previous: Configuration | None, damage: list[str]
+) -> Configuration:
+    """Return the node's `current` one, unless the node has lost the backup's `previous` one."""
+    if previous is None or not extends_inventory(previous, current):
+        return current
+    # After a restore of an older backup, a later change can have a lower generation.
+    if current.version < previous.version and current.updated_at_ns <= previous.updated_at_ns:
+        return previous
+    if extends_inventory(current, previous):
+        return current
+    damage.append(
+        "the node's configuration, which lacks installations of the backup's; restore the backup "
+        "to the node, or give --output a new directory"
+    )
+    return previous
 
 
 def _record_backup_time(data_directory: Path, start_time: float) -> None:
@@ -118,24 +207,7 @@ def _record_backup_time(data_directory: Path, start_time: float) -> None:
 
 
 def _require_store(directory: Path) -> Path:
-    path = directory / STORE_DIRECTORY / DATABASE_NAME
-    if not path.is_file():
+    path = directory / STORE_DIRECTORY
+    if not path.is_dir():
         raise InvalidInputError(f"{directory} holds no store: {path} does not exist")
-    return path.parent
-
-
-def _load_backup_configuration(directory: Path, cluster_id: str) -> Configuration | None:
-    try:
-        configuration = _open_configuration_store(directory).load_configuration()
-    except FileNotFoundError:
-        return None
-    # Records are keyed by link and address, which denote other sensors in another cluster.
-    if configuration.cluster_id != cluster_id:
-        raise InvalidInputError(
-            f"{directory}: cluster_id must be {cluster_id!r}, got {configuration.cluster_id!r}"
-        )
-    return configuration
-
-
-def _open_configuration_store(directory: Path) -> ConfigurationStore:
-    return ConfigurationStore(directory / CONFIGURATION_DIRECTORY)
+    return path

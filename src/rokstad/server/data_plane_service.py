@@ -27,6 +27,7 @@ from rokstad.server.load_monitor import LoadMonitor
 from rokstad.server.ownership_transfers import PREPARE_OWNERSHIP
 from rokstad.server.replica_changes import ChangeCommitter
 from rokstad.server.worker_processes import WorkerLauncher, WorkerProcesses, count_available_cores
+from rokstad.storage.identities import IdentityMap
 
 # After this long, a round sends its output and lets other tasks run.
 _MAX_ROUND_SECONDS = 0.025
@@ -93,6 +94,15 @@ class DataPlaneService:
 
     def get_replica_statuses(self) -> dict[str, events.ReplicaStatus]:
         return self._plane.get_replica_statuses()
+
+    def lock_conflicting_links(self) -> IdentityMap:
+        """See `DataPlane.lock_conflicting_links`."""
+        return self._plane.lock_conflicting_links()
+
+    def unlock_conflicting_links(self) -> None:
+        """Resume those of the locked links whose conflicts have been resolved."""
+        self._plane.unlock_conflicting_links()
+        self._queue_input(self._apply_configuration)
 
     def get_reachable_replicas(self, link: str) -> dict[str, bool]:
         """Return whether each replica that has recently answered the local owner had recovered."""

@@ -9,6 +9,7 @@ import structlog
 
 from rokstad.errors import UnavailableError
 from rokstad.processes import run_concurrently
+from rokstad.server.backup import list_superseded_backups
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.retention import (
@@ -16,8 +17,12 @@ from rokstad.server.retention import (
     RetentionPreview,
     preview_retention,
 )
+from rokstad.server.store_identities import find_highest_address
 from rokstad.storage.archiver import Archiver
+from rokstad.storage.files import acquire_deletion_lock
+from rokstad.storage.identities import Identities
 from rokstad.storage.policy import plan_horizon
+from rokstad.storage.readdressing import readdress_link
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon
 
 _PASS_INTERVAL_SECONDS = 5.0
@@ -49,6 +54,7 @@ class MaintenanceService:
         loop = asyncio.get_running_loop()
         while True:
             start_time, failure_count = loop.time(), self.archiver.failure_count
+            await self._readdress_links(executor)
             has_worked = await loop.run_in_executor(
                 executor, self.archiver.run_pass, self._context.configuration.links, time.time()
             )
@@ -57,9 +63,36 @@ class MaintenanceService:
             delay = loop.time() - start_time if has_worked else _PASS_INTERVAL_SECONDS
             await asyncio.sleep(min(delay, _PASS_INTERVAL_SECONDS))
 
+    async def _readdress_links(self, executor: ThreadPoolExecutor) -> None:
+        """Separate the records whose addresses the configuration assigns differently."""
+        if conflicts := self._data_plane.lock_conflicting_links():
+            for link, identities in conflicts.items():
+                await asyncio.get_running_loop().run_in_executor(
+                    executor, self._readdress_link, link, identities
+                )
+            self._data_plane.unlock_conflicting_links()
+
+    def _readdress_link(self, link: str, identities: Identities) -> None:
+        store = self._context.store
+        with (
+            self.archiver.isolate_failure(link),
+            acquire_deletion_lock(store.directory) as is_acquired,
+        ):
+            if is_acquired and (
+                directory := readdress_link(
+                    store, link, identities, find_highest_address, time.time()
+                )
+            ):
+                _logger.warning("records_superseded", link=link, directory=str(directory))
+
     def _check_archive(self) -> str | None:
         if self._has_pass_failed:
             return "cannot maintain its archive; see maintenance_failed in its log"
+        if list_superseded_backups(self._context.settings.data_directory):
+            return (
+                "has records in data/superseded of installations that a restore has undone; "
+                "restore them, or move them elsewhere"
+            )
         return None
 
     async def _preview_retention(self, retention_days: int) -> dict[str, RetentionPreview]:

@@ -13,7 +13,6 @@ import structlog
 from rokstad.net.transport import NodeRemovedError
 from rokstad.processes import run_concurrently, run_until_signal
 from rokstad.server.api.service import ApiService
-from rokstad.server.backup import STORE_DIRECTORY
 from rokstad.server.context import NodeContext, Service
 from rokstad.server.control.etcd_binary import find_etcd
 from rokstad.server.control.plane import ControlPlane
@@ -22,7 +21,9 @@ from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.maintenance import MaintenanceService
 from rokstad.server.monitoring import create_monitoring
 from rokstad.server.settings import NodeSettings
+from rokstad.server.store_identities import save_missing_identities
 from rokstad.server.worker_processes import WorkerLauncher
+from rokstad.storage.files import STORE_DIRECTORY
 from rokstad.storage.store import Store
 
 _THREAD_COUNT = 16
@@ -81,6 +82,7 @@ async def _run_services(settings: NodeSettings, launcher: WorkerLauncher) -> Non
     # Any node can be given an etcd member later, so each must have the program.
     find_etcd()
     with contextlib.closing(Store(settings.data_directory / STORE_DIRECTORY)) as store:
+        save_missing_identities(store, settings)
         try:
             control_plane = ControlPlane(settings, store)
             services = [control_plane, *create_services(control_plane.context, launcher)]

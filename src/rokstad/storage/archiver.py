@@ -77,24 +77,24 @@ class Archiver:
         `inventory` lists each link's sensors by address; other links are not changed. A failure
         is logged and counted, and does not keep the other links from being maintained.
         """
-        with self._isolate_failure(None):
+        with self.isolate_failure(None):
             self._delete_dropped_directories()
         self._store.merge_summaries()
         links = [link for link in self._store.get_links() if link in inventory]
         with suppress(_StoppedError):
             for link in links:
-                with self._isolate_failure(link):
+                with self.isolate_failure(link):
                     self._seal_link(link, inventory[link], now)
-            with self._isolate_failure(None):
+            with self.isolate_failure(None):
                 # The wait lets a blocked write take the lock between two transactions.
                 while self._store.delete_released_entries() and not self._stop_event.wait(0.001):
                     pass
             for link in links:
-                with self._isolate_failure(link):
+                with self.isolate_failure(link):
                     if self._compact_link(link, inventory[link], now):
                         return True
             if segment := policy.select_scrub_target(self._store.archive.list_segments(), now):
-                with self._isolate_failure(segment.link), self._store.handle_damage(segment.link):
+                with self.isolate_failure(segment.link), self._store.handle_damage(segment.link):
                     self._store.archive.verify_segment(segment, now)
                     return True
         return False
@@ -199,7 +199,8 @@ class Archiver:
             return catalog.install_segment(segment, directory)
 
     @contextmanager
-    def _isolate_failure(self, link: str | None) -> Iterator[None]:
+    def isolate_failure(self, link: str | None) -> Iterator[None]:
+        """Log and count a storage error of the body, instead of raising it."""
         try:
             with translate_os_errors():
                 yield

@@ -8,17 +8,42 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from shutil import copyfileobj
 
+from msgspec.structs import replace
+
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Record
+from rokstad.protocol.records import LinkSummary, Record
 from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_file
 from rokstad.storage.archiver import read_unsealed_blocks
 from rokstad.storage.batches import unpack_records
+from rokstad.storage.catalog import derive_directory_name
 from rokstad.storage.checksums import open_stored_file
+from rokstad.storage.contents import (
+    CONTENTS_NAME,
+    Contents,
+    describe_missing_contents,
+    read_contents,
+    write_contents,
+)
 from rokstad.storage.coverage import subtract_coverage, unpack_coverage
 from rokstad.storage.database import DATABASE_NAME, Database, copy_database
 from rokstad.storage.errors import CorruptDatabaseError, DamagedDataError, translate_os_errors
-from rokstad.storage.files import ARCHIVE_DIRECTORY, create_staging_directory, sync_path
-from rokstad.storage.log import BlockEntry, ChunkEntry, RecordLog
+from rokstad.storage.files import (
+    ARCHIVE_DIRECTORY,
+    STORE_DIRECTORY,
+    block_deletions,
+    create_staging_directory,
+    sync_path,
+)
+from rokstad.storage.identities import Identities, IdentityMap, IdentityTable, is_prefix
+from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, RecordLog
+from rokstad.storage.readdressing import (
+    ChunkInspector,
+    identify_addresses,
+    readdress_link,
+    transfer_link,
+)
+from rokstad.storage.salvage import WAL_NAME, has_damaged_wal, salvage_entries
 from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, list_segment_paths
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
@@ -29,7 +54,7 @@ _ENTRIES_PER_TRANSACTION = 2000
 
 @dataclass
 class MergeReport:
-    """What a merge copied. `damage` describes each part of the source that it could not copy."""
+    """What a merge copied. `damage` describes each part that is damaged or was not copied."""
 
     segment_count: int = 0
     byte_count: int = 0
@@ -37,11 +62,27 @@ class MergeReport:
     damage: list[str] = field(default_factory=list)
 
 
+@dataclass(frozen=True)
+class MergeInventories:
+    """The identities of addresses according to configurations.
+
+    `source` and `destination` apply to the links for which that store has saved none. `target` is
+    from the configuration that the destination has after the merge.
+    """
+
+    source: IdentityMap = field(default_factory=dict)
+    destination: IdentityMap = field(default_factory=dict)
+    target: IdentityMap = field(default_factory=dict)
+    inspect_chunk: ChunkInspector = lambda _: MAX_LINK_ADDRESSES
+
+
 def merge_store(
     source: Path,
     destination: Path,
     *,
     now: float,
+    inventories: MergeInventories | None = None,
+    is_backup: bool = False,
     verify_destination: bool = False,
     report_progress: Callable[[MergeReport], None] = lambda _: None,
 ) -> MergeReport:
@@ -50,53 +91,195 @@ def merge_store(
     A node may be running on `source`, but not on `destination`. Segments that `destination`
     already has are not copied, unless `verify_destination` finds them damaged. The merge deletes
     only duplicates, and can be repeated after an interruption.
+
+    If an address denotes different installations in the two stores, a backup adopts the addresses
+    of its source. Any other destination keeps its own.
     """
-    report = MergeReport()
-    unindexed_paths = _find_unindexed_paths(source)
-    with (
-        translate_os_errors(),
-        closing(Store(destination)) as store,
-        create_staging_directory(destination) as staging_directory,
-    ):
-        if verify_destination:
-            for segment in store.archive.list_segments():
-                with suppress(DamagedDataError):
-                    store.archive.verify_segment(segment, now)
+    inventories = inventories or MergeInventories()
+    with translate_os_errors(), block_deletions(source):
+        # Opening a store removes the missing segments from its manifests.
+        previous_contents = read_contents(destination, []) if is_backup else {}
+        with closing(Store(destination)) as store:
+            if verify_destination:
+                for segment in store.archive.list_segments():
+                    with suppress(DamagedDataError), store.handle_damage(segment.link):
+                        store.archive.verify_segment(segment, now)
+            if inventories.destination:
+                identify_addresses(store, inventories.destination)
+            with create_staging_directory(destination) as staging_directory:
+                merge = _Merge(source, staging_directory, inventories, report_progress)
+                if is_backup:
+                    merge.back_up_links(store, previous_contents, now)
+                else:
+                    merge.restore_links(store, now)
+    return merge.report
+
+
+class _Merge:
+    """Copies from a source whose deletions are blocked."""
+
+    def __init__(
+        self,
+        source: Path,
+        staging_directory: Path,
+        inventories: MergeInventories,
+        report_progress: Callable[[MergeReport], None],
+    ) -> None:
+        self.report = MergeReport()
+        self._source, self._staging_directory = source, staging_directory
+        self._inventories, self._report_progress = inventories, report_progress
+        self._unindexed_paths = _find_unindexed_paths(source)
+        self._contents = read_contents(source, self.report.damage)
         # Readings move from the log to the archive, so the log is copied first.
-        log_path = staging_directory / DATABASE_NAME
+        self._log_path = staging_directory / DATABASE_NAME
+        log_damage = []
+        if has_damaged_wal(source):
+            log_damage.append(f"{source / WAL_NAME}: a frame is damaged")
         try:
-            copy_database(source / DATABASE_NAME, log_path)
+            copy_database(source / DATABASE_NAME, self._log_path)
         except CorruptDatabaseError as error:
-            report.damage.append(str(error))
-            log_path.unlink(missing_ok=True)
+            log_damage.append(str(error))
+            self._log_path.unlink(missing_ok=True)
+        self._salvaged_entries = salvage_entries(source) if log_damage else []
+        # An identity is saved before the records of its address, so these cover the log's copy.
+        self._saved_identities = IdentityTable(source)
+        self._identities = inventories.source | self._saved_identities.links
+        self.report.damage += log_damage + self._saved_identities.damage
+
+    def back_up_links(self, store: Store, previous_contents: Contents, now: float) -> None:
+        """Give `store` the source's addresses and records, and list what it has lost."""
+        write_contents(store, previous_contents)
+        losses = []
+        for link, stored in list(store.identities.links.items()):
+            target = _choose_identities(self._inventories.target, self._identities, link)
+            if target and not is_prefix(stored, target):
+                listed = previous_contents.pop(link, LinkSummary())
+                losses += describe_missing_contents(store, {link: listed})
+                write_contents(store, previous_contents, excluded_link=link)
+                readdress_link(store, link, target, self._inventories.inspect_chunk, now)
+        self._copy_links(store, lambda _: True)
+        losses += describe_missing_contents(store, previous_contents)
+        self.report.damage += [
+            f"{loss}, which the backup has lost and the node does not hold; to accept that, "
+            f"delete {store.directory}/{CONTENTS_NAME}"
+            for loss in losses
+        ]
+        write_contents(store, previous_contents)
+
+    def restore_links(self, store: Store, now: float) -> None:
+        """Add the source's records to `store`, at the addresses that its node uses."""
+        targets = {}
+        for link in sorted({*self._identities, *self._inventories.target}):
+            identities = self._identities.get(link, ())
+            target = _choose_identities(self._inventories.target, store.identities.links, link)
+            if link not in self._inventories.target and is_prefix(target, identities):
+                continue
+            # Without saved identities, the source can have addresses that its inventory lacks.
+            is_saved = link in self._saved_identities.links
+            if not (is_prefix(identities, target) if is_saved else identities == target):
+                targets[link] = target
+        directory_names = set(map(derive_directory_name, targets))
+        self._copy_links(store, lambda name: name not in directory_names)
+        if not targets:
+            return
+        with closing(Store(self._staging_directory / STORE_DIRECTORY)) as staged:
+            self._copy_links(staged, directory_names.__contains__)
+            identify_addresses(staged, self._identities)
+            for link in staged.identities.links.keys() & staged.get_links():
+                store.identities.extend_link(link, targets[link])
+                self.report.damage += transfer_link(
+                    staged, store, link, self._inventories.inspect_chunk, now
+                )
+
+    def _copy_links(self, store: Store, is_selected: Callable[[str], bool]) -> None:
+        """Copy the links whose directory names satisfy `is_selected`, with their addresses."""
+        source, report = self._source, self.report
+
+        @functools.cache
+        def select_link(link: str) -> bool:
+            if is_link_selected := is_selected(derive_directory_name(link)):
+                store.identities.extend_link(link, self._identities.get(link, ()))
+            return is_link_selected
+
         intact_names = {item.name for item in store.archive.list_segments() if not item.is_damaged}
         for index_path in _iterate_index_paths(source):
-            if index_path.stem in intact_names:
+            if index_path.stem in intact_names or not is_selected(index_path.parent.name):
                 continue
             try:
-                report.byte_count += _copy_segment(index_path, staging_directory, store)
+                report.byte_count += self._copy_segment(index_path, store)
                 report.segment_count += 1
             except DamagedDataError as error:
                 # Compaction deletes the index first, and a later listing has the replacement.
                 if index_path.exists():
                     report.damage.append(f"{index_path.with_suffix('')}: {error}")
-            report_progress(report)
+            self._report_progress(report)
         source_names = {path.stem for path in _list_paths(source, INDEX_SUFFIX)}
         for link in store.archive.get_links():
-            _remove_duplicates(store, link, source_names)
-            store.rebuild_coverage(link)
-        _merge_log(log_path, store, report)
+            if is_selected(derive_directory_name(link)):
+                _remove_duplicates(store, link, source_names)
+                store.rebuild_coverage(link)
+        _merge_log(self._log_path, self._salvaged_entries, select_link, store, report)
         store.import_segment_files(source)
+        if self._inventories.target:
+            identify_addresses(store, self._identities)
+        self._report_missing_files(store, is_selected)
+
+    def _copy_segment(self, index_path: Path, store: Store) -> int:
+        name, staging_directory = index_path.stem, self._staging_directory
+        for path in list_segment_paths(index_path.parent, name):
+            # The verification below detects an incomplete copy.
+            with (
+                (staging_directory / path.name).open("wb") as output,
+                suppress(DamagedDataError),
+                open_stored_file(path) as file,
+            ):
+                copyfileobj(file, output)
+            sync_path(staging_directory / path.name)
+        reader = SegmentReader(staging_directory, name)
+        segment = reader.index.segment
+        if segment.address_limit > len(self._identities.get(segment.link, ())):
+            # A running node has added sensors since its log was copied.
+            self._identities |= IdentityTable(self._source).links
+        store.identities.extend_link(segment.link, self._identities.get(segment.link, ()))
+        catalog = store.archive.get_catalog(segment.link)
+        try:
+            reader.verify_files()
+        except DamagedDataError:
+            if name not in catalog.segments:
+                catalog.install_segment(segment, staging_directory)
+                store.archive.record_damage(catalog, segment)
+            raise
+        catalog.install_segment(segment, staging_directory)
+        return segment.byte_count
+
+    def _report_missing_files(self, store: Store, is_selected: Callable[[str], bool]) -> None:
+        source, damage = self._source, self.report.damage
         keys = {key for link in store.get_links() for key in store.get_summary(link).chunks}
-        report.damage += [
+        damage += [
             f"{path}: the digest does not match"
             for path in list_segment_files(source)
             if path.name not in keys and read_segment_file(path) is None
         ]
-    # A segment also lacks its index for a moment while it is installed or removed.
-    unindexed_paths &= _find_unindexed_paths(source)
-    report.damage += [f"{path}: the index is missing" for path in sorted(unindexed_paths)]
-    return report
+        # A segment also lacks its index for a moment while it is installed or removed.
+        unindexed_paths = self._unindexed_paths & _find_unindexed_paths(source)
+        damage += [f"{path}: the index is missing" for path in sorted(unindexed_paths)]
+        expected = {}
+        for link, current in read_contents(source, []).items():
+            if link in self._contents and is_selected(derive_directory_name(link)):
+                # A running node's manifests gain sealed segments and lose expired ones.
+                added = subtract_coverage(current.covered, self._contents[link].covered)
+                expected[link] = replace(current, covered=subtract_coverage(current.covered, added))
+        # With other damage, these descriptions would count the same readings again.
+        damage[:] = dict.fromkeys(damage) or [
+            f"{loss}, whose files are missing from {source}"
+            for loss in describe_missing_contents(store, expected)
+        ]
+
+
+def _choose_identities(configured: IdentityMap, stored: IdentityMap, link: str) -> Identities:
+    """Return those of the configuration, unless it lacks an address of the store."""
+    preferred, required = configured.get(link, ()), stored.get(link, ())
+    return preferred if is_prefix(required, preferred) else required
 
 
 def _list_paths(source: Path, suffix: str) -> set[Path]:
@@ -121,31 +304,6 @@ def _iterate_index_paths(source: Path) -> Iterator[Path]:
         previous = listing
 
 
-def _copy_segment(index_path: Path, staging_directory: Path, store: Store) -> int:
-    name = index_path.stem
-    for path in list_segment_paths(index_path.parent, name):
-        # The verification below detects an incomplete copy.
-        with (
-            (staging_directory / path.name).open("wb") as output,
-            suppress(DamagedDataError),
-            open_stored_file(path) as file,
-        ):
-            copyfileobj(file, output)
-        sync_path(staging_directory / path.name)
-    reader = SegmentReader(staging_directory, name)
-    segment = reader.index.segment
-    catalog = store.archive.get_catalog(segment.link)
-    try:
-        reader.verify_files()
-    except DamagedDataError:
-        if name not in catalog.segments:
-            catalog.install_segment(segment, staging_directory)
-            store.archive.record_damage(catalog, segment)
-        raise
-    catalog.install_segment(segment, staging_directory)
-    return segment.byte_count
-
-
 def _remove_duplicates(store: Store, link: str, source_names: set[str]) -> None:
     """Remove the segments and log entries whose readings are in the segments of the source."""
     catalog = store.archive.get_catalog(link)
@@ -166,10 +324,21 @@ def _remove_duplicates(store: Store, link: str, source_names: set[str]) -> None:
             store.log.release_hour(link, hour, last_row_id)
 
 
-def _merge_log(path: Path, store: Store, report: MergeReport) -> None:
+def _merge_log(
+    path: Path,
+    salvaged_entries: list[Entry],
+    select_link: Callable[[str], bool],
+    store: Store,
+    report: MergeReport,
+) -> None:
     with closing(Database(path)) as database:
         log = RecordLog(database)
-        entries, get_summary = log.replay_entries(), functools.cache(store.get_summary)
+        entries = (
+            entry
+            for entry in itertools.chain(log.replay_entries(), salvaged_entries)
+            if select_link(entry.link)
+        )
+        get_summary = functools.cache(store.get_summary)
         while batch := list(itertools.islice(entries, _ENTRIES_PER_TRANSACTION)):
             records: dict[str, list[Record]] = {}
             epochs: dict[str, Epoch] = {}

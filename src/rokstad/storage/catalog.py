@@ -98,7 +98,7 @@ class Catalog:
             self._publish_segments(self.segments | {segment.name: segment})
             return True
 
-    def remove_segments(self, names: Sequence[str]) -> None:
+    def remove_segments(self, names: Sequence[str], *, is_synced: bool = False) -> None:
         """Delete the files of intact segments, and quarantine those of damaged ones."""
         with self._lock:
             remaining = self.segments.copy()
@@ -111,6 +111,8 @@ class Catalog:
                 quarantine_files(self._store_directory, paths)
             for path in reversed(paths):
                 path.unlink(missing_ok=True)
+        if removed and is_synced:
+            sync_path(self.directory)
 
     def update_segment(self, name: str, update: Callable[[Segment], Segment]) -> bool:
         """Replace the entry of a segment. Return False if the segment has been removed."""

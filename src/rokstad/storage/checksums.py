@@ -42,9 +42,14 @@ def strip_checksum(frame: bytes) -> bytes:
     return data
 
 
+def encode_document(version: int, value: object) -> bytes:
+    """Return `[version, value]` as MessagePack with a checksum."""
+    return append_checksum(msgspec.msgpack.encode((version, value)))
+
+
 def write_document(path: Path, version: int, value: object) -> None:
-    """Write `[version, value]` as MessagePack with a checksum. The file is not synced."""
-    path.write_bytes(append_checksum(msgspec.msgpack.encode((version, value))))
+    """Write the result of `encode_document`. The file is not synced."""
+    path.write_bytes(encode_document(version, value))
 
 
 def read_document(path: Path, expected_version: int, value_type: type[_Value]) -> _Value:

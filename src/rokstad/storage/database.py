@@ -106,6 +106,12 @@ class Database:
             if self._wal_path and self._wal_path.stat().st_size > _MAX_WAL_BYTES:
                 self._checkpoint_wal()
 
+    def erase_free_space(self) -> None:
+        """Rewrite the files, so that they contain no bytes of deleted rows."""
+        with self._translate_errors():
+            self._writer.execute("VACUUM")
+        self._checkpoint_wal("TRUNCATE")
+
     def read_values(self, row_ids: list[int]) -> Iterator[bytes]:
         """Yield the values of those of `row_ids` that exist, in any order."""
         for index in range(0, len(row_ids), _ROWS_PER_STATEMENT):
@@ -146,19 +152,8 @@ class Database:
                 )
 
     def _prepare_schema(self) -> None:
-        try:
-            [(version, application_id, table_count)] = self._writer.execute(
-                "SELECT *, (SELECT count(*) FROM sqlite_master) "
-                "FROM pragma_user_version, pragma_application_id"
-            ).fetchall()
-            is_new = (version, application_id, table_count) == (0, 0, 0)
-            if not is_new:
-                self._validate_file(version, application_id)
-        except (sqlite3.OperationalError, UnicodeDecodeError) as error:
-            # A damaged schema or header field gives the generic error code, or invalid UTF-8.
-            if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) != sqlite3.SQLITE_ERROR:
-                raise
-            raise CorruptDatabaseError(f"{self._name}: {error}") from error
+        version = _validate_file(self._writer, self._name)
+        is_new = version == 0
         if is_new:
             # Returns the space of sealed entries. It must be set before the first page is written.
             self._writer.execute("PRAGMA auto_vacuum = FULL")
@@ -170,19 +165,6 @@ class Database:
                 f"PRAGMA user_version = {DATABASE_VERSION};"
                 f"PRAGMA application_id = {compute_application_id(DATABASE_VERSION)}; COMMIT"
             )
-
-    def _validate_file(self, version: int, application_id: int) -> None:
-        if application_id != compute_application_id(version):
-            raise CorruptDatabaseError(f"{self._name}: invalid {application_id=} for {version=}")
-        if not 1 <= version <= DATABASE_VERSION:
-            raise UnsupportedFormatError(self._name, version, DATABASE_VERSION)
-        # A flipped bit can leave a valid schema in which `id` is no longer the primary key.
-        schema = self._writer.execute("SELECT CAST(sql AS BLOB) FROM sqlite_master").fetchall()
-        if schema != [(_SCHEMA.encode(),)]:
-            raise CorruptDatabaseError(f"{self._name}: invalid {schema=}")
-        [(result,)] = self._writer.execute("PRAGMA quick_check(1)").fetchall()
-        if result != "ok":
-            raise CorruptDatabaseError(f"{self._name}: {result}")
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -196,13 +178,51 @@ class Database:
 
 
 def copy_database(source: Path, destination: Path) -> None:
-    """Write a consistent, synced copy of a database that another process may be writing."""
+    """Write a consistent, synced copy of a database that another process may be writing.
+
+    Raises `CorruptDatabaseError` if `source` is missing, is empty or has an invalid structure.
+    """
+    if not source.is_file():
+        raise CorruptDatabaseError(f"{source}: the file is missing")
+    # SQLite would delete the WAL of an empty file.
+    if not source.stat().st_size:
+        raise CorruptDatabaseError(f"{source}: the file is empty")
     try:
         with closing(_connect_read_only(source)) as connection:
+            if not _validate_file(connection, str(source)):
+                raise CorruptDatabaseError(f"{source}: the file has no table")
             connection.execute("VACUUM INTO ?", (str(destination.absolute()),))
     except sqlite3.DatabaseError as error:
         raise _translate_error(str(source), error) from error
     sync_path(destination)
+
+
+def _validate_file(connection: sqlite3.Connection, name: str) -> int:
+    """Check the structure of a database, and return its format version, or 0 if it is new."""
+    try:
+        [(version, application_id, table_count)] = connection.execute(
+            "SELECT *, (SELECT count(*) FROM sqlite_master) "
+            "FROM pragma_user_version, pragma_application_id"
+        ).fetchall()
+        if (version, application_id, table_count) == (0, 0, 0):
+            return 0
+        if application_id != compute_application_id(version):
+            raise CorruptDatabaseError(f"{name}: invalid {application_id=} for {version=}")
+        if not 1 <= version <= DATABASE_VERSION:
+            raise UnsupportedFormatError(name, version, DATABASE_VERSION)
+        # A flipped bit can leave a valid schema in which `id` is no longer the primary key.
+        schema = connection.execute("SELECT CAST(sql AS BLOB) FROM sqlite_master").fetchall()
+        if schema != [(_SCHEMA.encode(),)]:
+            raise CorruptDatabaseError(f"{name}: invalid {schema=}")
+        [(result,)] = connection.execute("PRAGMA quick_check(1)").fetchall()
+    except (sqlite3.OperationalError, UnicodeDecodeError) as error:
+        # A damaged schema or header field gives the generic error code, or invalid UTF-8.
+        if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) != sqlite3.SQLITE_ERROR:
+            raise
+        raise CorruptDatabaseError(f"{name}: {error}") from error
+    if result != "ok":
+        raise CorruptDatabaseError(f"{name}: {result}")
+    return int(version)
 
 
 def _prepare_files(path: Path) -> None:

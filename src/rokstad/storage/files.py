@@ -5,7 +5,7 @@ import os
 import sys
 import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -15,6 +15,10 @@ ARCHIVE_DIRECTORY = "archive"
 DROPPED_DIRECTORY = "dropped"
 QUARANTINE_DIRECTORY = "quarantine"
 STAGING_DIRECTORY = "staging"
+# A store's directory, within a backup or a node's data directory.
+STORE_DIRECTORY = "store"
+# Beside it: backups of the records whose addresses were reassigned after a restore.
+SUPERSEDED_DIRECTORY = "superseded"
 
 
 def sync_descriptor(descriptor: int) -> None:
@@ -59,6 +63,44 @@ def lock_directory(directory: Path) -> BinaryIO:
         lock_file.close()
         raise StorageError(f"{directory} is in use by a running node") from None
     return lock_file
+
+
+def is_directory_locked(directory: Path) -> bool:
+    """Return whether a file of `lock_directory` is open."""
+    try:
+        with (directory / "lock").open("rb") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+@contextmanager
+def block_deletions(store_directory: Path) -> Iterator[None]:
+    """Hold the shared lock that excludes `acquire_deletion_lock`, in any process."""
+    descriptor = os.open(store_directory, os.O_RDONLY)
+    try:
+        # No node runs on a file system without locks.
+        with suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def acquire_deletion_lock(store_directory: Path | None) -> Iterator[bool]:
+    """Yield whether the body may remove unexpired records, because no backup is reading them."""
+    with ExitStack() as cleanup:
+        is_acquired = True
+        if store_directory is not None:
+            descriptor = os.open(store_directory, os.O_RDONLY)
+            cleanup.callback(os.close, descriptor)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                is_acquired = False
+        yield is_acquired
 
 
 @contextmanager

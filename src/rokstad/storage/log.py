@@ -86,7 +86,7 @@ class RecordLog:
         """Index and yield every intact entry. Call this once, before any other method."""
         row_id = 0
         for row_id, value in self.database.scan_rows():
-            decoded = _decode_entry(value)
+            decoded = decode_entry(value)
             if decoded is None or decoded[0] != row_id:
                 self.damaged_entry_count += 1
                 self._released_ids.add_ids([row_id])
@@ -144,7 +144,7 @@ class RecordLog:
         row_ids: list[int] = rows["id"][rows["address_mask"] & address_mask != 0].tolist()
         unread_ids = set(row_ids)
         batches = []
-        for row_id, entry in filter(None, map(_decode_entry, self.database.read_values(row_ids))):
+        for row_id, entry in filter(None, map(decode_entry, self.database.read_values(row_ids))):
             if row_id in unread_ids and isinstance(entry, BlockEntry):
                 unread_ids.remove(row_id)
                 batches.append(entry.batch)
@@ -163,7 +163,7 @@ class RecordLog:
         """Return a chunk, or None. Raises `DamagedDataError` after unindexing a damaged one."""
         while row := self._chunk_rows.get(link, {}).get(key):
             for value in self.database.read_values([row[0]]):
-                match _decode_entry(value):
+                match decode_entry(value):
                     case (_, ChunkEntry(chunk=chunk)) if chunk.header == row[1]:
                         return chunk
             # If the row is no longer indexed, a longer chunk has replaced it during this call.
@@ -269,7 +269,8 @@ def _parse_index(index: CompressedRows | None) -> NDArray[np.void]:
     return np.frombuffer(index.decompress_rows() if index else b"", _INDEX_TYPE)
 
 
-def _decode_entry(value: bytes) -> tuple[int, Entry] | None:
+def decode_entry(value: bytes) -> tuple[int, Entry] | None:
+    """Return the id and the entry in a row's value, or None if that is damaged."""
     try:
         return _decoder.decode(strip_checksum(value))
     except (DamagedDataError, msgspec.DecodeError):

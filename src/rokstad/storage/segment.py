@@ -77,6 +77,11 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     verified_at: float
     is_damaged: bool = False
 
+    @property
+    def address_limit(self) -> int:
+        """The least address above all those of `coverage`."""
+        return max((addresses[-1][1] for addresses, _ in self.coverage), default=0)
+
     def has_tile(self, tile: Tile) -> bool:
         """Return whether `coverage` intersects `tile`."""
         first_address, hour = tile

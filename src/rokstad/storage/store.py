@@ -1,5 +1,6 @@
 """One node's records: recent ones in the log, sealed ones in the archive."""
 
+import sys
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -28,7 +29,8 @@ from rokstad.storage.coverage import (
 )
 from rokstad.storage.database import DATABASE_NAME, Database
 from rokstad.storage.errors import CorruptDatabaseError, DamagedDataError, translate_os_errors
-from rokstad.storage.files import lock_directory, quarantine_files
+from rokstad.storage.files import acquire_deletion_lock, lock_directory, quarantine_files
+from rokstad.storage.identities import IdentityTable
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
 from rokstad.storage.rollups import RollupQuery, Rollups
 from rokstad.storage.stored_link import StoredLink
@@ -76,6 +78,7 @@ class Store:
             cleanup.callback(database.close)
             self.log = RecordLog(database)
             self.archive = Archive(directory)
+            self.identities = IdentityTable(directory)
             for link in self.archive.get_links():
                 self._links[link] = StoredLink(LinkSummary(self.archive.get_coverage(link)))
             self._apply_entries(self.log.replay_entries())
@@ -161,17 +164,51 @@ class Store:
             paths += list(chunks)
         return paths
 
-    def drop_link(self, link: str) -> None:
+    def drop_link(self, link: str) -> bool:
         """Remove the records, epoch and segments of `link`. The archiver frees the space.
 
         A restart before the archiver's next pass has ended can restore any part of them.
+        While a backup is reading the store, this removes nothing and returns False.
         """
-        with self._write_lock:
+        with (
+            translate_os_errors(),
+            acquire_deletion_lock(self.directory) as is_acquired,
+            self._write_lock,
+        ):
+            if not is_acquired:
+                return False
             with self._state_lock:
                 self._links.pop(link, None)
                 self._rebuild_entries.pop(link, None)
             self.log.release_link(link)
             self.archive.detach_link(link)
+            return True
+
+    def replace_log_entries(
+        self, link: str, metadata: list[Record], removed_chunks: Sequence[LogChunk]
+    ) -> None:
+        """Reduce `link` to its archive, its epoch, `metadata` and its other chunks."""
+        with self._write_lock:
+            last_metadata_id = self.log.get_last_metadata_id(link) or 0
+            entry = MetadataEntry(link, self.get_epoch(link), metadata)
+            self.log.append_entries([entry])
+            self.log.release_metadata(link, last_metadata_id)
+            self.log.release_chunks(link, [chunk.header for chunk in removed_chunks])
+            for hour, last_row_id in self.log.list_hours(link).items():
+                self.log.release_hour(link, hour, last_row_id)
+            replacement = StoredLink(LinkSummary(self.archive.get_coverage(link)))
+            replacement.add_entry(entry)
+            with self._state_lock:
+                self._links[link] = replacement
+
+    def erase_released_entries(self) -> None:
+        """Delete all obsolete log entries, so that neither a restart nor a salvage finds one."""
+        with self._write_lock:
+            released_ids = self.log.collect_released_ids()
+            row_ids = released_ids.list_highest_ids(sys.maxsize, sys.maxsize)
+            self.log.database.change_rows([], row_ids)
+            released_ids.remove_ids(row_ids)
+            self.log.database.erase_free_space()
 
     def read_ranges(self, link: str, ranges: Sequence[SensorRange]) -> IntArray:
         """Return the concatenated symbols of `ranges`, with `ABSENT` where none is stored."""

@@ -15,7 +15,7 @@ from rokstad.configuration.encoding import (
     encode_configuration,
 )
 from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy
-from rokstad.configuration.model import Configuration
+from rokstad.configuration.model import Configuration, Inventory
 from rokstad.configuration.placement import place_new_links
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.server.settings import CONFIGURATION_DIRECTORY, NodeSettings
@@ -23,7 +23,7 @@ from rokstad.storage.private_files import write_private_file
 
 # An inventory that nothing refers to may belong to a change that is still being committed.
 _UNUSED_INVENTORY_SECONDS = 3600
-_READ_ERRORS = (OSError, InvalidInputError)
+READ_ERRORS = (OSError, InvalidInputError)
 
 _logger = structlog.get_logger()
 
@@ -36,7 +36,7 @@ class ConfigurationStore:
         self._path = directory / "configuration.bin"
 
     def load_configuration(self) -> Configuration:
-        return self._attach_inventory(self.read_configuration())
+        return self.attach_inventory(self.read_configuration())
 
     def read_configuration(self) -> Configuration:
         """Return the configuration without its inventory."""
@@ -76,13 +76,23 @@ class ConfigurationStore:
             raise InvalidInputError(f"{self._get_inventory_path(digest)} is damaged")
         return data
 
+    def read_stored_inventory(self) -> Inventory:
+        """Return the configuration's inventory, or the newest intact one, or an empty one."""
+        with contextlib.suppress(*READ_ERRORS):
+            return self.attach_inventory(self.read_configuration()).links
+        paths = self._directory.glob("inventory-*.bin")
+        for path in sorted(paths, key=lambda each: -each.stat().st_mtime):
+            with contextlib.suppress(*READ_ERRORS):
+                return decode_inventory(path.read_bytes(), {})
+        return {}
+
     def save_inventory(self, data: bytes) -> str:
         """Sync an encoded inventory, and return its digest."""
         digest = compute_digest(data)
         write_private_file(self._get_inventory_path(digest), data)
         return digest
 
-    def _attach_inventory(self, configuration: Configuration) -> Configuration:
+    def attach_inventory(self, configuration: Configuration) -> Configuration:
         inventory_data = self.read_inventory(configuration.inventory_digest)
         configuration = replace(configuration, links=decode_inventory(inventory_data, {}))
         # Release 0.1.0 could commit a link without a replica set. Every node chooses the same one.
@@ -108,12 +118,12 @@ class NodeConfigurationStore(ConfigurationStore):
     def load_configuration(self) -> Configuration:
         """Return the stored configuration, unless it is damaged or the provisioned one is newer."""
         provisioned_version = (0, 0)
-        with contextlib.suppress(*_READ_ERRORS):
+        with contextlib.suppress(*READ_ERRORS):
             provisioned_version = self._provisioned.read_configuration().version
         try:
             if (stored := self.read_configuration()).version >= provisioned_version:
-                return self._attach_inventory(stored)
-        except _READ_ERRORS as error:
+                return self.attach_inventory(stored)
+        except READ_ERRORS as error:
             if self._path.exists():
                 self._is_damaged = True
                 _logger.error("stored_configuration_unreadable", error=str(error))
@@ -127,14 +137,14 @@ class NodeConfigurationStore(ConfigurationStore):
         """
         copy = ConfigurationCopy(self._name, self.load_configuration())
         copy.is_provisioned = self._is_provisioned
-        with contextlib.suppress(*_READ_ERRORS):
+        with contextlib.suppress(*READ_ERRORS):
             copy.acceptor = decode_compressed(self._acceptor_path.read_bytes(), AcceptorState)
         newest = copy.get_pending_proposal() or copy.configuration
         if len(newest.nodes) > 1:
             return copy
         if newest is not copy.configuration and self.has_inventory(newest.inventory_digest):
             # The only node is its own quorum, so its proposal is chosen.
-            copy.configuration = self._attach_inventory(newest)
+            copy.configuration = self.attach_inventory(newest)
         elif newest is not copy.configuration or self._is_damaged:
             raise RokstadError(
                 f"{self._directory} has a damaged or missing file, and names no other node; delete "
@@ -142,14 +152,18 @@ class NodeConfigurationStore(ConfigurationStore):
             )
         return copy
 
+    def read_provisioned_inventory(self) -> Inventory:
+        """Return the inventory of the administrator's copy."""
+        return self._provisioned.read_stored_inventory()
+
     def save_acceptor(self, acceptor: AcceptorState) -> None:
         write_private_file(self._acceptor_path, encode_compressed(acceptor))
 
     def read_inventory(self, digest: str) -> bytes:
         try:
             return super().read_inventory(digest)
-        except _READ_ERRORS:
-            with contextlib.suppress(*_READ_ERRORS):
+        except READ_ERRORS:
+            with contextlib.suppress(*READ_ERRORS):
                 return self._provisioned.read_inventory(digest)
             raise
 

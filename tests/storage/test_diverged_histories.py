@@ -1,0 +1,168 @@
+"""Merges of histories in which one address denotes different installations."""
+
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from rokstad.codec.quantizer import reconstruct_values
+from rokstad.configuration.sensor_changes import add_sensors
+from rokstad.server.admin.creation import create_cluster
+from rokstad.server.admin.local_cluster import find_base_port
+from tests.support.cluster import ProcessCluster
+from tests.support.stopped_node import StoppedNode, create_sensor, generate_series
+
+
+def convert_to_released_backup(directory):
+    for name in ("configuration-copy", "store/identities"):
+        shutil.rmtree(directory / name, ignore_errors=True)
+    (directory / "store/contents").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_restore_follows_sensors_that_were_added_again_in_another_order(node, tmp_path, is_sealed):
+    node.collect_readings(0, 50, is_sealed=is_sealed)
+    node.add_sensors("weir", "gauge")
+    node.collect_readings(50, 150, is_sealed=is_sealed)
+    node.create_backup(backup := tmp_path / "backup")
+    if not node.has_identities:
+        convert_to_released_backup(backup)
+    node.erase_disk()
+    node.add_sensors("gauge")
+    node.collect_readings(150, 160)
+    damage = node.restore_backup(backup)
+    assert node.count_readings() == {"base": 160, "gauge": 110}
+    assert "sensor 'weir'" in damage[0]
+    assert "the backup's configuration" in damage[1]
+    node.add_sensors("weir")
+    node.edit_configuration(lambda base: base)
+    assert node.restore_backup(backup) == []
+    assert node.count_readings() == {"base": 160, "gauge": 110, "weir": 100}
+
+
+def test_restore_does_not_reinterpret_readings_under_another_error_bound(node, tmp_path):
+    node.add_sensors("weir")
+    node.collect_readings(0, 100)
+    node.create_backup(tmp_path / "backup")
+    node.erase_disk()
+    sensor = replace(create_sensor("weir"), error_bound=1.0)
+    node.edit_configuration(lambda base: add_sensors(base, [sensor]))
+    assert "error_bound=0.05" in node.restore_backup(tmp_path / "backup")[0]
+    assert node.count_readings() == {"base": 100, "weir": 0}
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_backup_directory_keeps_both_histories_apart(node, tmp_path, is_sealed):
+    offsite, local = tmp_path / "offsite", tmp_path / "local"
+    node.collect_readings(0, 10)
+    node.create_backup(offsite)
+    node.add_sensors("weir")
+    node.collect_readings(10, 110, is_sealed=is_sealed)
+    node.create_backup(local)
+    if not node.has_identities:
+        convert_to_released_backup(local)
+    node.erase_disk()
+    node.restore_backup(offsite)
+    node.add_sensors("gauge")
+    node.collect_readings(100, 120)
+    for _ in range(2):
+        assert node.create_backup(local) == []
+    node.erase_disk()
+    assert node.restore_backup(local) == []
+    assert node.count_readings() == {"base": 120, "gauge": 20}
+    node.add_sensors("weir")
+    for directory in local.glob("superseded/*"):
+        assert node.restore_backup(directory) == []
+    assert node.count_readings() == {"base": 120, "gauge": 20, "weir": 100}
+
+
+@pytest.mark.parametrize("node", ["current"], indirect=True)
+def test_backup_has_a_sensor_that_was_added_and_sealed_while_it_ran(node, tmp_path):
+    def add_sensor(_):
+        if len(node.list_sensors()) == 1:
+            node.add_sensors("weir")
+            node.collect_readings(4000, 4100, is_sealed=True)
+
+    node.collect_readings(0, 10, is_sealed=True)
+    assert node.create_backup(tmp_path / "backup", add_sensor) == []
+    node.erase_disk()
+    assert node.restore_backup(tmp_path / "backup") == []
+    assert node.count_readings() == {"base": 110, "weir": 100}
+
+
+def test_released_backup_does_not_give_an_unlisted_address_to_another_sensor(node, tmp_path):
+    node.collect_readings(0, 10)
+    node.create_backup(earlier := tmp_path / "earlier")
+    node.add_sensors("weir")
+    node.collect_readings(10, 20)
+    node.create_backup(backup := tmp_path / "backup")
+    convert_to_released_backup(backup)
+    shutil.copytree(earlier / "configuration", backup / "configuration", dirs_exist_ok=True)
+    node.erase_disk()
+    node.add_sensors("gauge")
+    [message] = node.restore_backup(backup)
+    assert "sensor is unknown" in message
+    assert node.count_readings() == {"base": 20, "gauge": 0}
+
+
+def test_backup_after_an_older_restore_has_the_later_configuration(node, tmp_path):
+    node.collect_readings(0, 10)
+    node.create_backup(tmp_path / "offsite")
+    for _ in range(3):
+        node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=1))
+    node.create_backup(local := tmp_path / "local")
+    node.erase_disk()
+    node.restore_backup(tmp_path / "offsite")
+    node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=2))
+    assert node.create_backup(local) == []
+    node.erase_disk()
+    node.restore_backup(local)
+    assert node.files.load_configuration().rebuild_after_seconds == 2
+    node.restore_backup(*local.glob("superseded/*"))
+    assert node.files.load_configuration().rebuild_after_seconds == 1
+
+
+def test_backup_of_an_erased_node_keeps_the_earlier_installations(node, tmp_path):
+    node.add_sensors("weir")
+    node.collect_readings(0, 10)
+    node.create_backup(backup := tmp_path / "backup")
+    node.erase_disk()
+    node.collect_readings(10, 20)
+    assert node.create_backup(backup) == []
+    for _ in range(5):
+        node.edit_configuration(lambda base: base)
+    [message] = node.create_backup(backup)
+    assert "lacks installations" in message
+    node.erase_disk()
+    assert node.restore_backup(backup) == []
+    assert node.count_readings() == {"base": 20, "weir": 10}
+
+
+def test_returning_disk_of_another_history_is_readdressed_before_repair(tmp_path):
+    create_cluster(tmp_path, [create_sensor("base")], base_port=find_base_port(3), node_count=3)
+    returning = StoppedNode(tmp_path / "node-00", has_identities=False)
+    returning.add_sensors("weir", "gauge", "well")
+    returning.collect_readings(0, 100, is_sealed=True)
+    returning.collect_readings(100, 200)
+    restored = StoppedNode(tmp_path / "node-01", has_identities=False)
+    restored.add_sensors("gauge", "weir")
+    restored.edit_configuration(lambda base: base)
+    restored.collect_readings(200, 300)
+    shutil.copytree(restored.data_directory, tmp_path / "node-02/data")
+    with ProcessCluster(tmp_path) as cluster, cluster.create_client() as client:
+        cluster.start_nodes(*cluster.list_nodes())
+        cluster.wait_until_healthy()
+
+        def read_values(sensor_id):
+            batches = client.iterate_readings(sensor=sensor_id)
+            return np.concatenate([batch.readings["value"].to_numpy() for batch in batches])
+
+        for sensor_id in ("base", "weir", "gauge"):
+            cluster.wait_until(lambda sensor_id=sensor_id: len(read_values(sensor_id)) == 300)
+            expected = reconstruct_values(generate_series(sensor_id)[:300])
+            assert np.array_equal(read_values(sensor_id), expected)
+        assert any("data/superseded" in problem for problem in client.get_cluster().problems)
+    returning.add_sensors("well")
+    assert returning.restore_backup(*returning.data_directory.glob("superseded/*")) == []
+    assert returning.count_readings()["well"] == 200
