@@ -63,5 +63,11 @@ def complete_changes(changes: set[ChangeReady], configuration: Configuration) ->
 
 
 def _can_complete_change(replicas: ReplicaSet, live_nodes: frozenset[str]) -> bool:
-    is_newcomer_dead = replicas.joining is not None and replicas.joining not in live_nodes
-    return replicas.is_quorum(live_nodes) and not is_newcomer_dead
+    can_newcomer_recover = replicas.joining is None or (
+        replicas.joining in live_nodes
+        and (
+            live_nodes.issuperset(replicas.members)
+            or replicas.intersects_every_majority(live_nodes - {replicas.joining})
+        )
+    )
+    return replicas.is_quorum(live_nodes) and can_newcomer_recover

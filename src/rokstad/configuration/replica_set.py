@@ -73,6 +73,19 @@ class ReplicaSet(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
                 return False
         return True
 
+    def is_quorum_without_newcomer(self, nodes: Collection[str]) -> bool:
+        """Return whether `nodes` is a quorum, or an old majority with every member that stays.
+
+        The two differ only for a new set of one or two members, whose majority needs the newcomer.
+        """
+        has_old_majority = len(self.voter_groups[0].intersection(nodes)) >= get_majority_size(
+            len(self.members)
+        )
+        staying = (node for node in self.members if node != self.leaving)
+        return self.is_quorum(nodes) or (
+            has_old_majority and all(node in nodes for node in staying)
+        )
+
     def intersects_every_majority(self, nodes: Collection[str]) -> bool:
         """Return whether every majority of every voter group contains one of `nodes`."""
         return all(

@@ -12,7 +12,12 @@ from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.replication import messages
 from rokstad.replication.collector_driver import CollectorDriver
-from rokstad.replication.epochs import admits_epoch, choose_epoch
+from rokstad.replication.epochs import (
+    admits_epoch,
+    choose_epoch,
+    compute_clock_number,
+    select_confirmed_time,
+)
 from rokstad.replication.events import ResignationReason, ResignationRequested
 from rokstad.replication.owner import Owner
 from rokstad.replication.runtime import LinkContext
@@ -41,6 +46,8 @@ class Candidacy:
         self.owner: Owner | None = None
         self._predecessor: Owner | None = None
         self._highest_epoch = NO_EPOCH
+        # The link time for which an epoch was ended, until its successor gets the gateway's ticks.
+        self._link_second: int | None = None
         self._fenced_time = self._stall_time = -math.inf
         self._claim_time = self._healthy_time = self._clock.now
         self._query_timer = RetryTimer(self._clock, 0.25, 1.0)
@@ -87,6 +94,20 @@ class Candidacy:
             self._context.runtime.counters["fenced_epochs"] += 1
             # The jitter keeps two elected nodes from fencing each other in lockstep.
             self._fenced_time = self._clock.now + self._context.runtime.rng.uniform(-0.5, 0.5)
+            self.end_epoch()
+
+    def observe_link_time(self, second: int) -> None:
+        """End an epoch before its first tick, if sensors may have seen a higher one by `second`."""
+        if self.owner is None:
+            return
+        claim_second = second - (self._clock.now - self._claim_time)
+        if self.owner.driver.session:
+            self._link_second = None
+        # The two numbers are rounded separately, so equal times can differ by one.
+        elif self._link_second is None and self.owner.epoch.number + 1 < compute_clock_number(
+            claim_second
+        ):
+            self._link_second = second
             self.end_epoch()
 
     def receive_epoch_report(self, node: str, report: messages.EpochReport) -> None:
@@ -153,7 +174,11 @@ class Candidacy:
             if self._driver:
                 self._driver.close()
             driver = CollectorDriver(self._context, self._config, self._side_information)
-            self._driver, unix_time = driver, runtime.get_unix_time()
+            confirmed_time = select_confirmed_time(
+                (report.unix_second for report in self._reports.values()),
+                len(self._context.replica_set.members),
+            )
+            self._driver, unix_time = driver, max(confirmed_time, self._link_second or 0)
         self._highest_epoch = choose_epoch(self._highest_epoch, unix_time, runtime.rng)
         self._claim_time = self._clock.now
         self._query_timer.restart_interval()

@@ -17,6 +17,7 @@ from rokstad.storage.coverage import (
     subtract_coverage,
 )
 from rokstad.storage.summary import (
+    find_missing_chunks,
     get_horizon,
     list_metadata_records,
     merge_records,
@@ -51,6 +52,14 @@ def find_missing_coverage(summary: LinkSummary, coverage: Coverage) -> Coverage:
     missing = subtract_coverage(coverage, summary.covered)
     horizon = get_horizon(summary)
     return missing if horizon == MIN_SECOND else clip_coverage(missing, horizon)
+
+
+def lacks_payloads(summary: LinkSummary, other: LinkSummary) -> bool:
+    """Return whether `other` has unexpired blocks or chunks that `summary` lacks."""
+    return bool(
+        find_missing_coverage(summary, other.covered)
+        or find_missing_chunks(summary, other.chunks.values())
+    )
 
 
 def find_missing_metadata(summary: LinkSummary, other: LinkSummary) -> list[Record]:

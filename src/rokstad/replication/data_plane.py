@@ -84,6 +84,7 @@ class DataPlane:
         """Follow `configuration` and the elected owner of each link."""
         runtime = self._runtime
         runtime.configuration_freshness = freshness
+        runtime.nodes = configuration.nodes
         self._placements = configuration.placements
         self._side_information.apply_configuration(configuration, dict(owners))
         # The data of a link that is not configured stays on disk: the configuration may be old.
@@ -103,7 +104,9 @@ class DataPlane:
             if link not in self._shards:
                 context = LinkContext(runtime, link, replica_set)
                 self._shards[link] = Shard(context, self._transfers, self._side_information)
-            self._shards[link].set_identities(identities)
+            context = self._shards[link].context
+            context.set_identities(identities)
+            context.may_join = _may_join(configuration, runtime.name, link)
             config = None
             if owners.get(link) == runtime.name and runtime.name in replica_set.nodes:
                 config = configuration.build_link_config(link, self._radio_key, RadioBudget())
@@ -188,6 +191,16 @@ class DataPlane:
             self._side_information.receive_history(link, node, message)
         elif shard := self._shards.get(link):
             shard.receive_node_message(node, fingerprint, message)
+        elif type(message) is messages.SummaryRequest:
+            self._report_absent_link(node, link, fingerprint, message)
+
+    def _report_absent_link(
+        self, node: str, link: str, fingerprint: int, request: messages.SummaryRequest
+    ) -> None:
+        if link not in self._runtime.store.get_links():
+            self._runtime.send_message(
+                node, link, messages.LinkAbsent(request.incarnation), fingerprint
+            )
 
     def _send_owner_report(self, peer: str, link: str, session: int) -> None:
         if link not in self._placements:
@@ -204,3 +217,10 @@ class DataPlane:
             incarnation=self._incarnation,
         )
         self._runtime.outbox.add_message(peer, link, report)
+
+
+def _may_join(configuration: Configuration, name: str, link: str) -> bool:
+    """Return whether `link` is moving to node `name`, or links have yet to be assigned to it."""
+    placed = configuration.placement_nodes or configuration.nodes
+    is_unplaced = name not in placed and configuration.nodes[name].state in ("joining", "active")
+    return is_unplaced or name in configuration.placement_targets.get(link, ())

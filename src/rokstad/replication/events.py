@@ -49,6 +49,8 @@ class ReplicaStatus:
     state: Literal["recovering", "recovered", "handing_over"]
     epoch: Epoch
     missing_readings: int
+    # The silent peers without which a recovering replica cannot recover.
+    awaited_peers: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,10 +1,9 @@
 """Deletion of a link from a node that has left its replica set."""
 
 from rokstad.replication import messages
-from rokstad.replication.coverage import find_missing_coverage, find_missing_metadata
+from rokstad.replication.coverage import find_missing_metadata, lacks_payloads
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
-from rokstad.storage.summary import find_missing_chunks
 
 
 class Handover:
@@ -32,13 +31,9 @@ class Handover:
             # The local summary lacks these records, and a queued write would run after the drop.
             return
         local = context.get_local_summary()
-        if (
-            find_missing_coverage(reply.summary, local.covered)
-            or find_missing_chunks(reply.summary, local.chunks.values())
-            or find_missing_metadata(reply.summary, local)
-        ):
+        if lacks_payloads(reply.summary, local) or find_missing_metadata(reply.summary, local):
             context.send_message(member, messages.RepairHint([context.runtime.name]))
-        elif reply.is_recovered:
+        elif reply.is_recovered and not context.may_join:
             self._complete_members.add(member)
             if context.replica_set.is_quorum(self._complete_members):
                 self._is_deleting = True

@@ -47,6 +47,7 @@ class EpochReport(_Message, frozen=True, tag=1):
     promised: Epoch
     token: int
     active_owner: str | None
+    unix_second: _Second
 
 
 class OwnerRequest(_Message, frozen=True):
@@ -118,6 +119,12 @@ class SummaryReply(_Message, frozen=True, tag=10):
     promised: Epoch
     is_recovered: bool
     summary: LinkSummary
+
+
+class LinkAbsent(_Message, frozen=True, tag=30):
+    """Answers a `SummaryRequest` for a link that the node does not store."""
+
+    incarnation: int
 
 
 class RepairHint(_Message, frozen=True, tag=11):
@@ -249,6 +256,7 @@ NodeMessage = (
     | Refusal
     | SummaryRequest
     | SummaryReply
+    | LinkAbsent
     | RepairHint
     | BlockRequest
     | BlockReply

@@ -25,6 +25,7 @@ class _ReadBarrier:
     write_sequence: int
     deadline: float
     on_success: Callable[[], None]
+    needs_newcomer: bool
 
 
 class Owner:
@@ -60,16 +61,25 @@ class Owner:
             raise UnavailableError(f"link {self._context.link!r} has too many pending writes")
         self.writer.submit_write(records, on_success)
 
-    def confirm_ownership(self, on_success: Callable[[], None]) -> None:
+    def confirm_ownership(
+        self, on_success: Callable[[], None], *, needs_newcomer: bool = False
+    ) -> None:
         """Call `on_success` once the published summary has all that was acknowledged until now.
 
-        It is not called if that cannot be shown within `REQUEST_TIMEOUT_SECONDS`.
+        It is not called if that cannot be shown within `REQUEST_TIMEOUT_SECONDS`. With
+        `needs_newcomer`, a majority of a changing replica set's new members must hold it too.
         """
         deadline = self._clock.now + REQUEST_TIMEOUT_SECONDS
         heartbeat_sequence = self.writer.send_heartbeat()
         self._barrier_timer.restart_interval()
         self._barriers.append(
-            _ReadBarrier(heartbeat_sequence, self.writer.committed_sequence, deadline, on_success)
+            _ReadBarrier(
+                heartbeat_sequence,
+                self.writer.committed_sequence,
+                deadline,
+                on_success,
+                needs_newcomer,
+            )
         )
 
     def receive_vote(self, node: str, vote: messages.Vote) -> None:
@@ -106,7 +116,7 @@ class Owner:
             # Under a joint quorum, the barrier shows that a majority of the new set has all data,
             # including what the old set alone committed before the change was settled.
             runtime, event = self._context.runtime, ChangeReady(self._context.link, replica_set)
-            self.confirm_ownership(lambda: runtime.events.append(event))
+            self.confirm_ownership(lambda: runtime.events.append(event), needs_newcomer=True)
 
     def _apply_merge(self, metadata: list[Record], covered: Coverage) -> None:
         self.publisher.refresh_summary()
@@ -122,7 +132,10 @@ class Owner:
             if (
                 self.publisher.has_read_quorum
                 and self.publisher.is_published(barrier.write_sequence)
-                and self.writer.has_read_quorum(barrier.heartbeat_sequence)
+                and self.writer.has_read_quorum(
+                    barrier.heartbeat_sequence, needs_newcomer=barrier.needs_newcomer
+                )
+                and not (barrier.needs_newcomer and self._reconciler.has_uncopied_records)
             ):
                 barrier.on_success()
             elif self._clock.now < barrier.deadline:

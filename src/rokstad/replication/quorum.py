@@ -101,19 +101,24 @@ class QuorumWriter:
         if self._peers[node].token == token:
             self._peers[node].is_reconciled = True
 
-    def has_read_quorum(self, heartbeat_sequence: int = 0) -> bool:
+    def has_read_quorum(self, heartbeat_sequence: int = 0, *, needs_newcomer: bool = False) -> bool:
         """Return whether a reachable, reconciled quorum has answered this or a later heartbeat.
 
         Every write that another owner committed before that heartbeat is then known, because it
-        has a voter in this quorum.
+        has a voter in this quorum. Without `needs_newcomer`, a newcomer that the quorum needs only
+        has to answer, which shows that the new set has committed nothing on its own.
         """
-        return self._context.replica_set.is_quorum(
-            [
-                node
-                for node in self.get_reachable_replicas()
-                if self._peers[node].is_reconciled
-                and self._peers[node].heartbeat_sequence >= heartbeat_sequence
-            ]
+        replica_set = self._context.replica_set
+        answered = [
+            node
+            for node in self.get_reachable_replicas()
+            if self._peers[node].heartbeat_sequence >= heartbeat_sequence
+        ]
+        reconciled = [node for node in answered if self._peers[node].is_reconciled]
+        return replica_set.is_quorum(reconciled) or (
+            not needs_newcomer
+            and replica_set.is_quorum(answered)
+            and replica_set.is_quorum_without_newcomer(reconciled)
         )
 
     def receive_vote(self, node: str, vote: messages.Vote) -> None:

@@ -53,8 +53,15 @@ class Reconciler:
         self._needs_merge = self._is_merging = False
         self._repairing: Coverage = {}
         self._has_repairing_chunks = False
+        # The durable blocks and chunks that no majority of a change's new members holds yet.
+        self._uncopied = LinkSummary()
         # Whether the metadata that earlier owners committed, such as the rate table, is durable.
         self.has_complete_metadata = False
+
+    @property
+    def has_uncopied_records(self) -> bool:
+        """Whether a replica set change must wait for its newcomer to copy durable records."""
+        return bool(self._uncopied.covered or self._uncopied.chunks)
 
     def get_repairing_coverage(self) -> Coverage:
         """Return the ranges that a reachable replica holds, but no quorum yet."""
@@ -92,6 +99,7 @@ class Reconciler:
             for node, is_recovered in reachable.items()
             if self._repairing
             or self._has_repairing_chunks
+            or self.has_uncopied_records
             or node not in self._reports
             or self._reports[node].is_recovered != is_recovered
         ]
@@ -123,7 +131,11 @@ class Reconciler:
 
     def _finish_merge(self, reports: _Reports, metadata: list[Record], stored: LinkSummary) -> None:
         self._is_merging = False
-        is_quorum = self._context.replica_set.is_quorum
+        replica_set = self._context.replica_set
+        is_copying = (
+            replica_set.joining in reports and not reports[replica_set.joining].is_recovered
+        )
+        is_quorum = replica_set.is_quorum_without_newcomer if is_copying else replica_set.is_quorum
         merge_records(self._durable, metadata)
         additions = {
             node: find_missing_coverage(self._durable, report.summary.covered)
@@ -136,7 +148,13 @@ class Reconciler:
             node: find_missing_chunks(self._durable, report.summary.chunks.values())
             for node, report in reports.items()
         }
-        merge_chunks(self._durable, find_quorum_chunks(added_chunks, is_quorum))
+        chunks = find_quorum_chunks(added_chunks, is_quorum)
+        merge_chunks(self._durable, chunks)
+        if is_copying:
+            merge_coverage(self._uncopied, covered)
+            merge_chunks(self._uncopied, chunks)
+        if self.has_uncopied_records:
+            self._remove_copied_records(reports)
         repairing_nodes = {
             node for node in reports if find_missing_chunks(self._durable, added_chunks[node])
         }
@@ -148,6 +166,18 @@ class Reconciler:
             if not (node in repairing_nodes or subtract_coverage(additions[node], covered)):
                 self._writer.mark_reconciled(node, reports[node].token)
         self._on_merge(metadata, covered)
+
+    def _remove_copied_records(self, reports: _Reports) -> None:
+        is_quorum = self._context.replica_set.is_quorum
+        coverages = {node: report.summary.covered for node, report in reports.items()}
+        headers = {node: list(report.summary.chunks.values()) for node, report in reports.items()}
+        copied = LinkSummary(
+            find_quorum_coverage(coverages, is_quorum), states=self._durable.states
+        )
+        merge_chunks(copied, find_quorum_chunks(headers, is_quorum))
+        chunks = find_missing_chunks(copied, self._uncopied.chunks.values())
+        self._uncopied = LinkSummary(find_missing_coverage(copied, self._uncopied.covered))
+        merge_chunks(self._uncopied, chunks)
 
     def _send_repair_hints(self, reports: _Reports, stored: LinkSummary) -> None:
         for node, report in reports.items():

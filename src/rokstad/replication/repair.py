@@ -6,9 +6,14 @@ and the chunks that the local disk lacks, in bounded batches. Nothing is ever re
 A replica has recovered once it has merged from recovered peers that intersect every majority, or
 from all peers. It then holds every record and epoch that its earlier votes helped to commit.
 Its configuration must have recovered too: otherwise these may be the peers of a former replica set.
+A silent peer that the administrator is removing counts as one with an empty disk.
+
+After a restore, a former member can hold records that no member has. So a replica without a
+recovered peer also asks all other nodes, and none counts as recovered while it copies from one.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -19,6 +24,7 @@ from rokstad.replication.coverage import (
     count_readings,
     find_missing_coverage,
     find_missing_metadata,
+    lacks_payloads,
 )
 from rokstad.replication.promise import Promise
 from rokstad.replication.runtime import LinkContext
@@ -34,6 +40,10 @@ _MAX_ANTI_ENTROPY_SECONDS = 600.0
 _TRANSFER_TIMEOUT_SECONDS = 3.0
 # A repair of at most this size, as after a failover, does not queue behind bulk transfers.
 _SMALL_REPAIR_READINGS = 20_000
+# A recovery waits this long for nodes outside the replica set.
+_NON_MEMBER_TIMEOUT_SECONDS = 2.0
+# A peer that has sent no summary to a recovering replica for this long is silent.
+_SILENCE_SECONDS = 15.0
 
 
 @dataclass(eq=False)
@@ -47,8 +57,14 @@ class Repairer:
     """Pulls what a replica lacks from its peers."""
 
     def __init__(
-        self, context: LinkContext, promise: Promise, transfers: TransferScheduler
+        self,
+        context: LinkContext,
+        promise: Promise,
+        transfers: TransferScheduler,
+        on_handover: Callable[[], None],
     ) -> None:
+        """`on_handover` runs when a copy from a former member begins, and when it ends."""
+        self._on_handover = on_handover
         self._context = context
         self._promise = promise
         self._transfers = transfers
@@ -62,8 +78,23 @@ class Repairer:
         self.missing_readings = 0
         self.restart_recovery()
 
+    @property
+    def is_recovered(self) -> bool:
+        return self._has_merged_peers and not self._handover_sources
+
+    def list_awaited_peers(self) -> tuple[str, ...]:
+        """Return the peers that have been silent during a recovery in progress."""
+        oldest_time = self._clock.now - _SILENCE_SECONDS
+        return tuple(
+            peer
+            for peer in (() if self._has_merged_peers else self._context.list_peers())
+            if peer not in self._merged_peers
+            and peer not in self._sources
+            and self._contact_times.get(peer, self._start_time) < oldest_time
+        )
+
     def restart_recovery(self) -> None:
-        self.is_recovered = False
+        self._has_merged_peers = False
         self.restart_merges()
 
     def restart_merges(self) -> None:
@@ -74,6 +105,13 @@ class Repairer:
         self._sources: dict[str, messages.SummaryReply] = {}
         # Whether each completely merged peer had recovered.
         self._merged_peers: dict[str, bool] = {}
+        # The former members among `_sources` that hold records which this replica lacked.
+        self._handover_sources: set[str] = set()
+        # The nodes outside the replica set that have answered, and the end of the wait for others.
+        self._answered_non_members: set[str] = set()
+        self._non_member_deadline: float | None = None
+        self._start_time = self._clock.now
+        self._contact_times: dict[str, float] = {}
         self.cancel_transfer()
         self._update_recovery()
 
@@ -83,7 +121,7 @@ class Repairer:
 
     def schedule_merge(self, peer: str) -> None:
         """Merge from `peer` soon. If that is this node, merge from all peers."""
-        if self.is_recovered and not self._scheduled_peers:
+        if self._has_merged_peers and not self._scheduled_peers:
             self._request_timer.restart_interval()
         self._schedule_anti_entropy(_MIN_ANTI_ENTROPY_SECONDS)
         is_local = peer == self._context.runtime.name
@@ -92,7 +130,7 @@ class Repairer:
     def request_summary(self, *peers: str) -> None:
         states = self._context.runtime.store.get_states(self._context.link)
         revisions = {key: record.revision for key, record in states.items()}
-        request = messages.SummaryRequest(self._incarnation, not self.is_recovered, revisions)
+        request = messages.SummaryRequest(self._incarnation, not self._has_merged_peers, revisions)
         for peer in peers:
             self._context.send_message(peer, request)
 
@@ -102,9 +140,13 @@ class Repairer:
         if self._clock.now >= self._anti_entropy_time:
             self._start_anti_entropy()
         self._update_recovery()
-        if (self._scheduled_peers or not self.is_recovered) and self._request_timer.poll_expiry():
+        if (
+            self._scheduled_peers or not self._has_merged_peers
+        ) and self._request_timer.poll_expiry():
             peers = set(self._scheduled_peers)
-            if not self.is_recovered:
+            if not self._has_merged_peers:
+                if self._non_member_deadline is not None:
+                    peers.update(self._list_unanswered_non_members())
                 peers.update(p for p in self._context.list_peers() if not self._merged_peers.get(p))
             self.request_summary(*sorted(peers.difference(self._sources)))
 
@@ -112,15 +154,27 @@ class Repairer:
         if reply.incarnation != self._incarnation:
             return
         self._promise.merge_epoch(reply.promised)
-        records = find_missing_metadata(self._context.get_local_summary(), reply.summary)
+        self._contact_times[peer] = self._clock.now
+        local = self._context.get_local_summary()
+        records = find_missing_metadata(local, reply.summary)
 
         def copy_blocks(is_written: bool) -> None:
             if is_written and reply.incarnation == self._incarnation:
                 self._scheduled_peers.discard(peer)
                 self._sources[peer] = reply
+                if peer not in self._context.replica_set.nodes:
+                    self._answered_non_members.add(peer)
+                    if records or lacks_payloads(local, reply.summary):
+                        self._handover_sources.add(peer)
+                        self._on_handover()
                 self._continue_merges()
 
         self._promise.sync_records(records, copy_blocks)
+
+    def receive_absence(self, node: str, reply: messages.LinkAbsent) -> None:
+        if reply.incarnation == self._incarnation:
+            self._answered_non_members.add(node)
+            self._update_recovery()
 
     def receive_blocks(self, reply: messages.BlockReply) -> None:
         """Store the blocks, even if the request has timed out, so that a slow peer still helps."""
@@ -162,7 +216,7 @@ class Repairer:
             if missing or find_missing_chunks(local, reply.summary.chunks.values()):
                 remaining[peer] = missing
             else:
-                del self._sources[peer]
+                self._remove_source(peer)
                 self._merged_peers[peer] = reply.is_recovered or self._merged_peers.get(peer, False)
         self._update_recovery()
         self.missing_readings = max(map(count_readings, remaining.values()), default=0)
@@ -197,14 +251,45 @@ class Repairer:
         self.cancel_transfer()
         if not is_successful:
             # The peer may have lost the blocks, so its summary is requested again.
-            del self._sources[transfer.peer]
+            self._remove_source(transfer.peer)
             self._scheduled_peers.add(transfer.peer)
         self._continue_merges()
 
+    def _remove_source(self, peer: str) -> None:
+        del self._sources[peer]
+        self._contact_times[peer] = self._clock.now
+        if peer in self._handover_sources:
+            self._handover_sources.remove(peer)
+            self._on_handover()
+
+    def _list_unanswered_non_members(self) -> list[str]:
+        excluded = self._answered_non_members.union(self._context.replica_set.nodes)
+        return sorted(self._context.runtime.nodes.keys() - excluded)
+
     def _update_recovery(self) -> None:
-        if self.is_recovered or self._context.runtime.configuration_freshness < Freshness.RECOVERED:
+        runtime, replica_set = self._context.runtime, self._context.replica_set
+        if self._has_merged_peers:
+            return
+        if runtime.configuration_freshness is Freshness.UNCHECKED:
+            # Replies are dropped until then.
+            self._start_time = self._clock.now
+        if runtime.configuration_freshness < Freshness.RECOVERED:
             return
         recovered = [peer for peer, is_recovered in self._merged_peers.items() if is_recovered]
-        has_all_peers = all(peer in self._merged_peers for peer in self._context.list_peers())
-        replica_set = self._context.replica_set
-        self.is_recovered = has_all_peers or replica_set.intersects_every_majority(recovered)
+        removed = {
+            peer
+            for peer in self.list_awaited_peers()
+            if peer in runtime.nodes and runtime.nodes[peer].state == "removing"
+        }
+        merged = {runtime.name, *self._merged_peers}
+        has_all_peers = replica_set.is_quorum(merged) and (merged | removed).issuperset(
+            replica_set.nodes
+        )
+        if has_all_peers and not recovered and (unanswered := self._list_unanswered_non_members()):
+            if self._non_member_deadline is None:
+                self._non_member_deadline = self._clock.now + _NON_MEMBER_TIMEOUT_SECONDS
+                self._request_timer.restart_interval()
+                self.request_summary(*unanswered)
+            if self._clock.now < self._non_member_deadline:
+                return
+        self._has_merged_peers = has_all_peers or replica_set.intersects_every_majority(recovered)

@@ -54,7 +54,7 @@ class Replica:
         self._context = context
         self._clock = context.runtime.clock
         self.promise = Promise(context)
-        self.repairer = Repairer(context, self.promise, transfers)
+        self.repairer = Repairer(context, self.promise, transfers, self._renew_token)
         self._peer_incarnations: dict[str, int] = {}
         self._owner: str | None = None
         self._owner_contact_time = -math.inf
@@ -78,7 +78,11 @@ class Replica:
 
     def receive_epoch_query(self, peer: str, query: messages.EpochQuery) -> None:
         report = messages.EpochReport(
-            query.request_id, self.promise.epoch, self._token, self.get_active_owner()
+            query.request_id,
+            self.promise.epoch,
+            self._token,
+            self.get_active_owner(),
+            int(self._context.runtime.get_unix_time()),
         )
         self._context.send_message(peer, report)
 

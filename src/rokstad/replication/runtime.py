@@ -3,12 +3,12 @@
 import hashlib
 import random
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
 
-from rokstad.configuration.model import Freshness
+from rokstad.configuration.model import Freshness, NodeInfo
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.protocol.records import LinkSummary
 from rokstad.replication.disk import DiskQueue
@@ -33,6 +33,7 @@ class Runtime:
     has_lease: Callable[[], bool]
     get_unix_time: Callable[[], float]
     configuration_freshness: Freshness = Freshness.UNCHECKED
+    nodes: Mapping[str, NodeInfo] = field(default_factory=dict)
     clock: Clock = field(default_factory=Clock)
     disk: DiskQueue = field(default_factory=DiskQueue)
     outbox: Outbox = field(default_factory=Outbox)
@@ -62,6 +63,8 @@ class LinkContext:
     link: str
     replica_set: ReplicaSet
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
+    # Whether this node, which is no member, may soon become one.
+    may_join: bool = False
     _identities_hash: int = field(default=0, init=False)
 
     @property

@@ -13,7 +13,6 @@ from rokstad.replication.runtime import LinkContext
 from rokstad.replication.side_information import SideInformation
 from rokstad.replication.standby import Standby
 from rokstad.replication.transfers import TransferScheduler
-from rokstad.storage.identities import Identities
 
 
 class Shard:
@@ -32,6 +31,10 @@ class Shard:
         self._assign_storage_role()
 
     @property
+    def context(self) -> LinkContext:
+        return self._context
+
+    @property
     def is_finished(self) -> bool:
         """Whether the node has left the set and deleted its copy."""
         return self._handover is not None and self._handover.is_finished
@@ -48,6 +51,7 @@ class Shard:
             "recovered" if self.replica.is_recovered else "recovering",
             self.replica.promise.epoch,
             self.replica.repairer.missing_readings,
+            self.replica.repairer.list_awaited_peers(),
         )
 
     def prepare_ownership(self) -> bool:
@@ -75,10 +79,6 @@ class Shard:
             self._assign_storage_role()
         if config and self.replica and self._candidacy is None:
             self._candidacy = Candidacy(self._context, config, self._side_information)
-
-    def set_identities(self, identities: Identities) -> None:
-        """See `LinkContext.set_identities`."""
-        self._context.set_identities(identities)
 
     def release_roles(self) -> None:
         """Stop all work, because the configuration lacks the link or has reassigned an address."""
@@ -128,6 +128,8 @@ class Shard:
         if self._candidacy:
             self._candidacy.observe_promise(request.epoch)
         if isinstance(request, messages.TickBatch):
+            if self._candidacy:
+                self._candidacy.observe_link_time(request.ticks[0].second)
             if (owner := self.get_owner()) and owner.epoch == request.epoch:
                 owner.driver.receive_ticks(peer, request)
                 return True
@@ -169,6 +171,8 @@ class Shard:
                 replica.receive_summary_request(node, message)
             case messages.SummaryReply():
                 replica.repairer.receive_summary(node, message)
+            case messages.LinkAbsent():
+                replica.repairer.receive_absence(node, message)
             case messages.BlockReply():
                 replica.repairer.receive_blocks(message)
             case messages.RepairHint():

@@ -69,6 +69,11 @@ class HealthReporter:
     def _check_replicas(self) -> str | None:
         statuses = self._data_plane.get_replica_statuses().values()
         count = sum(status.state == "recovering" for status in statuses)
+        if peers := sorted({peer for status in statuses for peer in status.awaited_peers}):
+            return (
+                f"is recovering {count} link(s), and waits for {', '.join(peers)}; start each, "
+                "or run replace-node or remove-node for it"
+            )
         return f"is recovering {count} link(s)" if count else None
 
     def _check_lease(self) -> str | None:
