@@ -36,7 +36,8 @@ def cluster():
 
 
 def test_parsers_accept_or_reject_mutations_of_every_message_type(cluster):
-    corpus = {}
+    # Every node of this cluster stores every link, so none sends this message.
+    corpus = {messages.LinkAbsent: encode_frame(messages.LinkAbsent(1))}
 
     def record_frame(_sender, _recipient, frame):
         for decoder in DECODERS:

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from rokstad.storage.summary import RESTORE_RECORD
 from tests.support.storage import LINK, flip_bit, run_maintenance
 
 COMPLETE = {"base": 7000, "weir": 7000}
@@ -103,6 +104,13 @@ def test_backup_reports_its_own_damage_that_the_node_cannot_replace(node, backup
     assert node.restore_backup(backup)
     (backup / "store/contents").unlink()
     assert node.create_backup(backup) == []
+
+
+def test_restore_marks_its_links(node, backup):
+    for is_restored in (False, True):
+        with node.open_store() as store:
+            assert (RESTORE_RECORD.key in store.get_states(LINK)) == is_restored
+        node.restore_backup(backup)
 
 
 def test_link_is_not_dropped_while_a_backup_reads_it(node, tmp_path):

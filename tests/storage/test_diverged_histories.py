@@ -1,6 +1,9 @@
 """Merges of histories in which one address denotes different installations."""
 
+import itertools
+import os
 import shutil
+from contextlib import closing, suppress
 
 import numpy as np
 import pytest
@@ -8,10 +11,15 @@ from msgspec.structs import replace
 
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.configuration.sensor_changes import add_sensors
+from rokstad.protocol.records import StateRecord
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
+from rokstad.storage.readdressing import readdress_link, transfer_link
+from rokstad.storage.store import Store
+from tests.cluster.test_alarm_log import create_chunk
 from tests.support.cluster import ProcessCluster
 from tests.support.stopped_node import StoppedNode, create_sensor, generate_series
+from tests.support.storage import LINK, START, generate_symbols, run_maintenance, write_symbols
 
 
 def convert_to_released_backup(directory):
@@ -166,3 +174,56 @@ def test_returning_disk_of_another_history_is_readdressed_before_repair(tmp_path
     returning.add_sensors("well")
     assert returning.restore_backup(*returning.data_directory.glob("superseded/*")) == []
     assert returning.count_readings()["well"] == 200
+
+
+def test_interrupted_readdressing_can_be_repeated(tmp_path, monkeypatch):
+    old, new = (("base", 0.05), ("weir", 0.05)), (("base", 0.05), ("gauge", 0.05), ("weir", 0.05))
+    symbols, real_fsync = generate_symbols(2, 4000), os.fsync
+    chunks = [create_chunk(str(address), 1) for address in range(2)]
+    with closing(Store(tmp_path / "original/store")) as store:
+        store.identities.extend_link(LINK, old)
+        write_symbols(store, symbols[:, :3600])
+        run_maintenance(store)
+        write_symbols(store, symbols)
+        store.write({LINK: [*chunks, StateRecord("alarms", (1, 1), b"")]})
+
+    def readdress_store(store):
+        readdress_link(store, LINK, new, lambda chunk: int(chunk.header.key), 0)
+
+    def sync_or_interrupt(descriptor):
+        if next(remaining_syncs, None) is None:
+            raise KeyboardInterrupt
+        real_fsync(descriptor)
+
+    is_complete = False
+    for sync_count in itertools.count():
+        if is_complete:
+            break
+        directory = shutil.copytree(tmp_path / "original", tmp_path / str(sync_count))
+        remaining_syncs = iter(range(sync_count))
+        with (
+            closing(Store(directory / "store")) as store,
+            monkeypatch.context() as patch,
+            suppress(KeyboardInterrupt),
+        ):
+            patch.setattr(os, "fsync", sync_or_interrupt)
+            readdress_store(store)
+            is_complete = True
+        with closing(Store(directory / "store")) as store:
+            if store.identities.links[LINK] != new:
+                readdress_store(store)
+            elif not is_complete:
+                with closing(Store(*directory.glob("superseded/*/store"))) as superseded:
+                    transfer_link(superseded, store, LINK, lambda _: 1, 0)
+            summary = store.get_summary(LINK)
+            assert (set(summary.covered), set(summary.chunks), summary.states) == (
+                {0, 2},
+                {"0"},
+                {},
+            )
+            ranges = [(address, START, START + 4000) for address in (0, 2)]
+            assert np.array_equal(store.read_ranges(LINK, ranges), symbols.ravel())
+        with closing(Store(*directory.glob("superseded/*/store"))) as store:
+            summary = store.get_summary(LINK)
+            assert summary.covered == {1: [(START, START + 4000)]}
+            assert (set(summary.chunks), set(summary.states)) == ({"1"}, {"alarms"})

@@ -20,6 +20,7 @@ from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.maintenance import MaintenanceService
 from rokstad.server.monitoring import create_monitoring
+from rokstad.server.provisioned_copy import ProvisionedCopyUpdater
 from rokstad.server.settings import NodeSettings
 from rokstad.server.store_identities import save_missing_identities
 from rokstad.server.worker_processes import WorkerLauncher
@@ -51,6 +52,7 @@ def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Serv
         data_plane,
         delivery,
         MaintenanceService(context, data_plane),
+        ProvisionedCopyUpdater(context),
         *monitoring,
         ApiService(context, delivery, routers),
     ]

@@ -47,7 +47,7 @@ from rokstad.storage.salvage import WAL_NAME, has_damaged_wal, salvage_entries
 from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, list_segment_paths
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
-from rokstad.storage.summary import find_missing_chunks
+from rokstad.storage.summary import RESTORE_RECORD, find_missing_chunks
 
 _ENTRIES_PER_TRANSACTION = 2000
 
@@ -178,10 +178,18 @@ class _Merge:
             is_saved = link in self._saved_identities.links
             if not (is_prefix(identities, target) if is_saved else identities == target):
                 targets[link] = target
+        restored_links = self._inventories.target.keys() & self._identities.keys()
         directory_names = set(map(derive_directory_name, targets))
         self._copy_links(store, lambda name: name not in directory_names)
-        if not targets:
-            return
+        if targets:
+            self._transfer_links(store, targets, now)
+        store.write(
+            {link: [RESTORE_RECORD] for link in store.get_links() if link in restored_links}
+        )
+
+    def _transfer_links(self, store: Store, targets: IdentityMap, now: float) -> None:
+        """Copy links to a temporary store, and from there to the addresses of `targets`."""
+        directory_names = set(map(derive_directory_name, targets))
         with closing(Store(self._staging_directory / STORE_DIRECTORY)) as staged:
             self._copy_links(staged, directory_names.__contains__)
             identify_addresses(staged, self._identities)

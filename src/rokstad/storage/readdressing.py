@@ -35,10 +35,12 @@ from rokstad.storage.identities import (
 from rokstad.storage.segment import Segment
 from rokstad.storage.segment_writer import SegmentPlan, write_segment
 from rokstad.storage.store import Store
-from rokstad.storage.summary import HORIZON_KEY, list_metadata_records
+from rokstad.storage.summary import HORIZON_KEY, RESTORE_RECORD, list_metadata_records
 
 # Returns the highest address to which an entry of a chunk refers, or -1.
 ChunkInspector = Callable[[LogChunk], int]
+# The keys of the states that contain no address.
+_LINK_STATE_KEYS = {HORIZON_KEY, RESTORE_RECORD.key}
 
 
 def identify_addresses(store: Store, inventory: IdentityMap) -> None:
@@ -56,7 +58,8 @@ def readdress_link(
 
     The records of reassigned addresses move to a new backup beside `store`, whose directory is
     returned. Readings of installations that have another address are copied to that address.
-    The call can be repeated after an interruption.
+    The call can be repeated after an interruption. If only that copy was interrupted, a restore
+    of the new backup completes it.
     """
     assert store.directory
     stored, summary = store.identities.links.get(link, ()), store.get_summary(link)
@@ -136,7 +139,7 @@ def transfer_link(
     ]
     if common_chunks == chunks and _find_highest_address(summary) < common_count:
         records += summary.states.values()
-    elif chunks or summary.states.keys() - {HORIZON_KEY}:
+    elif chunks or summary.states.keys() - _LINK_STATE_KEYS:
         omissions.append(
             f"the alarm, drift and MQTT state of link {link!r}, and "
             f"{len(chunks) - len(common_chunks)} chunks of its alarm log, since its addresses from "
@@ -161,13 +164,13 @@ def _list_segments_below(store: Store, link: str, address_limit: int) -> list[Se
 
 
 def _translate_metadata(summary: LinkSummary, addresses: Mapping[int, int]) -> list[Record]:
-    """Return the horizon, and the records of the keys of `addresses`, moved to its values."""
+    """Return the link's own states, and the records of `addresses` at their new addresses."""
     # A rate is valid only at the address for which it was sent.
     rates = {key: rate for key, rate in summary.rates.items() if addresses.get(key) == key}
     records: list[Record] = []
     for record in list_metadata_records(replace(summary, rates=rates)):
         if isinstance(record, StateRecord):
-            records += [record] if record.key == HORIZON_KEY else []
+            records += [record] if record.key in _LINK_STATE_KEYS else []
         elif not isinstance(record, LogChunk) and record.address in addresses:
             records.append(replace(record, address=addresses[record.address]))
     return records

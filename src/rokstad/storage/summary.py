@@ -31,6 +31,8 @@ from rokstad.storage.coverage import (
 )
 
 HORIZON_KEY = "retention/horizon/1"
+# Marks a link that has been restored, so that a change of a device can repeat an undone one.
+RESTORE_RECORD = StateRecord("restore/1", (0, 0), b"")
 
 
 def encode_horizon(second: int) -> bytes:

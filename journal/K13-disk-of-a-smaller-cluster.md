@@ -1,0 +1,12 @@
+# K13: a disk from a cluster of other nodes
+
+Known from `replication.md`. A node with an empty or old `data/` starts from `node-NN/configuration`. Unless the operator had
+copied that again after adding nodes, the node could take a minority for a majority.
+
+Each node now rewrites that copy itself, 5 to 10 s after the set of nodes changes. The delay keeps it from writing
+together with the command on the administrator's machine. `test_node_knows_added_nodes_after_the_loss_of_its_data` shows it.
+
+Still open: the whole directories of a majority of the earlier cluster are rolled back, and they are cut off from the
+others. Their files and messages are then those of an ordinary restart of the earlier cluster, so no rule can tell the two
+apart. A wait at start-up was considered, and does not help under a partition. `tests/control/test_provisioned_copy.py` has an
+expected failure for it.

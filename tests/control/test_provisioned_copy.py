@@ -1,0 +1,43 @@
+"""A node whose disk is from a cluster of fewer nodes."""
+
+import shutil
+
+import pytest
+
+from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.model import Freshness
+from rokstad.server.control.configuration_store import ConfigurationStore
+from tests.support.cluster import run_command, start_cluster
+from tests.support.simulated_cluster.cluster import ClusterOptions, build_configuration
+from tests.support.simulated_cluster.fixtures import run_cluster
+from tests.support.stopped_node import create_sensor
+
+
+def test_node_knows_added_nodes_after_the_loss_of_its_data(tmp_path):
+    with start_cluster(tmp_path / "cluster", [create_sensor("base")]) as cluster:
+        provisioned = cluster.directory / "node-00/configuration"
+        initial = shutil.copytree(provisioned, tmp_path / "initial")
+        run_command("cluster", "add-nodes", cluster.directory, "--nodes=1")
+        # On another host, the command would not have changed this directory.
+        shutil.copytree(initial, provisioned, dirs_exist_ok=True)
+        store = ConfigurationStore(provisioned)
+        cluster.wait_until(lambda: len(store.read_configuration().nodes) == 2)
+        cluster.kill_nodes("node-00")
+        cluster.delete_disks("node-00")
+        assert cluster.read_configuration("node-00").nodes.keys() == {"node-00", "node-01"}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a cut-off node whose whole directory is from a one-node cluster cannot know of others",
+)
+def test_isolated_node_notices_that_its_directory_is_from_a_one_node_cluster():
+    with run_cluster(node_count=3, replica_count=3, has_gateway=False) as cluster:
+        initial = build_configuration(ClusterOptions(node_count=1, replica_count=1))
+        cluster.network.isolate_group("A")
+        node = cluster.nodes["A"]
+        node.replace_disk((None, CopyUpdate(node.control.provisioned.acceptor, initial)))
+        cluster.start_nodes("A")
+        cluster.run_for(5)
+        assert node.control.copy.freshness is Freshness.UNCHECKED
