@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 
+from rokstad.configuration.local_copy import AcceptorState
+from rokstad.storage.errors import UnsupportedFormatError
 from rokstad.storage.summary import RESTORE_RECORD
 from tests.support.storage import LINK, flip_bit, run_maintenance
 
@@ -127,3 +129,20 @@ def test_link_is_not_dropped_while_a_backup_reads_it(node, tmp_path):
         assert store.get_links() == []
     node.restore_backup(tmp_path / "backup")
     assert node.count_readings() == {"base": 20}
+
+
+def test_configuration_of_a_later_release_is_refused_and_not_taken_for_damage(node, backup):
+    def raise_version(path):
+        path.write_bytes(b"\x40" + path.read_bytes()[1:])
+
+    for path in backup.glob("*/configuration.bin"):
+        raise_version(path)
+    for run_command in (node.create_backup, node.restore_backup):
+        with pytest.raises(UnsupportedFormatError, match="got 64"):
+            run_command(backup)
+    node.files.save_acceptor(AcceptorState())
+    raise_version(node.data_directory / "configuration/configuration.bin")
+    assert node.files.load_configuration().generation == 1
+    raise_version(node.data_directory / "configuration/acceptor.bin")
+    with pytest.raises(UnsupportedFormatError, match="got 64"):
+        node.files.load_copy()

@@ -84,3 +84,19 @@ def test_restore_with_an_older_key_reports_that_it_omits_the_credentials(tmp_pat
 
     (tmp_path / "node-01/radio.key").write_bytes((tmp_path / "node-00/radio.key").read_bytes())
     assert restore_node(tmp_path) == (DOCUMENTS, [])
+
+
+def test_second_restore_reports_credentials_that_a_later_change_keeps_out(tmp_path, node_store):
+    directory = ClusterDirectory(tmp_path)
+    directory.add_radio_key(directory.read_nodes()[:1])
+    back_up_node(tmp_path)
+    restore_node(tmp_path)
+    store = NodeConfigurationStore(load_settings(tmp_path / "node-01"))
+    changed = msgspec.structs.replace(store.load_configuration(), generation=10)
+    store.save_configuration(changed)
+    (tmp_path / "node-01/radio.key").write_bytes((tmp_path / "node-00/radio.key").read_bytes())
+    assert ["set them again" in message for message in restore_node(tmp_path)[1]] == [True]
+    store.save_configuration(
+        msgspec.structs.replace(changed, documents=changed.documents | DOCUMENTS)
+    )
+    assert restore_node(tmp_path)[1] == []

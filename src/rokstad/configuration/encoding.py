@@ -6,6 +6,9 @@ large and rarely changes, so it is encoded separately and identified by its SHA-
 
 import hashlib
 import zlib
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
@@ -16,6 +19,7 @@ from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.sensor_columns import SensorColumns
+from rokstad.storage.errors import UnsupportedFormatError
 
 _Value = TypeVar("_Value")
 
@@ -49,6 +53,22 @@ def decode_compressed(data: bytes, value_type: type[_Value]) -> _Value:
         return msgspec.msgpack.decode(content, type=value_type)
     except (zlib.error, *DECODE_ERRORS) as error:
         raise InvalidInputError(f"damaged configuration data: {error}") from error
+
+
+def refuse_unknown_version(name: object, files: Iterable[bytes]) -> None:
+    """Raise `UnsupportedFormatError` if two of `files` have one later format version.
+
+    No checksum covers the version, so in a single file it may be damage.
+    """
+    counts = Counter[int]()
+    for data in files:
+        if data[:1] > _FORMAT_VERSION:
+            with suppress(zlib.error):
+                zlib.decompress(data[1:])
+                counts[data[0]] += 1
+    for version, count in counts.items():
+        if count > 1:
+            raise UnsupportedFormatError(name, version, _FORMAT_VERSION[0])
 
 
 def encode_configuration(configuration: Configuration) -> bytes:

@@ -16,7 +16,12 @@ from rokstad.server.backup_configuration import (
     extends_inventory,
     read_node_configuration,
 )
-from rokstad.server.backup_secrets import ENCRYPTED_DOCUMENT, decrypt_secrets, encrypt_secrets
+from rokstad.server.backup_secrets import (
+    ENCRYPTED_DOCUMENT,
+    decrypt_secrets,
+    encrypt_secrets,
+    lacks_secrets,
+)
 from rokstad.server.control.configuration_store import ConfigurationStore, NodeConfigurationStore
 from rokstad.server.settings import NodeSettings, load_settings, read_radio_key
 from rokstad.server.store_identities import find_highest_address
@@ -115,16 +120,22 @@ def restore_backup(
         for link, identities in IdentityTable(source).links.items()
         if link not in configuration.links and set(identities) != {UNKNOWN_IDENTITY}
     ]
+    radio_key = read_radio_key(settings.directory)
     if configuration is not current and ENCRYPTED_DOCUMENT in configuration.documents:
-        radio_key = read_radio_key(settings.directory)
         configuration, is_decrypted = decrypt_secrets(configuration, radio_key)
         if not is_decrypted:
             # A complete copy of this generation, on any node, must take precedence.
             configuration = replace(configuration, updated_at_ns=configuration.updated_at_ns - 1)
             report.damage.append(
                 "the notification channels and the MQTT broker, which the node's radio.key cannot "
-                "decrypt; restore again with the current radio.key, or set them again"
+                "decrypt; restore again with the current radio.key before you start a node, or set "
+                "them again"
             )
+    elif backup.configuration and lacks_secrets(configuration, backup.configuration, radio_key):
+        report.damage.append(
+            "the notification channels and the MQTT broker, since the configuration has changed "
+            "after a restore without them; set them again"
+        )
     if configuration.version > current.version:
         node_store.copy_configuration(configuration, backup.inventory_store)
     return report

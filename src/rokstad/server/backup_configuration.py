@@ -3,6 +3,7 @@
 from contextlib import suppress
 from pathlib import Path
 
+from rokstad.configuration.encoding import refuse_unknown_version
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.server.control.configuration_store import (
@@ -35,6 +36,8 @@ class BackupConfiguration:
             for path in (first, second)
             if path.exists() or path == first
         }
+        files = (data for store in self._stores.values() for data in store.iterate_files())
+        refuse_unknown_version(directory, files)
         for path, store in self._stores.items():
             configuration = None
             try:

@@ -12,6 +12,8 @@ from rokstad.protocol.link import MASTER_KEY_BYTES
 
 # The document that holds a Fernet token of the complete documents of `_SECRET_FIELDS`.
 ENCRYPTED_DOCUMENT = "encrypted/1"
+# An empty document, which marks a configuration that was restored without its credentials.
+_OMISSION_DOCUMENT = "undecrypted/1"
 # By document, the field that contains credentials. The URL of a webhook is one too.
 _SECRET_FIELDS = {"alarms": "channels", "mqtt": "broker"}
 
@@ -35,9 +37,29 @@ def decrypt_secrets(configuration: Configuration, radio_key: bytes) -> tuple[Con
     try:
         plaintext = _create_cipher(radio_key).decrypt(documents.pop(ENCRYPTED_DOCUMENT))
     except InvalidToken:
-        return replace(configuration, documents=documents), False
+        return replace(configuration, documents=documents | {_OMISSION_DOCUMENT: b""}), False
     originals = msgspec.msgpack.decode(plaintext, type=dict[str, bytes])
     return replace(configuration, documents=documents | originals), True
+
+
+def lacks_secrets(configuration: Configuration, backup: Configuration, radio_key: bytes) -> bool:
+    """Return whether a restore has omitted credentials of `backup` that were not set again."""
+    if (
+        _OMISSION_DOCUMENT not in configuration.documents
+        or ENCRYPTED_DOCUMENT not in backup.documents
+    ):
+        return False
+    original, is_decrypted = decrypt_secrets(backup, radio_key)
+    present = _list_secret_documents(configuration)
+    return not (_list_secret_documents(original) <= present if is_decrypted else present)
+
+
+def _list_secret_documents(configuration: Configuration) -> set[str]:
+    return {
+        name
+        for name in configuration.documents.keys() & _SECRET_FIELDS.keys()
+        if msgspec.msgpack.decode(configuration.documents[name]).get(_SECRET_FIELDS[name])
+    }
 
 
 def _create_cipher(radio_key: bytes) -> MultiFernet:

@@ -69,16 +69,15 @@ def readdress_link(
         for chunk in store.read_chunks(link, summary.chunks)
         if inspect_chunk(chunk) >= common_count
     ]
-    if common_count == len(stored) or not (
-        chunks or _find_highest_address(summary) >= common_count
-    ):
-        store.erase_released_entries()
-        store.identities.replace_link(link, identities)
-        return None
     digest = hashlib.blake2s(msgspec.msgpack.encode(stored), digest_size=8).hexdigest()
     directory = (
         store.directory.parent / SUPERSEDED_DIRECTORY / f"{derive_directory_name(link)}_{digest}"
     )
+    has_records = bool(chunks) or _find_highest_address(summary) >= common_count
+    if common_count == len(stored) or not (has_records or directory.exists()):
+        store.erase_released_entries()
+        store.identities.replace_link(link, identities)
+        return None
     addresses = {address: address for address in range(max(len(stored), *summary.covered, 0) + 1)}
     common = {key: ranges for key, ranges in summary.covered.items() if key < common_count}
     with closing(Store(directory / STORE_DIRECTORY)) as superseded:

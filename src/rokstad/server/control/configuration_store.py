@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import structlog
@@ -13,6 +14,7 @@ from rokstad.configuration.encoding import (
     decode_inventory,
     encode_compressed,
     encode_configuration,
+    refuse_unknown_version,
 )
 from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy
 from rokstad.configuration.model import Configuration, Inventory
@@ -86,6 +88,12 @@ class ConfigurationStore:
                 return decode_inventory(path.read_bytes(), {})
         return {}
 
+    def iterate_files(self) -> Iterator[bytes]:
+        """Yield the content of each readable file."""
+        for path in self._directory.glob("*.bin"):
+            with contextlib.suppress(OSError):
+                yield path.read_bytes()
+
     def save_inventory(self, data: bytes) -> str:
         """Sync an encoded inventory, and return its digest."""
         digest = compute_digest(data)
@@ -124,6 +132,7 @@ class NodeConfigurationStore(ConfigurationStore):
             if (stored := self.read_configuration()).version >= provisioned_version:
                 return self.attach_inventory(stored)
         except READ_ERRORS as error:
+            refuse_unknown_version(self._directory, self.iterate_files())
             if self._path.exists():
                 self._is_damaged = True
                 _logger.error("stored_configuration_unreadable", error=str(error))
