@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor
@@ -11,7 +12,7 @@ from rokstad.errors import UnavailableError
 from rokstad.protocol.records import SeriesStart
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_stream import MOVED
-from tests.support.delivery import DeliveryHarness, create_block
+from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 
 
 def test_first_cursor_of_a_latest_stream_skips_nothing():
@@ -49,3 +50,19 @@ def test_link_that_a_moved_sensor_has_left_is_not_listed_as_unavailable():
     assert stream.build_checkpoint(["x"]).unavailable_links == ["x"]
     harness.drain_stream(stream)
     assert stream.build_checkpoint(["x", "y"]).unavailable_links == ["y"]
+
+
+@pytest.mark.parametrize(("second_end", "positions"), [(20, [30, 30, 38]), (10, [10, 10, 38])])
+def test_cursor_of_version_1_passes_an_installation_that_delivered_nothing(second_end, positions):
+    harness = DeliveryHarness(
+        [
+            create_sensor("a", "x", 0, valid_until=10),
+            create_sensor("a", "x", 1, valid_from=10, valid_until=second_end),
+            create_sensor("a", "x", 2, valid_from=second_end),
+        ]
+    )
+    block = create_block(2, second_end, range(second_end, 40))
+    harness.commit_records("x", SeriesStart(2, second_end), block)
+    cursor = Cursor(Selection(), generation=1, address_seconds={"x": np.array(positions)})
+    rows = harness.drain_stream(OrderedStream(cursor, harness.catalog))
+    assert [row[1] for row in rows] == [38, 39]

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate
 
 import numpy as np
 
@@ -183,8 +183,10 @@ def _convert_address_seconds(chain: Sequence[SensorInfo], seconds: list[int]) ->
     """Return the index in `chain` and the second that a cursor of version 1 or 2 has reached."""
     if LATEST in seconds:
         return 0, LATEST
-    for index, (second, next_second) in enumerate(pairwise(seconds)):
+    for index, second in enumerate(seconds[:-1]):
         # Version 2 gives a completed installation MAX_SECOND, and version 1 leaves it at its end.
+        # A successor that delivered nothing has that position too, so any later one counts.
+        next_second = max(seconds[index + 1 :])
         if (
             second != MAX_SECOND
             and not get_installed_range(chain[index])[1] <= second < next_second
