@@ -16,5 +16,5 @@ connection. That is set before the response, so the kernel also applies it if th
 **Cost.** An HTTP/1.0 consumer that has not read a complete body when the TLS shutdown times out
 sees a reset too.
 
-**Tests.** `test_only_a_complete_response_ends_an_http_1_0_connection_normally` failed before. The
-killed node is not tested. The script exits 0.
+**Tests.** `test_only_a_complete_response_ends_an_http_1_0_connection_normally` failed before. In one trial,
+curl exited 56 after the node was killed. The script exits 0.

@@ -15,5 +15,6 @@ Further bytes do not extend a stage.
 **Cost.** A body of 4 MiB needs 0.6 Mbit/s. A client that keeps opening new connections can still
 reach the limit of 512.
 
-**Tests.** `test_connection_without_a_complete_request_is_closed` failed before. The 60 s timers
-have no test. The script exits 0.
+**Tests.** `test_connection_without_a_complete_request_is_closed` failed before. The 60 s timers have no
+automated test. In one trial, a stalled body was disconnected after 60 s, and unread pipelined
+responses after 62 s. The script exits 0.
