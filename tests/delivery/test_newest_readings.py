@@ -7,6 +7,7 @@ from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.stream import OrderedStream
 from rokstad.protocol.records import NewestReading, SeriesStart
+from tests.delivery.test_instruments import read_latest
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 
 
@@ -43,3 +44,11 @@ def test_newest_reading_does_not_extend_an_installation():
     harness = create_backlog(valid_until=10)
     stream = OrderedStream(Cursor(Selection(), 0), harness.catalog)
     assert len(harness.drain_stream(stream)) == len(harness.read_rows()) == 10
+
+
+def test_new_owner_reports_a_slow_sensors_newest_reading_behind_an_empty_block():
+    harness = create_backlog(interval_seconds=100)
+    harness.commit_records("x", create_block(0, 320, [float("nan")] * 10))
+    harness.replace_owner()
+    reading = read_latest(harness, LatestSamples(harness.sources["x"]), 330)
+    assert (reading.age, reading.value) == (30, pytest.approx(30, abs=0.05))

@@ -51,10 +51,11 @@ class LatestSamples:
         """
         found, plans, second_count = [], [], 0
         for series in map(self._source.get_series, addresses):
-            if series.newest:
-                self.examine_block(series.newest, ())
-            elif not series.covered:
+            if not (series.newest or series.covered):
                 continue
+            # Later blocks of a slow sensor may have no sample.
+            if newest := self._source.get_newest_reading(series.sensor.address):
+                self.examine_block(newest, ())
             for block in reversed(self._source.get_recent_blocks(series.sensor.address)):
                 if block.end > self._searches[block.address].second + 1:
                     self.examine_block(block, [(block.start, block.end)])

@@ -8,6 +8,7 @@ import numpy as np
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import LinkDelta, LinkPoll, Span
+from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import UnavailableError
@@ -84,6 +85,12 @@ class LinkSource:
     def get_recent_blocks(self, address: int) -> Sequence[Block]:
         """Return the cached blocks of `address`."""
         return self._recent_blocks.get(address, ())
+
+    def get_newest_reading(self, address: int) -> NewestReading | None:
+        """Return the last reading of the installation that arrived ahead of its block."""
+        start, end = get_installed_range(self.sensors[address])
+        newest = self._summary.newest.get(address)
+        return newest if newest and start <= newest.second < end else None
 
     def get_link_end(self) -> int:
         """Return the end of the newest series."""
