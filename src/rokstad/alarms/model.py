@@ -197,6 +197,8 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     silent_count: int = 0
     # Empty for a reminder, and for an event that an earlier release has logged.
     derived_id: str = ""
+    # Whether it repeats another owner's event, only so that the channels get it.
+    is_copy: bool = False
 
     @property
     def cause(self) -> tuple[object, ...]:

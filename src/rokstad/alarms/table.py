@@ -205,6 +205,10 @@ class AlarmTable:
                 replace(alarm, acknowledgement=acknowledgement, later_comments=comments)
             )
 
+    def restore_alarm(self, alarm: Alarm) -> None:
+        """Make `alarm` the newest of its address and condition, without an event."""
+        self._put_alarm(alarm)
+
     def shelve_alarms(
         self, alarm_ids: Collection[str], shelf: Shelf
     ) -> list[tuple[Alarm, ShelfOutcome]]:
@@ -313,12 +317,14 @@ class AlarmTable:
         response: Acknowledgement | None = None,
     ) -> None:
         event = AlarmEvent(0, event_type, now, alarm, sample, response)
-        event_id = self._log.create_event_id(derive_id(self._link, *event.cause))
+        newest = self.find_alarm(alarm.address, alarm.trigger.condition)
+        # Only the shelf that has ended tells two expiries apart.
+        context = () if sample or response else (newest and newest.shelf,)
+        event_id = self._log.create_event_id(derive_id(self._link, *event.cause, *context))
         if event_type == "raised":
             alarm_id = alarm.id or derive_id(self._link, event_id)
             alarm = replace(alarm, id=alarm_id, raise_wall_time=now)
         # An operator can respond to an alarm that is only in the log.
-        newest = self.find_alarm(alarm.address, alarm.trigger.condition)
         if response is None or (newest and newest.id == alarm.id):
             self._put_alarm(alarm)
         is_silent = alarm.shelf is not None and response is None
