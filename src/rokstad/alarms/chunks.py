@@ -5,13 +5,14 @@ numbers, so its chunks *overlap* those of the branch that it has not seen. The l
 """
 
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from operator import attrgetter
 from typing import Literal
 
 import msgspec
 
 from rokstad.alarms.model import ActionEvent, LogEntry
+from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import ChunkHeader, LogChunk
 
 # The entries of a full chunk. Each commit writes the open chunk again, at about 28 bytes an entry.
@@ -22,6 +23,42 @@ _MAX_CHUNK_SECONDS = 7 * 86_400
 Clock = Literal["recorded", "sampled"]
 
 
+class ChunkContent(msgspec.Struct, array_like=True):
+    """When it was written, every channel had taken the entries before `notified_sequence`."""
+
+    # Earlier versions lack only trailing fields, which have defaults.
+    version: Literal[1, 2, 3]
+    entries: list[LogEntry]
+    notified_sequence: int = 0
+
+
+class KnownChunks(msgspec.Struct, array_like=True):
+    """The chunks that a checkpoint accounts for: by key, the sequence number up to which."""
+
+    # Earlier releases wrote the chunks that end by this sequence number. They count as own.
+    legacy_sequence: int = 0
+    own_ends: dict[str, int] = {}
+    merged_ends: dict[str, int] = {}
+    # The own sequence numbers from each divergence to its merge, which can repeat merged events.
+    diverged_ranges: list[Range] = []
+
+    def get_own_end(self, header: ChunkHeader) -> int:
+        """Return the end of the part of a chunk that is in the checkpoint's own branch."""
+        is_legacy = header.end <= self.legacy_sequence
+        return self.own_ends.get(header.key, header.end if is_legacy else header.start)
+
+    def get_known_end(self, header: ChunkHeader) -> int:
+        """Return the end of the part of a chunk that needs no merge."""
+        return max(self.get_own_end(header), self.merged_ends.get(header.key, 0))
+
+    def remove_expired_chunks(self, headers: Mapping[str, ChunkHeader]) -> None:
+        """Forget the chunks that precede `headers`, which must be all that the link has."""
+        start = min((each.start for each in headers.values()), default=0)
+        self.own_ends = {key: end for key, end in self.own_ends.items() if end > start}
+        self.merged_ends = {key: end for key, end in self.merged_ends.items() if end > start}
+        self.diverged_ranges = [each for each in self.diverged_ranges if each[1] > start]
+
+
 class ChunkWriter:
     """Divides consecutive entries into chunks. `create_key` never returns a key twice."""
 
@@ -30,7 +67,9 @@ class ChunkWriter:
         self._key = create_key()
         self._entries: list[LogEntry] = []
 
-    def append_entries(self, entries: Iterable[LogEntry]) -> list[LogChunk]:
+    def append_entries(
+        self, entries: Iterable[LogEntry], notified_sequence: int = 0
+    ) -> list[LogChunk]:
         """Return the chunks that `entries` begin or extend."""
         changed = {}
         for entry in entries:
@@ -38,7 +77,7 @@ class ChunkWriter:
                 self._key, self._entries = self._create_key(), []
             self._entries.append(entry)
             changed[self._key] = self._entries
-        return [_encode_chunk(key, each) for key, each in changed.items()]
+        return [_encode_chunk(key, each, notified_sequence) for key, each in changed.items()]
 
     def _can_append(self, entry: LogEntry) -> bool:
         age = get_entry_time(entry, "recorded") - get_entry_time(self._entries[0], "recorded")
@@ -57,29 +96,38 @@ def get_entry_time(entry: LogEntry, clock: Clock) -> float:
 
 def decode_entries(chunk: LogChunk) -> list[LogEntry]:
     """Return the entries of `chunk`."""
-    data = zlib.decompress(chunk.payload)
-    # Version 1 lacks only trailing fields, which have defaults.
-    return msgspec.msgpack.decode(data, type=tuple[Literal[1, 2], list[LogEntry]])[1]
+    return decode_content(chunk).entries
 
 
-def find_overlaps(headers: Iterable[ChunkHeader]) -> dict[str, list[ChunkHeader]]:
-    """Return the group of each chunk that shares sequence numbers with another, oldest first."""
+def decode_content(chunk: LogChunk) -> ChunkContent:
+    """Return the payload of `chunk`."""
+    return msgspec.msgpack.decode(zlib.decompress(chunk.payload), type=ChunkContent)
+
+
+def find_overlaps(
+    headers: Iterable[ChunkHeader], joined: Sequence[Range] = ()
+) -> dict[str, list[ChunkHeader]]:
+    """Return the group of each chunk that shares sequence numbers with another, oldest first.
+
+    The chunks that intersect one of the ranges `joined` are in one group too.
+    """
     groups: list[list[ChunkHeader]] = []
     end = 0
     for header in sorted(headers, key=attrgetter("start")):
         if header.start >= end:
             groups.append([])
         groups[-1].append(header)
-        end = max(end, header.end)
+        end = max(end, header.end, *(last for first, last in joined if first < header.end))
     ordered = (sorted(each, key=attrgetter("recorded", "key")) for each in groups if len(each) > 1)
     return {header.key: group for group in ordered for header in group}
 
 
-def _encode_chunk(key: str, entries: Sequence[LogEntry]) -> LogChunk:
+def _encode_chunk(key: str, entries: list[LogEntry], notified_sequence: int) -> LogChunk:
     def get_time_range(clock: Clock) -> tuple[float, float]:
         times = [float(get_entry_time(entry, clock)) for entry in entries]
         return min(times), max(times)
 
     start, end = entries[0].sequence, entries[-1].sequence + 1
     header = ChunkHeader(key, start, end, get_time_range("recorded"), get_time_range("sampled"))
-    return LogChunk(header, zlib.compress(msgspec.msgpack.encode((2, entries))))
+    content = ChunkContent(3, entries, notified_sequence)
+    return LogChunk(header, zlib.compress(msgspec.msgpack.encode(content)))

@@ -1,12 +1,15 @@
 """The newest part of a link's alarm log, which is also the outbox of its notifications."""
 
+import math
+import zlib
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from itertools import count
 from operator import attrgetter
 
 from msgspec.structs import replace
 
+from rokstad.alarms.event_ids import EventIds, RecurringCauses
 from rokstad.alarms.model import ActionEvent, AlarmEvent, LogEntry
 from rokstad.configuration.actions import OperatorAction
 
@@ -15,6 +18,7 @@ PAGE_EVENT_COUNT = 64
 # The pages that are kept after their entries were sent and archived.
 RETAINED_PAGE_COUNT = 32
 # The log grows to this size while a notification channel has not taken its oldest events.
+# The channel then reads older ones from the chunks.
 MAX_PAGE_COUNT = 256
 
 
@@ -31,17 +35,27 @@ class EventLog:
         tail: Iterable[LogEntry],
         cursors: Mapping[str, int],
         archived_sequence: int,
+        recurring_causes: Iterable[RecurringCauses] = (),
     ) -> None:
         events = {event.sequence: event for page in (*pages.values(), tail) for event in page}
         self._events = [events[sequence] for sequence in sorted(events)]
         # (sequence number after the page, slot), oldest first
         self._pages = sorted((page[-1].sequence + 1, slot) for slot, page in pages.items())
+        self.page_checksums = {slot: compute_checksum(page) for slot, page in pages.items()}
         self.cursors = dict(cursors)
         self.archived_sequence = archived_sequence
         self.committed_sequence = self.next_sequence
+        # The entries that expired from the chunks before a channel had taken them.
         self.dropped_notification_count = 0
-        # By the cause in their ids: the repetition number of the newest retained event.
-        self._repetitions = dict(_split_ids(self._events))
+        self.ids = EventIds(recurring_causes)
+        self.ids.reset_ids(self._events)
+        # `ids` has saved the causes before the first, and forgotten others before the second.
+        self._saved_sequence = self._forgotten_sequence = self.first_sequence
+
+    @property
+    def first_sequence(self) -> int:
+        """The sequence number of the oldest retained entry."""
+        return self._events[0].sequence if self._events else 0
 
     @property
     def next_sequence(self) -> int:
@@ -50,8 +64,13 @@ class EventLog:
 
     def create_event_id(self, cause_id: str) -> str:
         """Return the id of the next event of a cause, which repeats if a rule is set again."""
-        repetition = self._repetitions[cause_id] = self._repetitions.get(cause_id, -1) + 1
-        return f"{cause_id}.{repetition}"
+        return self.ids.create_id(cause_id)
+
+    def save_old_causes(self) -> None:
+        """Save in `ids` the causes of the entries that the next pages may overwrite."""
+        end = self.next_sequence - RETAINED_PAGE_COUNT * PAGE_EVENT_COUNT
+        self.ids.save_causes(self.get_entries(self._saved_sequence, end))
+        self._saved_sequence = max(self._saved_sequence, end)
 
     def append_event(self, event: AlarmEvent) -> None:
         """Number `event`, and add it as uncommitted."""
@@ -63,6 +82,12 @@ class EventLog:
         self._events.append(
             ActionEvent(self.next_sequence, action, self._count_silent_entries() + 1)
         )
+
+    def take_new_entries(self, start: int) -> list[LogEntry]:
+        """Remove and return the entries from `start`, which no commit may have seen."""
+        entries = self.get_entries(start, self.next_sequence)
+        del self._events[self._find_index(start) :]
+        return entries
 
     def get_committed_events(self, start: int = 0) -> list[AlarmEvent]:
         """Return the alarm events among `get_committed_entries(start)`."""
@@ -77,12 +102,23 @@ class EventLog:
         return self._events[self._find_index(start) : self._find_index(end)]
 
     def get_tail(self) -> list[LogEntry]:
-        """Return the events that are in no page."""
-        return self._events[self._find_index(self._get_paged_sequence()) :]
+        """Return the events that are in no page, or else the last one."""
+        return self._events[self._find_index(self._get_paged_sequence()) :] or self._events[-1:]
 
-    def set_channels(self, names: Collection[str]) -> None:
-        """Keep one cursor per name. A new channel starts after the committed events."""
-        self.cursors = {name: self.cursors.get(name, self.committed_sequence) for name in names}
+    def set_channels(
+        self, names: Collection[str], creation_times: Mapping[str, float] | None = None
+    ) -> None:
+        """Keep one cursor per name. A new one starts at its wall-clock time, or else at the end.
+
+        An owner with an old configuration learns of a channel long after its creation.
+        """
+        self.cursors = {name: each for name, each in self.cursors.items() if name in names}
+        for name in sorted(names - self.cursors.keys()):
+            start_time = (creation_times or {}).get(name, math.inf)
+            sequences = (
+                e.sequence for e in self.get_committed_events() if e.wall_time >= start_time
+            )
+            self.cursors[name] = next(sequences, self.committed_sequence)
 
     def advance_cursor(self, name: str, sequence: int) -> None:
         """Record that the channel `name`, if it still exists, needs no event before `sequence`."""
@@ -107,13 +143,11 @@ class EventLog:
         """Record that the result of `get_next_page` is stored, and drop what it overwrote."""
         if self._pages and self._pages[0][1] == slot:
             page_end, _ = self._pages.pop(0)
-            for cause_id, repetition in _split_ids(self._events[: self._find_index(page_end)]):
-                if self._repetitions.get(cause_id) == repetition:
-                    del self._repetitions[cause_id]
             del self._events[: self._find_index(page_end)]
-            for name, cursor in self.cursors.items():
-                self.dropped_notification_count += max(0, page_end - cursor)
-                self.cursors[name] = max(cursor, page_end)
+            if page_end - self._forgotten_sequence >= len(self._events):
+                self.ids.reset_ids(self._events)
+                self._forgotten_sequence = page_end
+        self.page_checksums[slot] = compute_checksum(events)
         self._pages.append((events[-1].sequence + 1, slot))
 
     def _count_silent_entries(self) -> int:
@@ -126,8 +160,24 @@ class EventLog:
         return bisect_left(self._events, sequence, key=attrgetter("sequence"))
 
 
-def _split_ids(entries: Iterable[LogEntry]) -> Iterator[tuple[str, int]]:
-    for entry in entries:
-        if isinstance(entry, AlarmEvent) and entry.derived_id:
-            cause_id, _, repetition = entry.derived_id.partition(".")
-            yield cause_id, int(repetition)
+def compute_checksum(page: Iterable[LogEntry]) -> int:
+    """Return a value that tells `page` from one that another owner has written to its slot."""
+    lines = (
+        f"{each.sequence} {each.action.id if isinstance(each, ActionEvent) else each.id}"
+        for each in page
+    )
+    return zlib.crc32(" ".join(lines).encode())
+
+
+def select_own_pages(
+    pages: Mapping[int, list[LogEntry]], checksums: Mapping[int, int], tail: list[LogEntry]
+) -> dict[int, list[LogEntry]]:
+    """Return the `pages` that a checkpoint knows, as far as they precede its `tail` with no gap.
+
+    Each page is a record of its own, so after a rollback some can be those of another owner.
+    """
+    selected, start = {}, tail[0].sequence if tail else 0
+    for slot, page in sorted(pages.items(), key=lambda item: -item[1][0].sequence):
+        if page[-1].sequence + 1 >= start and checksums.get(slot) == compute_checksum(page):
+            selected[slot], start = page, page[0].sequence
+    return selected

@@ -78,7 +78,7 @@ class LogScan:
             if isinstance(entry, ActionEvent):
                 is_selected = any(scope in scopes for scope in _list_scopes(entry.action))
             else:
-                is_selected = entry.alarm.address in addresses
+                is_selected = entry.alarm.address in addresses and not entry.is_copy
             if is_selected and query.start <= get_entry_time(entry, query.clock) < query.end:
                 position = _get_position(entry)
                 if query.before is None or position < query.before:

@@ -11,7 +11,9 @@ from typing import Literal
 import msgspec
 
 from rokstad.alarms.boundaries import RangeBoundaries
-from rokstad.alarms.event_log import EventLog
+from rokstad.alarms.chunks import KnownChunks
+from rokstad.alarms.event_ids import RecurringCauses
+from rokstad.alarms.event_log import EventLog, select_own_pages
 from rokstad.alarms.model import Alarm, Condition, LogEntry, Threshold
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.table import AlarmTable
@@ -98,16 +100,19 @@ class Progress(msgspec.Struct, array_like=True):
 
 class _Checkpoint(msgspec.Struct, array_like=True):
     # Earlier versions lack only trailing fields, which have defaults.
-    version: Literal[1, 2, 3] = 3
+    version: Literal[1, 2, 3, 4] = 4
     progress: Progress = msgspec.field(default_factory=Progress)
     alarms: list[Alarm] = []
     tail: list[LogEntry] = []
     cursors: dict[str, int] = {}
     archived_sequence: int = 0
+    page_checksums: dict[int, int] = {}
+    recurring_causes: list[RecurringCauses] = []
+    chunks: KnownChunks = msgspec.field(default_factory=KnownChunks)
 
 
 class _Page(msgspec.Struct, array_like=True):
-    version: Literal[1, 2, 3]
+    version: Literal[1, 2, 3, 4]
     events: list[LogEntry]
 
 
@@ -123,25 +128,44 @@ class LinkAlarmState:
             for key, data in values.items()
             if key.startswith(_PAGE_KEY_PREFIX)
         }
-        self.progress = checkpoint.progress
+        if checkpoint.version >= 4:
+            pages = select_own_pages(pages, checkpoint.page_checksums, checkpoint.tail)
+        self.progress, self.chunks = checkpoint.progress, checkpoint.chunks
         self.log = EventLog(
-            pages, checkpoint.tail, checkpoint.cursors, checkpoint.archived_sequence
+            pages,
+            checkpoint.tail,
+            checkpoint.cursors,
+            checkpoint.archived_sequence,
+            checkpoint.recurring_causes,
         )
+        if checkpoint.version < 4:
+            self.chunks.legacy_sequence = self.log.next_sequence
         self.table = AlarmTable(link, checkpoint.alarms, self.log)
 
     def encode_checkpoint(self) -> bytes:
         """Return the value of `CHECKPOINT_KEY`."""
         self.table.remove_closed_alarms(self._can_late_block_extend)
         alarms = self.table.get_alarms()
+        self.log.save_old_causes()
         checkpoint = _Checkpoint(
-            3,
+            4,
             self.progress,
             alarms,
             self.log.get_tail(),
             self.log.cursors,
             self.log.archived_sequence,
+            self.log.page_checksums,
+            list(filter(self._can_cause_recur, self.log.ids.saved.values())),
+            self.chunks,
         )
         return msgspec.msgpack.encode(checkpoint)
+
+    def _can_cause_recur(self, causes: RecurringCauses) -> bool:
+        """An alarm can be raised again with an old start, but does not end before newer values."""
+        if causes.type == "raised" or isinstance(causes.scope, str):
+            return True
+        end = self.progress.get_value_end(causes.address)
+        return end is None or end <= causes.scope + 1
 
     def _can_late_block_extend(self, alarm: Alarm) -> bool:
         if alarm.peak.value is None:
@@ -157,4 +181,4 @@ class LinkAlarmState:
 
 def encode_page(slot: int, events: list[LogEntry]) -> tuple[str, bytes]:
     """Return the key and value of the state record of a log page."""
-    return f"{_PAGE_KEY_PREFIX}{slot}", msgspec.msgpack.encode(_Page(3, events))
+    return f"{_PAGE_KEY_PREFIX}{slot}", msgspec.msgpack.encode(_Page(4, events))

@@ -67,6 +67,7 @@ class StateCommitter:
             if self.is_closed:
                 raise UnavailableError(f"the alarms of link {self._owned.link!r} were unloaded")
             self._deadline = time.monotonic() + _CHECKPOINT_SECONDS
+            self._create_chunks()
             checkpoint, sequence = state.encode_checkpoint(), log.next_sequence
             open_alarms, action_id = state.table.get_open_alarms(), state.progress.action_id
             try:
@@ -82,13 +83,20 @@ class StateCommitter:
                 await write_owned_state(self._data_plane, self._owned, *encode_page(*page))
                 log.confirm_page(*page)
 
+    def _create_chunks(self) -> None:
+        """Divide the new entries into chunks, which the checkpoint then lists as its own."""
+        log, known = self._state.log, self._state.chunks
+        entries = log.get_entries(self._chunked_sequence, log.next_sequence)
+        notified_sequence = min(log.cursors.values(), default=log.next_sequence)
+        if self._owned.has_read_quorum:
+            known.remove_expired_chunks(self._owned.summary.chunks)
+        for chunk in self._chunk_writer.append_entries(entries, notified_sequence):
+            self._unwritten_chunks[chunk.header.key] = chunk
+            known.own_ends[chunk.header.key] = chunk.header.end
+        self._chunked_sequence = log.next_sequence
+
     async def _write_chunks(self, sequence: int) -> None:
         log, unwritten = self._state.log, self._unwritten_chunks
-        chunks = self._chunk_writer.append_entries(
-            log.get_entries(self._chunked_sequence, sequence)
-        )
-        unwritten.update((chunk.header.key, chunk) for chunk in chunks)
-        self._chunked_sequence = sequence
         if unwritten:
             require_ownership(self._data_plane, self._owned)
             await self._data_plane.write_records(self._owned.link, list(unwritten.values()))

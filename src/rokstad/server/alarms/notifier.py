@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -14,9 +14,10 @@ import structlog
 from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
 from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.event_log import EventLog
-from rokstad.alarms.model import Alarm, AlarmEvent
+from rokstad.alarms.model import Alarm, AlarmEvent, LogEntry
 from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
+from rokstad.errors import UnavailableError
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.alarms.emails import EmailPoster
@@ -26,6 +27,8 @@ from rokstad.server.alarms.webhooks import WebhookPoster
 
 # The events that follow a webhook request within this time share the next, unless one is critical.
 _WEBHOOK_INTERVAL_SECONDS = 2.0
+# The events that a channel holds in memory beyond those that the log retains.
+_MAX_OLD_EVENT_COUNT = 16_384
 
 _logger = structlog.get_logger()
 
@@ -40,6 +43,8 @@ class Outbox:
     get_sensors: Callable[[], Sequence[SensorInfo]]
     get_open_alarms: Callable[[], Iterable[Alarm]]
     request_commit: Callable[[], None]
+    # Returns some entries from a sequence number that `log` no longer retains, unless all expired.
+    read_old_entries: Callable[[int], Awaitable[list[LogEntry]]] | None = None
     has_committed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -68,12 +73,14 @@ class LinkNotifier:
             for channel in self._followers
         }
 
-    def set_channels(self, channels: Sequence[Channel]) -> None:
+    def set_channels(
+        self, channels: Sequence[Channel], creation_times: Mapping[str, float] | None = None
+    ) -> None:
         """Follow `channels`. A changed channel keeps its unsent events and retries at once."""
         log = self._outbox.log
         keys = {key for channel in channels for key in _list_cursor_keys(channel, log)}
         if keys != log.cursors.keys():
-            log.set_channels(keys)
+            log.set_channels(keys, creation_times)
             self._outbox.request_commit()
         for channel in self._followers.keys() - channels:
             self._followers.pop(channel).cancel_tasks()
@@ -161,10 +168,12 @@ class _ChannelFollower:
         await asyncio.sleep(compute_retry_delay(failure_count))
 
     async def _send_events(self) -> None:
-        channel, end = self._channel, self._log.committed_sequence
-        if not (events := self._select_events(self._log.cursors[channel.name])):
+        channel = self._channel
+        events, end = await self._read_events(channel.name)
+        if not events:
             self._log.advance_cursor(channel.name, end)
-            await self._outbox.has_committed.wait()
+            if end == self._log.committed_sequence:
+                await self._outbox.has_committed.wait()
         elif isinstance(channel, EmailChannel):
             await self._send_email(channel, events)
         else:
@@ -224,8 +233,9 @@ class _ChannelFollower:
     ) -> float:
         """Send the events from the cursor `key`, or return the delay of the rate limit."""
         log, sensors = self._log, self._outbox.get_sensors()
-        end, poster = log.cursors[channel.name], self._email_posters[key]
-        events = [each for each in self._select_events(log.cursors[key]) if each.sequence < end]
+        events, end = await self._read_events(key)
+        end, poster = min(end, log.cursors[channel.name]), self._email_posters[key]
+        events = [each for each in events if each.sequence < end]
         # The deferral of an email's only recipient is an error. Its rejection is final.
         async for part, result in poster.mail_events(channel, [recipient], events, sensors):
             if part and not result.delay_seconds:
@@ -288,18 +298,40 @@ class _ChannelFollower:
             async with asyncio.timeout(seconds):
                 while all(
                     SEVERITY_RANKS[get_urgency(event)] <= SEVERITY_RANKS[urgency]
-                    for event in self._select_events(start)
+                    for event in self._select_events(self._log.get_committed_entries(start))
                 ):
                     start = self._log.committed_sequence
                     await self._outbox.has_committed.wait()
 
-    def _select_events(self, start: int) -> list[AlarmEvent]:
-        """Return the committed events from sequence number `start` that the channel gets."""
+    async def _read_events(self, key: str) -> tuple[list[AlarmEvent], int]:
+        """Return the next events from the cursor `key`, and the sequence number read up to."""
+        log, start, events = self._log, self._log.cursors[key], list[AlarmEvent]()
+        while start < (first := log.first_sequence) and self._outbox.read_old_entries:
+            try:
+                entries = await self._outbox.read_old_entries(start)
+            except UnavailableError as error:
+                raise NotificationError(str(error)) from None
+            found = min(entries[0].sequence, first) if entries else first
+            if events and found > start:
+                return events, start
+            if found > start:
+                log.dropped_notification_count += found - start
+                return [], found
+            events += self._select_events(entries)
+            start = entries[-1].sequence + 1
+            if len(events) >= _MAX_OLD_EVENT_COUNT:
+                return events, start
+        events += self._select_events(log.get_committed_entries(start))
+        return events, log.committed_sequence
+
+    def _select_events(self, entries: Iterable[LogEntry]) -> list[AlarmEvent]:
+        """Return the events among `entries` that the channel gets."""
         sensors = self._outbox.get_sensors()
         return [
             event
-            for event in self._log.get_committed_events(start)
-            if not event.is_silent and self._channel.is_subscribed(event.alarm, sensors)
+            for event in entries
+            if isinstance(event, AlarmEvent) and not event.is_silent
+            if self._channel.is_subscribed(event.alarm, sensors)
         ]
 
 

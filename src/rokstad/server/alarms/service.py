@@ -132,7 +132,9 @@ class AlarmService:
             result = await self._query_log(workers, operation)
         elif isinstance(operation, RecordOutage):
             for worker in workers.values():
-                worker.state.table.add_notified_events(operation.events)
+                # A watcher and its successor can both end one outage.
+                if operation.events[0].alarm.id not in worker.state.table.index_known_alarms():
+                    worker.state.table.add_notified_events(operation.events)
                 await worker.committer.commit_state()
         else:
             result = [

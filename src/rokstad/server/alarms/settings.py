@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from typing import Literal
 
+import msgspec
 import structlog
 from msgspec.structs import replace
 
@@ -38,13 +39,23 @@ class AlarmSettings(Document, frozen=True):
         return self.rules
 
 
+class _ChannelTimes(Document, frozen=True):
+    # The wall-clock time of each channel's creation, by name. Earlier releases recorded none.
+    times: dict[str, float] = msgspec.field(default_factory=dict)
+
+
 class AlarmSettingsHandle(DocumentHandle[AlarmSettings]):
     """Access to the settings. Read and change the rules only through its own methods."""
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context, "alarms", AlarmSettings)
+        self._channel_times = DocumentHandle(context, "channel-times", _ChannelTimes)
         self._rules: tuple[Rule, ...] = ()
         self._rule_inputs: tuple[AlarmSettings, str] | None = None
+
+    def get_channel_times(self) -> dict[str, float]:
+        """Return the wall-clock time at which each channel was created, by name, if known."""
+        return self._channel_times.get_value().times
 
     def get_rules(self) -> tuple[Rule, ...]:
         """Return the rules. They are the same object for as long as they are unchanged."""
@@ -77,6 +88,17 @@ class AlarmSettingsHandle(DocumentHandle[AlarmSettings]):
             return record_actions(edited, list_rule_actions(old_rules, new_rules, user, now=now))
 
         await self._context.update_configuration(edit_configuration)
+
+    def _store_value(self, configuration: Configuration, value: AlarmSettings) -> Configuration:
+        """Also record the time of each channel that `value` adds."""
+        handle, documents = self._channel_times, configuration.documents
+        previous = {each.name for each in self._decode_value(documents.get(self._key)).channels}
+        if added := {each.name for each in value.channels} - previous:
+            times = handle._decode_value(documents.get(handle._key)).times
+            times = {name: times[name] for name in previous & times.keys()}
+            times |= dict.fromkeys(added, time.time())
+            configuration = handle._store_value(configuration, _ChannelTimes(times))
+        return super()._store_value(configuration, value)
 
 
 def iterate_sensors(inventory: Inventory) -> Iterator[SensorInfo]:

@@ -1,8 +1,9 @@
 """Alarms for links that have no owner with a majority, and so cannot raise one themselves.
 
 The reachable node with the lowest name watches all links. It asks the other nodes directly, so it
-needs neither etcd nor a majority. It keeps the alarm in memory and sends it to the channels; once
-the link is served again, its owner adds the alarm to the replicated log.
+needs neither etcd nor a majority. It keeps the alarm on its disk and sends it to the channels; once
+the link is served again, its owner adds the alarm to the replicated log. The other nodes keep
+copies, from which the next watcher continues.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
+import msgspec
 import structlog
 
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Trigger
@@ -20,6 +22,7 @@ from rokstad.net.calls import Call
 from rokstad.server.alarms.directory import AlarmDirectory
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
+from rokstad.server.alarms.outage_file import Outage, OutageFile
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.context import NodeContext
@@ -30,16 +33,25 @@ SURVEY_INTERVAL_SECONDS = 3.0
 _MISSED_SURVEY_COUNT = 8
 # A shorter queue of actions is not worth a commit of the configuration.
 _MIN_REMOVED_ACTIONS = 100
+# A stalled disk delays an outage's event by this time.
+_SAVE_TIMEOUT_SECONDS = 1.0
 
 _TRIGGER = Trigger("link_unavailable", "critical", BUILT_IN_RULE)
-# The reply has the id of the last logged action of each link that the node serves.
-_SURVEY = Call[None, dict[str, str]]("alarms/survey", type(None), dict[str, str])
 
 _logger = structlog.get_logger()
 
 
+class _SurveyReply(msgspec.Struct):
+    # The id of the last logged action of each link that the node serves.
+    action_ids: dict[str, str]
+    outages: dict[str, Outage]
+
+
+_SURVEY = Call[None, _SurveyReply]("alarms/survey", type(None), _SurveyReply)
+
+
 class LinkWatchdog:
-    """`get_served_links` returns this node's reply to a survey."""
+    """`get_served_links` returns the `action_ids` of this node's reply to a survey."""
 
     def __init__(
         self,
@@ -54,18 +66,25 @@ class LinkWatchdog:
         # The wall-clock times of the consecutive surveys that have missed each link.
         self._miss_times: dict[str, list[float]] = {}
         self._unavailable_links: set[str] = set()
+        self._file = OutageFile(context.settings.data_directory / "outages.bin")
+        # The outages in the last reply of each node with a lower name.
+        self._copies: dict[str, dict[str, Outage]] = {}
 
-        async def answer_survey(_request: None) -> dict[str, str]:
-            return get_served_links()
+        async def answer_survey(_request: None) -> _SurveyReply:
+            return _SurveyReply(get_served_links(), self._file.outages)
 
         _SURVEY.register_handler(context.transport, answer_survey)
 
     async def run(self) -> None:
         """Survey the links until cancelled."""
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._file.run())
+            self._start_reports(await self._file.read_outages(), group)
             while True:
                 await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
                 is_watcher = await self._is_watcher()
+                while is_watcher and self._copies:
+                    self._start_reports(self._copies.popitem()[1], group)
                 # A former watcher still ends the alarms that it has raised.
                 served = await self._survey_links() if is_watcher or self._unavailable_links else {}
                 self._unavailable_links -= served.keys()
@@ -76,8 +95,7 @@ class LinkWatchdog:
                 }
                 for link, times in self._miss_times.items():
                     if len(times) >= _MISSED_SURVEY_COUNT:
-                        self._unavailable_links.add(link)
-                        group.create_task(self._report_outage(link, int(times[0])))
+                        self._start_reports(self._create_outage(link, int(times[0])), group)
                 if is_watcher:
                     await self._remove_logged_actions(served)
 
@@ -87,17 +105,20 @@ class LinkWatchdog:
             return False
         lower = sorted(name for name in voters if name < context.name)
         for nodes in filter(None, (lower[:1], lower[1:])):
-            if await _SURVEY.gather_replies(
+            if replies := await _SURVEY.gather_replies(
                 context.transport, nodes, None, SURVEY_INTERVAL_SECONDS, bool
             ):
+                self._copies |= {name: reply.outages for name, reply in replies.items()}
                 return False
         return True
 
     async def _survey_links(self) -> dict[str, str]:
         transport, configuration = self._context.transport, self._context.configuration
 
-        def merge_replies(replies: Mapping[str, dict[str, str]]) -> dict[str, str]:
-            return {link: each for reply in replies.values() for link, each in reply.items()}
+        def merge_replies(replies: Mapping[str, _SurveyReply]) -> dict[str, str]:
+            return {
+                link: each for reply in replies.values() for link, each in reply.action_ids.items()
+            }
 
         replies = await _SURVEY.gather_replies(
             transport,
@@ -110,9 +131,30 @@ class LinkWatchdog:
         )
         return merge_replies(replies)
 
-    async def _report_outage(self, link: str, start: int) -> None:
-        context, state = self._context, LinkAlarmState(link, {})
-        log, table = state.log, state.table
+    def _create_outage(self, link: str, start: int) -> dict[str, Outage]:
+        state = LinkAlarmState(link, {})
+        message = (
+            f"{self._context.name} finds no owner with a majority of replicas: "
+            "the link's readings are not collected or checked"
+        )
+        state.log.set_channels([each.name for each in self._settings.get_value().channels])
+        state.table.raise_alarm(LINK_ADDRESS, _TRIGGER, start, now=time.time(), message=message)
+        _logger.error("link_unavailable", link=link)
+        return {state.table.get_alarms()[0].id: Outage(link, state.encode_checkpoint())}
+
+    def _start_reports(self, outages: Mapping[str, Outage], group: asyncio.TaskGroup) -> None:
+        for alarm_id, outage in outages.items():
+            if (
+                alarm_id not in self._file.outages
+                and outage.link in self._context.configuration.links
+            ):
+                self._file.set_outage(alarm_id, outage)
+                if (state := outage.decode_state()).table.active_conditions:
+                    self._unavailable_links.add(outage.link)
+                group.create_task(self._report_outage(alarm_id, outage.link, state))
+
+    async def _report_outage(self, alarm_id: str, link: str, state: LinkAlarmState) -> None:
+        context, log, table = self._context, state.log, state.table
         outbox = Outbox(
             log,
             self._sender,
@@ -121,20 +163,18 @@ class LinkWatchdog:
             get_open_alarms=lambda: [alarm for alarm in table.get_alarms() if alarm.is_active],
             request_commit=lambda: None,
         )
-        message = (
-            f"{context.name} finds no owner with a majority of replicas: "
-            "the link's readings are not collected or checked"
-        )
         async with asyncio.TaskGroup() as group:
             notifier, is_logged = LinkNotifier(outbox, group), False
-            table.raise_alarm(LINK_ADDRESS, _TRIGGER, start, now=time.time(), message=message)
-            _logger.error("link_unavailable", link=link)
             while not is_logged or any(notifier.count_pending_entries().values()):
-                notifier.set_channels(self._settings.get_value().channels)
                 if link not in self._unavailable_links:
                     table.clear_alarm(
                         LINK_ADDRESS, _TRIGGER.condition, int(time.time()), now=time.time()
                     )
+                self._file.set_outage(alarm_id, Outage(link, state.encode_checkpoint()))
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_SAVE_TIMEOUT_SECONDS):
+                        await self._file.is_saved.wait()
+                notifier.set_channels(self._settings.get_value().channels)
                 log.committed_sequence = log.next_sequence
                 notifier.notify_commit()
                 if not (is_logged or table.active_conditions):
@@ -145,6 +185,7 @@ class LinkWatchdog:
                         is_logged = True
                 await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
             notifier.set_channels([])
+        self._file.set_outage(alarm_id, None)
 
     async def _remove_logged_actions(self, served: Mapping[str, str]) -> None:
         """Remove from the configuration's queue the actions that every link has logged."""

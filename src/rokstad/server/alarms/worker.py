@@ -30,6 +30,7 @@ from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.log_reader import LogReader
 from rokstad.server.alarms.mailer import Mailer
+from rokstad.server.alarms.merger import BranchMerger
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
@@ -88,7 +89,8 @@ class LinkWorker(LinkEvaluator):
 
     def create_log_reader(self) -> LogReader:
         """Return a reader of the chunks that are on a majority now."""
-        return LogReader(self._context.store, self._link, self.owned.summary.chunks.values())
+        headers, ranges = self.owned.summary.chunks.values(), self.state.chunks.diverged_ranges
+        return LogReader(self._context.store, self._link, headers, ranges)
 
     def _prepare_link(self) -> None:
         """The limits need no replicated state, so the sensors do not wait for it."""
@@ -109,25 +111,36 @@ class LinkWorker(LinkEvaluator):
             get_sensors=self._get_sensors,
             get_open_alarms=lambda: self.committer.open_alarms,
             request_commit=self._request_commit,
+            read_old_entries=self._read_old_entries,
         )
         self.notifier = LinkNotifier(outbox, group)
-        self.notifier.set_channels(resources.settings.get_value().channels)
+        self._update_channels()
         self._monitor, self._acknowledgements = None, AcknowledgementSet()
+        self._merger = BranchMerger(self._context.store, self.owned, self.feed, self.state)
 
     def _discard_state(self) -> None:
         super()._discard_state()
         self.committer.is_closed = True
 
     async def _evaluate_readings(self) -> bool:
-        self.notifier.set_channels(self._resources.settings.get_value().channels)
+        self._update_channels()
+        await self._merger.load_branch()
         monitor, feed, owned = await self._update_monitor(), self.feed, self.owned
+        is_deferred = self._merger.poll_deferral()
+        feed.is_behind &= not is_deferred
         records, is_behind = feed.take_records(), feed.is_behind
         stored, has_more = await feed.read_missed_blocks(monitor.find_unevaluated_ranges)
+        feed.is_behind |= is_deferred
+        is_caught_up = not (has_more or is_deferred)
         records += stored
         history = await feed.read_blocks(monitor.find_history_ranges(records))
-        monitor.evaluate_blocks(records, history, now=time.time())
+        if self._merger.has_new_branch():
+            feed.add_records([])  # The next step reads these again, and knows the branch's events.
+            return False
+        with self._merger.omit_repeats():
+            monitor.evaluate_blocks(records, history, now=time.time())
         # Stored blocks that are still unevaluated would look like silence.
-        if not has_more:
+        if is_caught_up:
             second, has_time = self._resources.get_second(owned), owned.second is not None
             monitor.check_timeouts(second, now=time.time(), is_link_time=has_time)
         if owned.collector:
@@ -137,7 +150,10 @@ class LinkWorker(LinkEvaluator):
                 monitor.apply_findings(condition, findings, now=time.time())
         if is_behind:
             await self._merge_acknowledgements()
-        self._acknowledgements.restore_acknowledgements(self.state)
+        if is_caught_up:
+            await self._merge_branch()
+        with self._merger.omit_repeats():
+            self._acknowledgements.restore_acknowledgements(self.state)
         return not has_more
 
     async def _commit_results(self) -> None:
@@ -147,17 +163,24 @@ class LinkWorker(LinkEvaluator):
         self._copy_actions(self.state)
         await self.committer.commit_if_due()
 
+    def _update_channels(self) -> None:
+        settings = self._resources.settings
+        self.notifier.set_channels(settings.get_value().channels, settings.get_channel_times())
+
     async def _update_monitor(self) -> LinkMonitor:
         """Return the monitor, with the current inventory and rules."""
         inputs, monitor = (self._get_sensors(), self._resources.settings.get_rules()), self._monitor
         if monitor and inputs == self._inputs:
             return monitor
         update, starts = await self.prepare_update(inputs[1]), self.owned.summary.series_starts
-        if monitor:
-            monitor.apply_update(update, series_starts=starts, now=time.time())
-        else:
-            max_age = self._context.configuration.max_age
-            monitor = LinkMonitor(update, max_age=max_age, series_starts=starts, now=time.time())
+        with self._merger.omit_repeats():
+            if monitor:
+                monitor.apply_update(update, series_starts=starts, now=time.time())
+            else:
+                max_age = self._context.configuration.max_age
+                monitor = LinkMonitor(
+                    update, max_age=max_age, series_starts=starts, now=time.time()
+                )
         is_change, self._monitor, self._inputs = self._monitor is not None, monitor, inputs
         self.feed.wakeup_count = 1 if monitor.has_value_rules else DEFAULT_WAKEUP_COUNT
         self._publish_limits(monitor.critical_indices)
@@ -165,6 +188,21 @@ class LinkWorker(LinkEvaluator):
             # A successor must not apply the new rules to readings already evaluated.
             await self.committer.commit_state()
         return monitor
+
+    async def _merge_branch(self) -> None:
+        assert self._inputs is not None
+        # A chunk under repair must not delay the commit of alarms.
+        with suppress(UnavailableError):
+            if await self._merger.merge_branch(*self._inputs):
+                self._inputs = None
+                await self._update_monitor()
+
+    async def _read_old_entries(self, start: int) -> list[LogEntry]:
+        has_whole_log, reader = self.owned.has_read_quorum, self.create_log_reader()
+        entries = await reader.read_own_entries(self.state.chunks, start)
+        if not (has_whole_log or (entries and entries[0].sequence == start)):
+            raise UnavailableError(f"the alarm log of link {self._link!r} lacks entry {start}")
+        return entries
 
     async def _merge_acknowledgements(self) -> None:
         reader, saved = self.create_log_reader(), self._acknowledgements

@@ -1,0 +1,14 @@
+# A `link_unavailable` that is never cleared
+
+**Found** as a caveat in the documentation, and then shown on three node processes:
+
+| Fault | Before | Now |
+|---|---|---|
+| Two nodes die, and the third restarts after it has sent `raised` | No `cleared` | `cleared`, and both events in the log |
+| One node is cut off, while the others serve the link; it is then restarted | A false `raised`, never cleared | The same `raised`, and `cleared` once the node is back |
+
+- **Cause.** The alarm was only in the watcher's memory.
+- **Fix.** The watcher saves the alarm, its events and the channels' cursors in `data/outages.bin`, and continues from there. Its reply to a survey has them too, so the next watcher ends what a dead one began. A failed or stalled disk delays an event by 1 s at most.
+- **Not fixable.** A node that is cut off sees what the last live node sees, and that one must report. If it then dies for good, no other node has ever learned of its alarm.
+- **Cost.** A new file, and a changed survey message. If a watcher returns after its successor has ended the outage, the receiver gets a second `cleared`, which is not logged.
+- **Test.** `tests/monitoring/test_link_outages.py`

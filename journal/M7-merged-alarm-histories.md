@@ -1,0 +1,27 @@
+# An old checkpoint removes open alarms
+
+- **Found by** a model that tested the core. One old disk of three removed an open alarm and a confirmed acknowledgement for good.
+- **Cause.** The new owner's checkpoint has the greater revision, and overwrites the newer one. The design relied on finding the same alarms again, which fails if the readings are evaluated before their rule returns.
+
+## Fix
+The checkpoint lists the chunks of the log that it accounts for. Any other chunk is another branch, and `BranchMerger` merges it once the stored readings are evaluated:
+
+1. An alarm that the own branch has missed continues in a temporary state, over the readings since its last event. So does one whose acknowledgement it has missed.
+2. `merge_alarms` unites the alarms of each sensor and condition. The other branch's id wins, and the first acknowledgement that covers every occurrence.
+3. The unsent events and the present states are sent ([K1](K1-unsent-events.md)).
+
+The outbox's pages had a fault of the same kind. Each is a record of its own, so a successor could load pages of both branches. The checkpoint now has their checksums.
+
+| Rejected option | Objection |
+|---|---|
+| Evaluate only with a read quorum | One dead and one restarted node of three would stop all alarms. |
+| A checkpoint per epoch | A state record's key is never removed. |
+
+## Wrong guesses
+The first version replayed only alarms that the own branch lacked. The seeded test showed that an alarm which the other branch had closed was then open again, with its acknowledged occurrences counted. It also gave a new alarm the other branch's id too early, and so its acknowledgement.
+
+## Cost
+The alarm state has version 4, and chunks version 3. The checkpoint grows by about 20 bytes per chunk. When a branch appears, evaluation waits up to 10 s for its chunks and readings. The merge waits up to 60 s for a read quorum. Conditions without a value are not replayed, so if both branches counted further occurrences, the greater count stands.
+
+## Test
+`tests/alarms/test_branches.py`. The finder's script passes.
