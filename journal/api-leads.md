@@ -28,3 +28,6 @@ readings were stored after the move, and those belong to the series.
 
 **Time zone.** `timezone=__init__/x` raised `TypeError`, and a path of 2,000 levels
 `RecursionError`. Both are now invalid input. Test: `tests/delivery/test_times.py`.
+
+**Dates with `timezone`.** Not changed: `readings` and `export` read a `start` without an offset as UTC,
+unlike `report`. Both are documented, and a change would silently move existing programs' ranges.

@@ -73,7 +73,9 @@ def build_latest_list(
             newest.pop(sensor.sensor_id, None)
         elif sensor.address in reports[sensor.link]:
             newest[sensor.sensor_id] = sensor
-    reporting = list(newest.values())
+    # A reading has no unit, so consumers take that of the sensor's last installation.
+    units = {sensor.sensor_id: sensor.unit for sensor in sensors}
+    reporting = [sensor for sensor in newest.values() if sensor.unit == units[sensor.sensor_id]]
     values = np.array([reports[sensor.link][sensor.address].value for sensor in reporting])
     invalid_mask = find_invalid_values(values, reporting, [1] * len(reporting))
     for sensor, is_invalid in zip(reporting, invalid_mask.tolist(), strict=True):

@@ -25,7 +25,7 @@ from rokstad.delivery.batches import (
     build_reading_batch,
 )
 from rokstad.delivery.grids import SECONDS, Grid, find_indices
-from rokstad.delivery.intervals import COLUMN_COUNT, merge_intervals
+from rokstad.delivery.intervals import COLUMN_COUNT, VALID_COUNT, merge_intervals
 from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.selection import Catalog, get_installed_range
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
@@ -92,15 +92,22 @@ class Page:
         runs: list[Run] = []
         parts: list[FloatArray] = []
         last_row_key = None
+        # The units of the valid values in the last row.
+        units: set[str] = set()
         for (sensor, first_index, _), rows in self._locate_runs(grid):
             part = intervals[sensor.link][rows]
             if (sensor.sensor_id, first_index) == last_row_key:  # It changed within the interval.
                 merge_intervals(parts[-1][-1:], part[:1])
+                if part[0, VALID_COUNT]:
+                    units.add(sensor.unit)
+                if len(units) > 1:
+                    parts[-1][-1, :VALID_COUNT] = np.nan
                 part, first_index = part[1:], first_index + 1
             if len(part):
                 runs.append((sensor, first_index, len(part)))
                 parts.append(part)
                 last_row_key = sensor.sensor_id, first_index + len(part) - 1
+                units = {sensor.unit} if part[-1, VALID_COUNT] else set()
         return build_interval_batch(runs, np.concatenate(parts), grid)
 
     def _locate_runs(self, grid: Grid) -> Iterator[tuple[Run, slice]]:

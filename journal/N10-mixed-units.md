@@ -1,0 +1,20 @@
+# N10: readings in two units were mixed
+
+**Found by.** A model that tested the clients.
+
+**Symptom.** An id in m3/s was retired and added again in l/s. The dashboard showed 2 m3/s as 2.00
+l/s, and an hourly mean of a constant flow was 1000.998.
+
+**Cause.** `latest` fell back to an earlier installation, and aggregates merged installations,
+whatever their units.
+
+**Rejected.** Refusing another unit in `add-sensors`, which would leave existing inventories wrong.
+
+**Fix.** `latest` gives only a reading in the last installation's unit. An interval with valid
+values in two units keeps its counts, and has null statistics. The axis of the dashboard's plot is a
+separate change.
+
+**Cost.** That one interval has no statistics. A query that ends or starts at the change has them.
+
+**Tests.** Both tests of `tests/delivery/test_changed_unit.py` failed before. The finder's script
+also checks the axis, and was not rerun for this change.
