@@ -17,7 +17,8 @@ def renew_certificates(directory: DirectoryArgument) -> None:
     from rokstad.server.admin.directory import ClusterDirectory
 
     cluster_directory = ClusterDirectory(directory)
-    cluster_directory.renew_certificates(cluster_directory.read_nodes())
+    with cluster_directory.hold_lock():
+        cluster_directory.renew_certificates(cluster_directory.read_nodes())
     typer.echo(_COPY_INSTRUCTION)
 
 
@@ -33,10 +34,11 @@ def rotate_authorities(directory: DirectoryArgument, force: _ForceOption = False
             typer.echo("Once nodes, gateways and consumers have them, run this command again.")
 
     cluster_directory = ClusterDirectory(directory)
-    if not (force or cluster_directory.find_unfinished_step()):
-        with Administrator(directory) as administrator:
-            administrator.confirm_certificates()
-    cluster_directory.rotate_authorities(cluster_directory.read_nodes(), print_step)
+    with cluster_directory.hold_lock():
+        if not (force or cluster_directory.find_unfinished_step()):
+            with Administrator(directory) as administrator:
+                administrator.confirm_certificates()
+        cluster_directory.rotate_authorities(cluster_directory.read_nodes(), print_step)
 
 
 def rotate_link_key(
@@ -57,6 +59,7 @@ def rotate_radio_key(directory: DirectoryArgument) -> None:
     from rokstad.server.admin.directory import ClusterDirectory
 
     cluster_directory = ClusterDirectory(directory)
-    cluster_directory.add_radio_key(cluster_directory.read_nodes())
+    with cluster_directory.hold_lock():
+        cluster_directory.add_radio_key(cluster_directory.read_nodes())
     typer.echo("Copy each node's radio.key to its host, and restart the nodes one at a time.")
     typer.echo("Then run rotate-link-key for each link, and renew the offline copy of DIR.")

@@ -89,7 +89,7 @@ def remove_node(
                 name, administrator.drain_node(name, is_removal=True, is_forced=force)
             )
         serial_numbers = administrator.remove_node(name)
-    typer.echo(f"{name} is removed.")
+    typer.echo(f"{name} is removed. If it is cut off and still runs, stop it.")
     _print_consumer_instruction(directory)
     if not serial_numbers:
         typer.echo(

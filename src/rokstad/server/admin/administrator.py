@@ -63,8 +63,35 @@ class Administrator:
         base_port: int | None = None,
         predecessor: str = "",
     ) -> list[NodeInfo]:
-        """Register nodes and write their directories. They get replicas once they run."""
+        """Register nodes and write their directories. They get replicas once they run.
+
+        Nodes that an interrupted call has registered on the same hosts are completed instead.
+        """
         all_hosts = list_hosts(node_count, hosts)
+        with self._directory.hold_lock():
+            configuration = self.fetch_configuration()
+            written = {node.name for node in self._directory.read_nodes()}
+            nodes = [
+                node
+                for node in configuration.nodes.values()
+                if node.state == "joining" and node.name not in written
+            ]
+            if [(node.host, node.predecessor) for node in nodes] != [
+                (host, predecessor) for host in all_hosts
+            ]:
+                configuration, nodes = self._register_nodes(
+                    all_hosts, zones, base_port, predecessor
+                )
+            self._write_nodes(configuration, [node.name for node in nodes], is_local=not hosts)
+        return nodes
+
+    def _register_nodes(
+        self,
+        all_hosts: Sequence[str],
+        zones: Sequence[str],
+        base_port: int | None,
+        predecessor: str,
+    ) -> tuple[Configuration, list[NodeInfo]]:
         while True:
             base = self.fetch_configuration()
             first_port = min(node.api_port for node in base.nodes.values())
@@ -75,15 +102,11 @@ class Administrator:
                 )
             )
             try:
-                configuration = self.execute_command(AddNodes(nodes))
-                break
+                return self.execute_command(AddNodes(nodes)), list(nodes)
             except InvalidInputError:
                 # Plan again only if a concurrent command has taken the names.
                 if self.fetch_configuration().next_node_index == base.next_node_index:
                     raise
-        names = [node.name for node in nodes]
-        self._write_nodes(configuration, names, is_local=not hosts)
-        return [configuration.nodes[name] for name in names]
 
     def add_successor(self, name: str, host: str, base_port: int | None) -> NodeInfo:
         """Return the node that replaces `name`. It is added unless an earlier call has done so."""
@@ -104,7 +127,8 @@ class Administrator:
                 f"or first remove {successor.name}"
             )
         if successor.state == "joining":
-            self._write_nodes(configuration, [successor.name], is_local=not host)
+            with self._directory.hold_lock():
+                self._write_nodes(self.fetch_configuration(), [successor.name], is_local=not host)
         return successor
 
     def drain_node(
@@ -124,12 +148,13 @@ class Administrator:
 
         For a node that is already removed, only the cluster directory is updated.
         """
-        serial_numbers = self._directory.list_serial_numbers(name)
-        if name not in (configuration := self.fetch_configuration()).removed_nodes:
-            configuration = self.execute_command(RemoveNode(name, serial_numbers))
-        self._directory.write_addresses(configuration)
-        self._write_configurations(configuration)
-        self._directory.retire_node(name)
+        with self._directory.hold_lock():
+            serial_numbers = self._directory.list_serial_numbers(name)
+            if name not in (configuration := self.fetch_configuration()).removed_nodes:
+                configuration = self.execute_command(RemoveNode(name, serial_numbers))
+            self._directory.write_addresses(configuration)
+            self._write_configurations(configuration)
+            self._directory.retire_node(name)
         return serial_numbers
 
     def preview_retention(self, retention_days: int) -> dict[str, RetentionPreview]:

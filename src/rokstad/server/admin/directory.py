@@ -2,12 +2,13 @@
 
 import contextlib
 import enum
+import fcntl
 import ipaddress
 import re
 import secrets
 import time
 import tomllib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -96,6 +97,15 @@ class ClusterDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
         self._issued = IssuedCertificates(self.path / PeerKind.ADMIN / "issued")
+
+    @contextlib.contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        """Exclude the other commands that write this directory."""
+        self.read_nodes()  # Refuses a directory without a cluster.
+        (path := self.path / PeerKind.ADMIN / "lock").touch(0o600)
+        with path.open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield
 
     def initialize(self, configuration: Configuration, *, is_local: bool) -> None:
         """Write a new cluster, adding an admin token to `configuration`."""

@@ -1,0 +1,55 @@
+"""The cluster directory follows overlapping and interrupted commands."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+import uvloop
+
+from rokstad.server.admin.administrator import Administrator
+from rokstad.server.admin.directory import ClusterDirectory
+from tests.support.configuration_nodes import start_configuration_nodes
+
+
+def run_beside_nodes(directory, run_commands):
+    async def run_nodes():
+        async with start_configuration_nodes(directory, asyncio.Lock()):
+            await asyncio.to_thread(run_commands)
+
+    uvloop.run(run_nodes())
+
+
+def add_node(directory):
+    with Administrator(directory, timeout_seconds=60) as administrator:
+        return administrator.add_nodes(1)[0].name
+
+
+def test_overlapping_commands_leave_every_node_in_the_directory(tmp_path, monkeypatch):
+    write_nodes, is_started, futures = ClusterDirectory.write_nodes, threading.Event(), []
+
+    def write_after_second_command(*arguments, **options):
+        if not is_started.is_set():
+            is_started.set()
+            futures.append(executor.submit(add_node, tmp_path))
+            wait(futures, timeout=2)
+        write_nodes(*arguments, **options)
+
+    monkeypatch.setattr(ClusterDirectory, "write_nodes", write_after_second_command)
+    with ThreadPoolExecutor(1) as executor:
+        run_beside_nodes(tmp_path, lambda: (add_node(tmp_path), futures[0].result()))
+    assert len(ClusterDirectory(tmp_path).read_nodes()) == 5
+
+
+def test_repeated_command_completes_an_interrupted_one(tmp_path, monkeypatch):
+    def interrupt_command(*_arguments, **_options):
+        raise InterruptedError
+
+    def run_commands():
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(ClusterDirectory, "write_nodes", interrupt_command)
+            add_node(tmp_path)
+        assert [add_node(tmp_path), add_node(tmp_path)] == ["node-03", "node-04"]
+
+    run_beside_nodes(tmp_path, run_commands)
+    assert (tmp_path / "node-03/identity.pem").exists()
