@@ -92,6 +92,13 @@ def test_provisional_start_moves_back_with_its_predecessors(is_provisional, seco
     assert [each.is_end_redated for each in installations] == is_redated
 
 
+def test_new_link_uses_the_newest_radio_key_in_use():
+    rotated = sensor_changes.rotate_link_key(BASE, "link-0", 1)
+    sensors = [SensorInfo(link, "dam", link, "strain") for link in ("new", "link-1")]
+    added = sensor_changes.add_sensors(rotated, sensors)
+    assert added.radio_key_indices == {"link-0": 1, "new": 1}
+
+
 def test_key_rotation_affects_one_link():
     keys = [
         [c.build_link_config(link, bytes(32), RadioBudget()).master_key for link in sorted(c.links)]

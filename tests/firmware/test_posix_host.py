@@ -74,6 +74,21 @@ def test_the_gap_after_a_restored_flash_is_lost(start_sensor, tmp_path, is_resto
         assert flash.read_block(0, 3).tolist() == [7, expected, 8]
 
 
+def test_a_copied_flash_takes_a_related_series_id_once(start_sensor, tmp_path):
+    def run_sensor(path):
+        pipe_recording(start_sensor(path))
+        with path.open("r+b") as file:
+            device = FileDevice(file)
+            device.write_mark()
+            (flash := Flash(device)).append_symbols(0, np.array([7]))
+            return flash.series_id, device.read_inherited_count()
+
+    original_id, _ = run_sensor(tmp_path / "flash")
+    copy_id, inherited_count = run_sensor(shutil.copy(tmp_path / "flash", tmp_path / "copy"))
+    assert 0 < original_id ^ copy_id < 1 << 16 and inherited_count
+    assert run_sensor(tmp_path / "copy") == (copy_id, inherited_count)
+
+
 def test_samples_after_a_suspend_keep_their_distance_from_earlier_ones(start_sensor, tmp_path):
     def find_sample(symbol):
         """Write one line, and return the seconds of the flash that have `symbol`."""

@@ -235,6 +235,19 @@ int64_t find_oldest_second(const Flash *flash) {
     return second;
 }
 
+int64_t find_own_start(const Flash *flash) {
+    int64_t index = flash->inherited_count, second = get_next_second(flash);
+    if (!index) return flash->first_second;
+    int64_t overwritten_count = flash->next_index - index - CAPACITY;
+    if (overwritten_count > 0) return find_oldest_second(flash) - overwritten_count;
+    for (int32_t slot = -1; slot < (int32_t)count_slots(&flash->run_journal); slot++) {
+        Run run;
+        if (!read_run(flash, slot, &run) || index - run.first_index >= run.cell_count) continue;
+        second = select_min(second, run.start + select_max(0, index - run.first_index));
+    }
+    return second;
+}
+
 static bool covers_second(const Flash *flash, const Run *run, int64_t second) {
     return get_retained_start(flash, run) <= second && second < run->start + run->cell_count;
 }

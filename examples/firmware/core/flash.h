@@ -22,6 +22,8 @@ typedef struct {
 typedef struct {
     Journal settings_journal, run_journal, head_journal;
     uint32_t series_id;
+    /* The cells from before the flash was copied. A platform that detects copies sets this. */
+    uint32_t inherited_count;
     /* The fields of the head record. */
     uint32_t next_index, open_crc, first_index, abandoned_count;
     uint64_t clock_id;
@@ -54,6 +56,8 @@ void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_
 int64_t get_next_second(const Flash *flash);
 /* The second before which the ring has overwritten all. */
 int64_t find_oldest_second(const Flash *flash);
+/* The second of the first cell that is not inherited. */
+int64_t find_own_start(const Flash *flash);
 int64_t read_symbol(const Block *block, int32_t index);
 
 #endif

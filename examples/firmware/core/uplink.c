@@ -129,7 +129,7 @@ static void write_newest_reading(BitWriter *body, const Provisioning *own, Flash
 static void write_series(BitWriter *body, const Status *status, int64_t oldest_second) {
     write_unsigned(body, status->flash->series_id, 32);
     write_symbol_field(body, status->beacon->second - oldest_second);
-    write_symbol_field(body, oldest_second - status->flash->first_second);
+    write_symbol_field(body, oldest_second - find_own_start(status->flash));
     write_unsigned(body, status->boot_id, 16);
     write_unsigned(body, status->is_displaced, 1);
 }

@@ -57,6 +57,26 @@ static bool is_acknowledged(const Sensor *sensor) {
            sensor->settings.acknowledged_until == get_next_second(&sensor->flash);
 }
 
+/* Gives up the series id and the admission of the original, which may still be running. */
+static void fork_copy(Flash *flash, Settings *settings) {
+    if (settings->admission != ADMISSION_DISPLACED) {
+        /* The samples of a displaced or never admitted copy may differ from the stored ones. */
+        if (settings->rate.admission_id || !flash->inherited_count) {
+            flash->inherited_count = flash->next_index;
+        }
+        settings->rate = INITIAL_RATE;
+        settings->admission = ADMISSION_UNKNOWN;
+    }
+    write_inherited_count(flash->inherited_count);
+    uint32_t original_id = flash->series_id;
+    while (!flash->series_id || flash->series_id == original_id) {
+        flash->series_id = original_id ^ (uint16_t)draw_random_bits();
+    }
+    uint8_t bytes[SETTINGS_BYTES];
+    pack_settings(settings, bytes);
+    write_settings(flash, bytes, sizeof bytes);
+}
+
 int main(int argument_count, char **arguments) {
     static Provisioning own;
     static Sensor sensor;
@@ -70,6 +90,8 @@ int main(int argument_count, char **arguments) {
     if (was_replaced && sensor.flash.next_index) {
         append_symbol(&sensor.flash, draw_random_bits() | 1, 0, MISSING);
     }
+    sensor.flash.inherited_count = read_inherited_count();
+    if (was_replaced) fork_copy(&sensor.flash, &sensor.settings);
     start_write_marks();
     Timer timer = {draw_random_bits() | 1, read_monotonic_us(), 0, 0, true};
     while (timer.has_input || !is_acknowledged(&sensor)) {

@@ -13,6 +13,8 @@
 
 /* The inode number and the system time of the last write end sector 0. */
 #define MARK_ADDRESS (SECTOR_BYTES - 16)
+/* The number of inherited cells and its checksum precede them. */
+#define FORK_MARK_ADDRESS (MARK_ADDRESS - 8)
 
 static int descriptor;
 static uint64_t inode;
@@ -61,6 +63,21 @@ bool open_nor_file(const char *path) {
 
 void start_write_marks(void) {
     writes_marks = true;
+    sync_file();
+}
+
+uint32_t read_inherited_count(void) {
+    uint8_t mark[8];
+    read_nor(FORK_MARK_ADDRESS, mark, sizeof mark);
+    bool is_valid = (update_crc(0, mark, 4) & CHECKSUM_MASK) == load_little_endian(mark + 4, 4);
+    return is_valid ? (uint32_t)load_little_endian(mark, 4) : 0;
+}
+
+void write_inherited_count(uint32_t inherited_count) {
+    uint8_t mark[8];
+    store_little_endian(mark, inherited_count, 4);
+    store_little_endian(mark + 4, update_crc(0, mark, 4) & CHECKSUM_MASK, 4);
+    write_bytes(FORK_MARK_ADDRESS, mark, sizeof mark);
     sync_file();
 }
 

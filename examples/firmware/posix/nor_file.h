@@ -2,11 +2,15 @@
 #define ROKSTAD_NOR_FILE_H
 
 #include <stdbool.h>
+#include <stdint.h>
 
 /* Creates or opens the file behind the functions of nor.h, and locks it. Returns whether another
  * program has copied or changed it since the last write. */
 bool open_nor_file(const char *path);
 /* Declares the file's content current. Later writes renew that mark. */
 void start_write_marks(void);
+/* The count in the fork mark, or 0 if that has no valid checksum. */
+uint32_t read_inherited_count(void);
+void write_inherited_count(uint32_t inherited_count);
 
 #endif

@@ -18,7 +18,12 @@ from rokstad.collector import events, risk
 from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import Refusal
-from rokstad.collector.identity import UnboundDevices, Verdict, get_inheritance_key
+from rokstad.collector.identity import (
+    UnboundDevices,
+    Verdict,
+    defer_unproven_ranges,
+    get_inheritance_key,
+)
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
@@ -78,6 +83,9 @@ class LinkCollector:
     they are neither requested nor acknowledged. Unless `is_rate_table_complete`, each sensor is
     asked for its rate before the packets of its standing grant are accepted. `has_lease` tells of
     a lease that an earlier collector began, and that `summary` may lack.
+
+    Unless `has_complete_history`, `summary` may lack a device and its readings. Then no device is
+    bound, and no second is collected that may be stored from another one.
     """
 
     def __init__(
@@ -91,6 +99,7 @@ class LinkCollector:
         second: int,
         repairing: Mapping[int, Sequence[Range]] | None = None,
         has_lease: bool = False,
+        has_complete_history: bool = True,
     ) -> None:
         self.second, self._config, self._epoch = second, config, epoch
         sensor_count, length = len(config.sensors), get_block_length(config.max_age)
@@ -98,6 +107,11 @@ class LinkCollector:
         self._sequence = itertools.count()
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
+        self._has_complete_history = has_complete_history
+        if not has_complete_history:
+            self._series = defer_unproven_ranges(
+                config.sensors, self._series, summary, length, second
+            )
         self._installation_starts = sorted(
             min(each.valid_from, each.valid_until) for each in self._series
         )
@@ -337,8 +351,12 @@ class LinkCollector:
 
     def _record_series(self, address: int, report: reports.SeriesReport) -> None:
         series = self._series[address]
-        series_id = self.rate_controller.table.entries[address].series_id
-        verdict = self._unbound.judge_report(address, report, series_id, series, self.second)
+        entry = self.rate_controller.table.entries[address]
+        if report.series_id != (series_id := entry.series_id) and not self._has_complete_history:
+            return
+        verdict = self._unbound.judge_report(
+            address, report, series_id, series, self.second, is_revoked=entry.is_revoked
+        )
         if verdict is Verdict.COPIED:
             self.rate_controller.revoke_admission(address)
         if verdict is Verdict.SUCCESSOR:

@@ -123,6 +123,9 @@ class RequestFinder:
         """
         series, length = row.series, self.grid.block_length
         if series.start is not None:
+            # A block would bind a device without showing that it began no earlier than the series.
+            if not row.rate.series_id:
+                return None
             start = self._find_unrequested(row, max(first, series.start))
         elif (origin := self._estimate_start(row)) is None or row.blocks or first > origin:
             return None

@@ -241,7 +241,13 @@ def _append_installations(
                 f"link {link!r} has at most {MAX_LINK_ADDRESSES} addresses, including those of "
                 f"retired sensors, got {len(links[link])}"
             )
-    return place_new_links(replace(configuration, links=links))
+    # Earlier radio keys may have leaked. Every node has confirmed the newest one that is in use.
+    indices = configuration.radio_key_indices
+    if newest_index := max(indices.values(), default=0):
+        indices = indices | {
+            link: newest_index for link in links if link not in configuration.links
+        }
+    return place_new_links(replace(configuration, links=links, radio_key_indices=indices))
 
 
 def _update_installations(

@@ -30,6 +30,7 @@ class InstallationReport(msgspec.Struct, frozen=True, array_like=True):
     stored_start: int
     stored_end: int
     first_sample: int | None
+    may_start_earlier: bool
     # The first second that its device has neither sent nor reported as lost, or MAX_SECOND.
     first_undelivered: int
     # Whether it has an end, and streams would wait for its device after that.
@@ -50,6 +51,7 @@ def report_installation(series: StoredSeries, start: int = MIN_SECOND) -> Instal
         series.clamp_to_start(start),
         series.get_stored_end(),
         series.first_sample,
+        series.may_start_earlier(),
         series.find_undelivered_second(start),
         valid_until is not None and series.has_backlog(valid_until),
     )
@@ -93,6 +95,12 @@ async def _find_earliest_start(
         start = max(start, min(undelivered, default=MAX_SECOND))
     if start >= (valid_from := get_installed_range(sensor)[0]):
         return Redating(valid_from)
+    # A restore may have undone a predecessor too. Once empty, no stream would wait for its device.
+    if not is_inherited and any(
+        report.may_start_earlier and start <= get_installed_range(each)[0]
+        for each, report in predecessors
+    ):
+        return None
     overlaps = [
         (each, overlap)
         for each, report in predecessors

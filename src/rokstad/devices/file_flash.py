@@ -185,7 +185,7 @@ def _fork_copy(device: FileDevice, flash: Flash, rng: random.Random) -> None:
             inherited_count = flash.cell_count
         settings = replace(settings, rate=INITIAL_RATE, admission=Admission.UNKNOWN)
     device.write_inherited_count(inherited_count)
-    flash.fork_series(rng, inherited_count, encode_settings(settings))
+    flash.fork_series(rng, inherited_count, encode_settings(settings) if flash.settings else b"")
 
 
 def _encode_fork_mark(inherited_count: int) -> bytes:

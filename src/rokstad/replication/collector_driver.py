@@ -29,8 +29,6 @@ from rokstad.storage.summary import get_horizon
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
 # The airtime that an unknown rate costs: a status, its grant, and the retries that it delays.
 _UNKNOWN_RATE_BYTES = 45
-# If a recovered quorum appears later, a new collector is cheaper than asking for more rates.
-_MAX_UNKNOWN_RATES = 20
 
 
 class CollectorDriver:
@@ -140,16 +138,13 @@ class CollectorDriver:
         collector.confirm_records([r for r in metadata if isinstance(r, SeriesStart | LostRange)])
         self._declare_losses(collector)
         self._repairing = find_missing_coverage(self._durable, self._repairing)
-        if self._reconciler.has_complete_metadata and not self._is_rate_table_complete:
-            self._is_rate_table_complete = True
-            collector.refresh_status(partial(self._check_rates, collector), includes_sensors=True)
+        # Its successor knows each address's device, and collects what this one has deferred.
+        self._is_outdated |= (
+            self._reconciler.has_complete_metadata and not self._is_rate_table_complete
+        )
         if self._reconciler.has_merged_reports(self._writer.get_reachable_replicas()):
             available = self._reconciler.get_repairing_coverage()
             self._is_outdated |= bool(subtract_coverage(self._repairing, available))
-
-    def _check_rates(self, collector: RemoteCollector) -> None:
-        modes = [status.mode for status in collector.get_sensor_statuses()]
-        self._is_outdated |= modes.count("unknown") > _MAX_UNKNOWN_RATES
 
     def _start_collector(self, session: GatewaySession) -> RemoteCollector | None:
         link = self._context.link

@@ -75,6 +75,7 @@ class CollectorHost:
                     summary=request.summary,
                     repairing=request.repairing,
                     is_rate_table_complete=request.is_rate_table_complete,
+                    has_complete_history=request.is_rate_table_complete,
                     neighbourhood=self._predictors[request.predictor_id],
                     second=request.second,
                     has_lease=request.has_lease,

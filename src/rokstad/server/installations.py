@@ -120,7 +120,10 @@ class InstallationService:
                     f"--abandon-backlog needs --at while the clocks of the nodes and of this "
                     f"machine differ by {spread:,} s"
                 )
-            return now
+            # Streams do not wait for an empty installation, although its start may move back.
+            return now + any(
+                each.is_start_provisional and each.valid_from == now for each in installed
+            )
         for sensor, stored_end in zip(installed, stored_ends, strict=True):
             if request.second < stored_end:
                 raise InvalidInputError(

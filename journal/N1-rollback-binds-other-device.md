@@ -1,0 +1,23 @@
+# N1: after one empty disk, another device's samples replaced acknowledged readings
+
+**Found by** a model that tested the core. With one replica behind, one empty and the third away for 40 s, 62 of 70
+acknowledged rows took a displaced device's values. The same fault let a replaced device overwrite its successor's rows,
+or left the only device uncollected as a false duplicate.
+
+**Cause.** A collector that starts without a recovered majority doubted only the rates. It trusted the missing or old series
+id, requested the past seconds from whichever device answered, and was rarely replaced after the recovery. Blocks carry no
+series id, so replicas cannot prefer the right copy.
+
+**Options.** Not collecting without a recovered majority is the simplest, but a dam then has no readings after a restart with
+one node dead, which the documents promise and a fault test checks.
+
+**Fix.** Such a collector binds no device. For a bound one it defers each earlier gap that is long enough for a takeover:
+that needs a block length of silence, and two more beacons before the successor's first block. The recovery always replaces it.
+
+**Cost.** Until a majority has recovered, new devices and backlogs of more than a block are not collected, and streams wait
+at them. Live readings continue. The recovery costs one new epoch.
+
+**What remains.** If the replaced device returns in that period, its live readings are stored and it stays bound. Its
+successor raises `duplicate_device`, and it is acknowledged the seconds that are stored from that successor.
+
+**Tests.** `tests/cluster/test_rolled_back_devices.py`. RESULT

@@ -1,0 +1,13 @@
+# N2: after a restore that undid two replacements, streams lost the middle device's readings
+
+**Found by** a model that tested the operator's tools: a stream had none of 28 acknowledged readings, and queries had all.
+
+**Cause.** The last device reported first, and its redating made the middle installation empty. That made the first one's
+abandonment final, over the seconds to which the middle one later moved back.
+
+**Fix.** A start does not move past a predecessor whose own start may still move back. That one raises `backlog_wait` until it
+reports or is given up. Two commands without `--at` in one second no longer leave an empty installation.
+
+**Cost.** The last device's earlier readings join the series only then.
+
+**Test.** `test_stream_waits_for_the_middle_device_of_two_repeated_replacements`. RESULT

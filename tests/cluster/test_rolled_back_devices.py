@@ -1,0 +1,79 @@
+"""An owner without a recovered majority does not know which device an address has."""
+
+import random
+
+import numpy as np
+import pytest
+
+from rokstad.protocol.ranges import find_gaps
+from rokstad.sensor.device import Sensor
+from rokstad.sensor.flash import create_memory_flash
+from tests.support.simulated_cluster.cluster import (
+    LINK,
+    START_SECOND,
+    ClusterOptions,
+    SimulatedCluster,
+)
+
+
+@pytest.fixture
+def cluster():
+    cluster = SimulatedCluster(ClusterOptions(node_count=3, replica_count=3, sample_count=600))
+    # The site decodes only the first session of an epoch, and a takeover begins another.
+    cluster.clients.is_enabled = cluster.site.checks_beacons = False
+    yield cluster
+    cluster.close()
+
+
+def exchange_flash(cluster, flash):
+    """Run the device at address 0 from `flash`, and return its former one."""
+    field = cluster.site.fields[LINK]
+    device = field.devices[0]
+    device.take_samples(field._probes, field.second)
+    former, device.flash = device.flash, flash
+    device.sensor = Sensor(device._provisioning, flash)
+    return former
+
+
+def empty_one_disk(cluster):
+    """Leave only node B, which has been down, and node C with an empty disk."""
+    cluster.kill_nodes("A")
+    cluster.nodes["C"].replace_disk(None)
+    cluster.start_nodes("BC")
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_other_device_does_not_supply_seconds_that_an_absent_replica_holds(cluster, has_takeover):
+    other = create_memory_flash(random.Random(1))
+    cluster.run_for(40)
+    cluster.kill_nodes("B")
+    if has_takeover:
+        other = exchange_flash(cluster, other)
+    else:
+        cluster.nodes["B"].replace_disk(None)
+    cluster.run_for(100)
+    start, end = cluster.get_owned_link().summary.covered[0][-1]
+    assert end - start > 50
+
+    second = cluster.site.fields[LINK].second
+    other.append_symbols(START_SECOND, np.full(second - START_SECOND, 99_999))
+    exchange_flash(cluster, other)
+    empty_one_disk(cluster)
+    cluster.run_for(80)
+    covered = cluster.get_owned_link().summary.covered
+    assert find_gaps(covered.get(0, []), start, end) == [(start, end)]
+    assert not has_takeover or covered[1][-1][1] > second + 50
+
+
+def test_successor_that_a_rollback_hid_is_collected_after_the_recovery(cluster):
+    cluster.run_for(40)
+    cluster.kill_nodes("B")
+    exchange_flash(cluster, create_memory_flash(random.Random(1)))
+    cluster.run_for(100)
+    field = cluster.site.fields[LINK]
+    field.devices[0].reboot(field.second + 60)
+    empty_one_disk(cluster)
+    cluster.run_for(30)
+    cluster.start_nodes("A")
+    cluster.run_for(150)
+    assert field.devices[0].sensor.settings.acknowledged_until > field.second - 40
