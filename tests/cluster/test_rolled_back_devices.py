@@ -65,6 +65,21 @@ def test_other_device_does_not_supply_seconds_that_an_absent_replica_holds(clust
     assert not has_takeover or covered[1][-1][1] > second + 50
 
 
+@pytest.mark.xfail(strict=True, reason="its live readings bind it again before the recovery")
+def test_replaced_device_that_returns_in_a_rollback_takes_no_acknowledgement(cluster):
+    cluster.run_for(40)
+    cluster.kill_nodes("B")
+    former = exchange_flash(cluster, create_memory_flash(random.Random(1)))
+    cluster.run_for(100)
+    exchange_flash(cluster, former)
+    empty_one_disk(cluster)
+    cluster.run_for(60)
+    cluster.start_nodes("A")
+    cluster.run_for(60)
+    settings = cluster.site.fields[LINK].devices[0].sensor.settings
+    assert settings.acknowledged_until <= START_SECOND + 40
+
+
 def test_successor_that_a_rollback_hid_is_collected_after_the_recovery(cluster):
     cluster.run_for(40)
     cluster.kill_nodes("B")

@@ -18,7 +18,7 @@ from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary
 from rokstad.storage.coverage import clip_ranges
-from rokstad.storage.summary import get_horizon
+from rokstad.storage.summary import RESTORE_RECORD, get_horizon
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +64,9 @@ class StoredSeries:
             self.newest = None
         self.first_sample = summary.series_starts.get(sensor.address)
         self._horizon = max(MIN_SECOND, get_horizon(summary))
+        # After a restore, the successor may have been sampling since long before this end.
+        may_end_earlier = sensor.is_end_provisional and RESTORE_RECORD.key in summary.states
+        self._is_given_up = sensor.is_abandoned and not may_end_earlier
 
     @property
     def has_inherited_samples(self) -> bool:
@@ -111,7 +114,7 @@ class StoredSeries:
         sampled = uncovered = find_gaps(self._device_covered, start, end)
         if self.first_sample is not None and start < self.first_sample:
             sampled = find_gaps(self._device_covered, self.first_sample, end)
-        undecoded = [] if self.sensor.is_abandoned else subtract_ranges(sampled, self._lost)
+        undecoded = [] if self._is_given_up else subtract_ranges(sampled, self._lost)
         if (valid_until := self.sensor.valid_until) is not None and valid_until < end:
             # No collector requests a second after both the end and the last stored reading.
             if not self.sensor.is_end_redated:
@@ -174,7 +177,9 @@ class StoredSeries:
     def has_backlog(self, now: int) -> bool:
         """Return whether the installation has ended by link time `now`, and streams wait for it."""
         valid_until = get_installed_range(self.sensor)[1]
-        return valid_until <= now and (
+        if valid_until > now or self.sensor.is_abandoned:
+            return False
+        return (
             self.may_start_earlier()
             or not all(gap.is_lost for gap in self.list_gaps(MIN_SECOND, MAX_SECOND, now))
         )
