@@ -1,4 +1,4 @@
-# N1: after one empty disk, another device's samples replaced acknowledged readings
+# N1, N11: after one empty disk, another device's samples replaced acknowledged readings
 
 **Found by** a model that tested the core. With one replica behind, one empty and the third away for 40 s, 62 of 70
 acknowledged rows took a displaced device's values. The same fault let a replaced device overwrite its successor's rows,
@@ -9,15 +9,18 @@ id, requested the past seconds from whichever device answered, and was rarely re
 series id, so replicas cannot prefer the right copy.
 
 **Options.** Not collecting without a recovered majority is the simplest, but a dam then has no readings after a restart with
-one node dead, which the documents promise and a fault test checks.
+one node dead, which the documents promise and a fault test checks. Binding no device at all was the first
+attempt: five tests of the simulated cluster, whose links begin without a recovered majority, then stored nothing.
 
-**Fix.** Such a collector binds no device. For a bound one it defers each earlier gap that is long enough for a takeover:
+**Fix.** Such a collector allows no takeover, and binds no displaced device. It defers all of a new device's seconds from
+before its own start, and each such gap of a known device that is long enough for a takeover:
 that needs a block length of silence, and two more beacons before the successor's first block. The recovery always replaces it.
 
-**Cost.** Until a majority has recovered, new devices and backlogs of more than a block are not collected, and streams wait
+**Cost.** Until a majority has recovered, successors and backlogs of more than a block are not collected, and streams wait
 at them. Live readings continue. The recovery costs one new epoch.
 
-**What remains.** If the replaced device returns in that period, its live readings are stored and it stays bound. Its
-successor raises `duplicate_device`, and it is acknowledged the seconds that are stored from that successor.
+**What remains.** A second device that never heard of its displacement can become the bound one in that period. No stored
+reading changes, but it is later acknowledged the seconds that are stored from the other, which raises `duplicate_device`.
+A test that is marked as expected to fail shows it.
 
-**Tests.** `tests/cluster/test_rolled_back_devices.py`. RESULT
+**Tests.** `tests/cluster/test_rolled_back_devices.py`. The three scripts exit 0.

@@ -10,4 +10,4 @@ reports or is given up. Two commands without `--at` in one second no longer leav
 
 **Cost.** The last device's earlier readings join the series only then.
 
-**Test.** `test_stream_waits_for_the_middle_device_of_two_repeated_replacements`. RESULT
+**Test.** `test_stream_waits_for_the_middle_device_of_two_repeated_replacements`. The script exits 0.

@@ -9,4 +9,4 @@ keeps its key until `rotate-link-key`.
 
 **Cost.** None.
 
-**Test.** `test_new_link_uses_the_newest_radio_key_in_use`. RESULT
+**Test.** `test_new_link_uses_the_newest_radio_key_in_use`. The script exits 0.

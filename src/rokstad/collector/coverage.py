@@ -63,8 +63,8 @@ class Series:
     """
 
     __slots__ = (
-        "_horizon", "_is_end_fixed", "_known_count", "durable", "is_start_durable", "known",
-        "newest", "prefix_end", "start", "valid_from", "valid_until",
+        "_horizon", "_is_end_fixed", "_known_count", "deferred_end", "durable", "is_start_durable",
+        "known", "newest", "prefix_end", "start", "valid_from", "valid_until",
     )  # fmt: skip
 
     def __init__(
@@ -75,7 +75,7 @@ class Series:
         if sensor.is_abandoned:
             self.valid_until = -UNBOUNDED
         self._is_end_fixed = sensor.is_abandoned or sensor.is_end_redated
-        self._horizon = -UNBOUNDED
+        self._horizon = self.deferred_end = -UNBOUNDED
         self.start = summary.series_starts.get(sensor.address)
         self.is_start_durable = self.start is not None
         self.newest = summary.newest.get(sensor.address)
@@ -107,6 +107,13 @@ class Series:
         if self.start is not None and self.start < horizon:
             self.start = horizon
             self._update_prefix_end()
+
+    def defer_gaps(self, end: int, max_length: int = 0) -> None:
+        """Neither request nor acknowledge the gaps before `end` that exceed `max_length`."""
+        self.deferred_end = end
+        for low, high in self.find_unknown(self.start, end) if self.start is not None else ():
+            if high - low > max_length:
+                self._add_known(low, high)
 
     def find_unknown(self, start: int, end: int) -> list[Range]:
         """Return the parts of `[start, end)` that are to be collected and not yet known."""
@@ -145,6 +152,7 @@ class Series:
             self.start = min(first_second, self.known[0][0]) if self.known else first_second
             self.start, self.is_start_durable = max(self.start, self._horizon), False
             records.append(SeriesStart(address, self.start))
+            self.defer_gaps(self.deferred_end)
             self._update_prefix_end()
         lost = self._claim_unknown(self.start, oldest_second)
         return records + [LostRange(address, *each) for each in lost]

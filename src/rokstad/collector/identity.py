@@ -1,16 +1,11 @@
 """Decides what a second device at one address is: a duplicate, or the first one's successor."""
 
 import enum
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from rokstad.collector.coverage import Series
-from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import LinkSummary
 from rokstad.protocol.reports import COPY_ID_BITS, SeriesReport
-from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS
 
 # An unbound device is forgotten after this many block lengths without a report.
 _UNBOUND_TIMEOUT_BLOCKS = 8
@@ -31,30 +26,6 @@ _MAX_BOOT_IDS = 6
 def get_inheritance_key(address: int) -> str:
     """Return the key of the empty `StateRecord` of a series that starts with inherited samples."""
     return f"collector/inherited/1/{address}"
-
-
-def defer_unproven_ranges(
-    sensors: Sequence[SensorInfo],
-    series: Sequence[Series],
-    summary: LinkSummary,
-    block_length: int,
-    second: int,
-) -> list[Series]:
-    """Return `series` without the seconds that absent replicas may hold from another device.
-
-    Those are all seconds of an address without a known device, and each gap before `second` that
-    is long enough for a takeover and the successor's first block.
-    """
-    max_length, result = block_length + 2 * BEACON_PERIOD_SECONDS, []
-    for sensor, each in zip(sensors, series, strict=True):
-        record = summary.rates.get(sensor.address)
-        if record and record.series_id and each.start is not None:
-            gaps = each.find_unknown(each.start, second)
-            deferred = [(start, end) for start, end in gaps if end - start > max_length]
-            result.append(Series(sensor, summary, each.known + deferred))
-        else:
-            result.append(Series(replace(sensor, is_abandoned=True), summary, each.known))
-    return result
 
 
 class Verdict(enum.Enum):

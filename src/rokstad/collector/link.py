@@ -21,7 +21,6 @@ from rokstad.collector.events import Refusal
 from rokstad.collector.identity import (
     UnboundDevices,
     Verdict,
-    defer_unproven_ranges,
     get_inheritance_key,
 )
 from rokstad.collector.load import HEADER_BYTES
@@ -53,7 +52,13 @@ from rokstad.protocol.records import (
     SeriesStart,
     StateRecord,
 )
-from rokstad.protocol.schedule import MAX_LEASE_SECONDS, Airtime, BlockGrid, get_block_length
+from rokstad.protocol.schedule import (
+    BEACON_PERIOD_SECONDS,
+    MAX_LEASE_SECONDS,
+    Airtime,
+    BlockGrid,
+    get_block_length,
+)
 
 # The key of the `_LinkMemory`.
 MEMORY_KEY = "collector/link/2"
@@ -84,8 +89,8 @@ class LinkCollector:
     asked for its rate before the packets of its standing grant are accepted. `has_lease` tells of
     a lease that an earlier collector began, and that `summary` may lack.
 
-    Unless `has_complete_history`, `summary` may lack a device and its readings. Then no device is
-    bound, and no second is collected that may be stored from another one.
+    Unless `has_complete_history`, `summary` may lack a device and its readings. Then no device
+    takes over, and no second is collected that may be stored from another one.
     """
 
     def __init__(
@@ -108,10 +113,10 @@ class LinkCollector:
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
         self._has_complete_history = has_complete_history
-        if not has_complete_history:
-            self._series = defer_unproven_ranges(
-                config.sensors, self._series, summary, length, second
-            )
+        for address, series in enumerate(() if has_complete_history else self._series):
+            is_bound = address in summary.rates and summary.rates[address].series_id != 0
+            # A takeover needs a block length of silence, and two beacons before its first block.
+            series.defer_gaps(second, is_bound * (length + 2 * BEACON_PERIOD_SECONDS))
         self._installation_starts = sorted(
             min(each.valid_from, each.valid_until) for each in self._series
         )
@@ -352,7 +357,9 @@ class LinkCollector:
     def _record_series(self, address: int, report: reports.SeriesReport) -> None:
         series = self._series[address]
         entry = self.rate_controller.table.entries[address]
-        if report.series_id != (series_id := entry.series_id) and not self._has_complete_history:
+        series_id = entry.series_id
+        is_second_device = report.series_id != series_id if series_id else report.is_displaced
+        if is_second_device and not self._has_complete_history:
             return
         verdict = self._unbound.judge_report(
             address, report, series_id, series, self.second, is_revoked=entry.is_revoked

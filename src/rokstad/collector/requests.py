@@ -176,7 +176,11 @@ class RequestFinder:
     def _estimate_start(self, row: SensorRow) -> int | None:
         """Return a second whose block probably shows the start, or None if that needs a report."""
         series, origin = row.series, self.origin
-        if origin is None or series.known or series.valid_from > -UNBOUNDED:
+        if (
+            origin is None
+            or series.known
+            or max(series.valid_from, series.deferred_end) > -UNBOUNDED
+        ):
             return None
         return origin if series.find_next_unknown(origin) == origin else None
 

@@ -179,9 +179,8 @@ class StoredSeries:
         valid_until = get_installed_range(self.sensor)[1]
         if valid_until > now or self.sensor.is_abandoned:
             return False
-        return (
-            self.may_start_earlier()
-            or not all(gap.is_lost for gap in self.list_gaps(MIN_SECOND, MAX_SECOND, now))
+        return self.may_start_earlier() or not all(
+            gap.is_lost for gap in self.list_gaps(MIN_SECOND, MAX_SECOND, now)
         )
 
     def is_waiting_for_successor(self) -> bool:

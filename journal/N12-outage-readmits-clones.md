@@ -1,4 +1,4 @@
-# A radio outage readmitted one of two revoked clones
+# N12: a radio outage readmitted one of two revoked clones
 
 **Found by** a model that tested the core: after outages of 18 or 32 s, the readings of two copies merged again.
 
