@@ -14,12 +14,13 @@ SQLite ignores a damaged WAL frame and all later ones. As a lead said, `--verify
 - The source gets the checks that a node applies to its own log, and the WAL's checksums are verified.
 - Reporting alone would have skipped the whole log, with the alarm log, for one bit. `storage/salvage.py` finds the
   entries in the raw pages by their own checksums. Python's `sqlite3` has no interface to SQLite's recovery extension.
+- A segment with a damaged index is rebuilt from its Parquet file, with page checksums, and the manifest's coverage.
 - A backup lists its coverage in `store/contents`, and both commands compare against that and the manifests.
 - A backup has two copies of the configuration, and damage to a node's copy is listed.
 
 ## Cost and limits
 
-One `quick_check` of the log per command. A segment whose index is damaged is listed, and not rebuilt from its Parquet file.
+One `quick_check` of the log per command. A segment that lacks both its index and its manifest is only listed.
 
 ## Tests
 

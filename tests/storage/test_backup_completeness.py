@@ -46,7 +46,7 @@ def test_damage_in_each_file_of_a_backup(node, backup, tmp_path, damage_path):
         damage_path(copy / path.relative_to(backup))
         node.erase_disk()
         damage, counts = node.restore_backup(copy), node.count_readings()
-        if "archive" in path.parts:
+        if "archive" in path.parts and (path.is_dir() or path.match("*.readings.parquet")):
             assert min(counts.values()) >= 6000, path
         elif path.name == "log.sqlite":
             assert min(counts.values()) >= 1000, path

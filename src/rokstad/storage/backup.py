@@ -23,6 +23,7 @@ from rokstad.storage.contents import (
     Contents,
     describe_missing_contents,
     read_contents,
+    read_manifests,
     write_contents,
 )
 from rokstad.storage.coverage import subtract_coverage, unpack_coverage
@@ -43,8 +44,8 @@ from rokstad.storage.readdressing import (
     readdress_link,
     transfer_link,
 )
-from rokstad.storage.salvage import WAL_NAME, has_damaged_wal, salvage_entries
-from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, list_segment_paths
+from rokstad.storage.salvage import WAL_NAME, has_damaged_wal, rebuild_segment, salvage_entries
+from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, Segment, list_segment_paths
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
 from rokstad.storage.summary import RESTORE_RECORD, find_missing_chunks
@@ -210,6 +211,9 @@ class _Merge:
             return is_link_selected
 
         intact_names = {item.name for item in store.archive.list_segments() if not item.is_damaged}
+        unreadable_names = {
+            path.name.removesuffix(READINGS_SUFFIX) for path in self._unindexed_paths
+        }
         for index_path in _iterate_index_paths(source):
             if index_path.stem in intact_names or not is_selected(index_path.parent.name):
                 continue
@@ -219,8 +223,13 @@ class _Merge:
             except DamagedDataError as error:
                 # Compaction deletes the index first, and a later listing has the replacement.
                 if index_path.exists():
+                    unreadable_names.add(index_path.stem)
                     report.damage.append(f"{index_path.with_suffix('')}: {error}")
             self._report_progress(report)
+        for link, segments in read_manifests(source).items():
+            for segment in segments:
+                if segment.name in unreadable_names and select_link(link):
+                    self._rebuild_segment(segment, store)
         source_names = {path.stem for path in _list_paths(source, INDEX_SUFFIX)}
         for link in store.archive.get_links():
             if is_selected(derive_directory_name(link)):
@@ -259,6 +268,23 @@ class _Merge:
             raise
         catalog.install_segment(segment, staging_directory)
         return segment.byte_count
+
+    def _rebuild_segment(self, segment: Segment, store: Store) -> None:
+        """Copy the readings of a segment whose index is damaged or missing, if they are intact."""
+        link, catalog = segment.link, store.archive.get_catalog(segment.link)
+        missing = subtract_coverage(
+            unpack_coverage(segment.coverage), store.archive.get_coverage(link)
+        )
+        # The coverage of a damaged segment no longer gives the order of its row groups.
+        if not missing or segment.is_damaged or segment.name in catalog.segments:
+            return
+        directory = self._source / ARCHIVE_DIRECTORY / catalog.directory.name
+        readings_path = list_segment_paths(directory, segment.name)[0]
+        with suppress(DamagedDataError):
+            rebuilt = rebuild_segment(
+                readings_path, segment, self._identities.get(link, ()), self._staging_directory
+            )
+            catalog.install_segment(rebuilt, self._staging_directory)
 
     def _report_missing_files(self, store: Store, is_selected: Callable[[str], bool]) -> None:
         source, damage = self._source, self.report.damage

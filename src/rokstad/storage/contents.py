@@ -30,15 +30,20 @@ def read_contents(store_directory: Path, damage: list[str]) -> Contents:
             contents = read_document(path, _VERSION, Contents)
         except DamagedDataError as error:
             damage.append(str(error))
+    for link, segments in read_manifests(store_directory).items():
+        coverage = unpack_coverage(*(segment.coverage for segment in segments))
+        merge_coverage(contents.setdefault(link, LinkSummary()), coverage)
+    return contents
+
+
+def read_manifests(store_directory: Path) -> dict[str, list[Segment]]:
+    """Return the segments of each link whose manifest, a cache that is not synced, is intact."""
+    manifests = {}
     for path in store_directory.glob(f"{ARCHIVE_DIRECTORY}/*/{MANIFEST_NAME}"):
-        # A manifest is a cache, which is not synced.
         with suppress(DamagedDataError):
             if segments := read_document(path, ARCHIVE_VERSION, list[Segment]):
-                merge_coverage(
-                    contents.setdefault(segments[0].link, LinkSummary()),
-                    unpack_coverage(*(segment.coverage for segment in segments)),
-                )
-    return contents
+                manifests[segments[0].link] = segments
+    return manifests
 
 
 def write_contents(store: Store, previous: Contents, excluded_link: str | None = None) -> None:

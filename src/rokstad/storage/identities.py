@@ -36,6 +36,14 @@ def list_identities(sensors: Iterable[SensorInfo]) -> Identities:
     return tuple((sensor.sensor_id, float(sensor.error_bound)) for sensor in sensors)
 
 
+def create_sensors(link: str, identities: Identities) -> list[SensorInfo]:
+    """Return sensors with the fields that a segment's files contain."""
+    return [
+        SensorInfo(sensor_id, "", link, "", error_bound=error_bound)
+        for sensor_id, error_bound in identities
+    ]
+
+
 def build_identity_map(inventory: Mapping[str, Iterable[SensorInfo]]) -> IdentityMap:
     """Return the identities of every link of `inventory`."""
     return {link: list_identities(sensors) for link, sensors in inventory.items()}

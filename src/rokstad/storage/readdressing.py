@@ -12,7 +12,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import LinkSummary, LogChunk, Record, StateRecord
 from rokstad.storage.buffer import require_complete
 from rokstad.storage.catalog import derive_directory_name
@@ -30,6 +29,7 @@ from rokstad.storage.identities import (
     Identities,
     IdentityMap,
     count_common_addresses,
+    create_sensors,
     map_addresses,
 )
 from rokstad.storage.segment import Segment
@@ -186,10 +186,7 @@ def _write_segments(
     """Archive `coverage` in `destination`. `addresses` maps those of `source` to its keys."""
     assert destination.directory
     source_addresses = {new: old for old, new in addresses.items()}
-    sensors = [
-        SensorInfo(sensor_id, "", link, "", error_bound=error_bound)
-        for sensor_id, error_bound in destination.identities.links[link]
-    ]
+    sensors = create_sensors(link, destination.identities.links[link])
     parts = {part for ranges in coverage.values() for part in ranges}
     for start in sorted({day for part in parts for day in list_periods(*part, DAY_SECONDS)}):
         period = start, start + DAY_SECONDS

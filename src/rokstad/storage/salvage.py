@@ -1,18 +1,29 @@
-"""Reads the files of a damaged log without SQLite, whose Python module has no recovery interface.
+"""Reads the intact data of a damaged log, and of a segment without a usable index.
 
+The log is read without SQLite, whose Python module has no recovery interface.
 An entry has its own checksum, so any byte sequence that resembles a row can be tried.
 """
 
+import functools
 import re
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from rokstad.arrays import IntArray
 from rokstad.storage.checksums import open_stored_file
+from rokstad.storage.coverage import SensorRange, expand_runs, unpack_coverage
 from rokstad.storage.database import DATABASE_NAME
 from rokstad.storage.errors import DamagedDataError
 from rokstad.storage.files import is_directory_locked
+from rokstad.storage.identities import Identities, create_sensors
 from rokstad.storage.log import Entry, decode_entry
+from rokstad.storage.segment import MILLISECONDS, Segment, Tile, list_tiles
+from rokstad.storage.segment_writer import SegmentPlan, write_segment
 
 # The write-ahead log of the database.
 WAL_NAME = f"{DATABASE_NAME}-wal"
@@ -47,6 +58,36 @@ def salvage_entries(store_directory: Path) -> list[Entry]:
         )
     values = dict.fromkeys(value for version in versions for value in _iterate_values(version))
     return [decoded[1] for value in values if (decoded := decode_entry(value))]
+
+
+def rebuild_segment(
+    readings_path: Path, segment: Segment, identities: Identities, output_directory: Path
+) -> Segment:
+    """Write a new segment from the readings file and the manifest's entry of another."""
+    coverage = unpack_coverage(segment.coverage)
+    row_groups = {tile: index for index, tile in enumerate(list_tiles(coverage))}
+    if segment.address_limit > len(identities):
+        raise DamagedDataError(f"{readings_path}: address {len(identities)} has no identity")
+
+    def read_tile(tile: Tile, runs: Sequence[SensorRange]) -> IntArray:
+        try:
+            table = open_file().read_row_group(row_groups[tile], ["timestamp", "symbol"])
+            timestamps = table["timestamp"].cast(pa.int64()).to_numpy()
+            symbols = np.ascontiguousarray(table["symbol"], np.int64)
+        except (OSError, KeyError, ValueError, pa.ArrowException) as error:
+            raise DamagedDataError(f"{readings_path}: {error}") from error
+        _, starts, ends = np.array(runs).T
+        expected = expand_runs(starts * MILLISECONDS, ends - starts, MILLISECONDS)
+        if not np.array_equal(timestamps, expected):
+            raise DamagedDataError(f"{readings_path}: {tile=} has other seconds than the manifest")
+        return symbols
+
+    open_file = functools.cache(
+        lambda: pq.ParquetFile(readings_path, page_checksum_verification=True)
+    )
+    sensors = create_sensors(segment.link, identities)
+    plan = SegmentPlan(segment.link, sensors, (segment.start, segment.end), coverage)
+    return write_segment(output_directory, plan, read_tile, segment.written_at)
 
 
 def has_damaged_wal(store_directory: Path) -> bool:
