@@ -108,6 +108,19 @@ def test_backup_reports_its_own_damage_that_the_node_cannot_replace(node, backup
     assert node.create_backup(backup) == []
 
 
+def test_restore_of_an_interrupted_first_backup_reports_damage(node, tmp_path):
+    def interrupt_backup(_):
+        raise KeyboardInterrupt
+
+    node.collect_readings(0, 10, is_sealed=True)
+    node.collect_readings(10, 20)
+    with pytest.raises(KeyboardInterrupt):
+        node.create_backup(tmp_path / "backup", interrupt_backup)
+    node.erase_disk()
+    assert node.restore_backup(tmp_path / "backup")
+    assert node.count_readings() == {"base": 10}
+
+
 def test_restore_marks_its_links(node, backup):
     for is_restored in (False, True):
         with node.open_store() as store:
