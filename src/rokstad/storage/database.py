@@ -193,7 +193,8 @@ def copy_database(source: Path, destination: Path) -> None:
                 raise CorruptDatabaseError(f"{source}: the file has no table")
             connection.execute("VACUUM INTO ?", (str(destination.absolute()),))
     except sqlite3.DatabaseError as error:
-        raise _translate_error(str(source), error) from error
+        is_full = getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_FULL
+        raise _translate_error(str(destination if is_full else source), error) from error
     sync_path(destination)
 
 
