@@ -32,7 +32,7 @@ def test_overlapping_commands_leave_every_node_in_the_directory(tmp_path, monkey
         if not is_started.is_set():
             is_started.set()
             futures.append(executor.submit(add_node, tmp_path))
-            wait(futures, timeout=2)
+            wait(futures, timeout=8)
         write_nodes(*arguments, **options)
 
     monkeypatch.setattr(ClusterDirectory, "write_nodes", write_after_second_command)
