@@ -66,6 +66,30 @@ def test_the_plan_of_an_overloaded_link_is_on_time(tmp_path):
         assert link["recovery_hours"] > 0.9 * 24 * load / (1 - load)
 
 
+@pytest.mark.parametrize("second_dam", ["a", "b"])
+def test_each_link_is_planned_for_its_own_busiest_period(tmp_path, monkeypatch, second_dam):
+    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_TRIALS", 0)
+    # The onset of so short a storm delays over 1% of its readings, with any number of links.
+    monkeypatch.setattr("rokstad.simulation.planning.planner.MAX_LATE_FRACTION", 0.15)
+    # Each storm overloads one link. The first has more sensors.
+    series = draw_noise(34, 900) / 500
+    series[:18, 300:540] *= 1e7
+    series[18:, 620:860] *= 1e7
+    sensors = [
+        SensorInfo(str(index), "a" if index < 18 else second_dam, str(index // 18), "strain")
+        for index in range(len(series))
+    ]
+    settings = ScenarioSettings(radio=RadioSettings(bytes_per_second=45, loss=0.02))
+    path = write_scenario(tmp_path / "site", settings, sensors, START, series)
+    run_command(
+        "plan", path, "--output", tmp_path / "plan", "--seconds", 240, "--radio-profile=scenario"
+    )
+    run_command("simulate", tmp_path / "plan", "--output", tmp_path / "run", "--no-report")
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    for link in json.loads((tmp_path / "plan/plan.json").read_text())["links"]:
+        assert summary["links"][link["link"]]["age"]["p99"] <= 1.2 * link["p99_age"]
+
+
 def test_the_reported_room_holds_that_many_new_sensors(tmp_path):
     def list_late_links(sensor_count):
         directory = tmp_path / str(sensor_count)

@@ -1,11 +1,13 @@
 """The search for each dam's least number of links, and the files of a plan."""
 
+import dataclasses
 import math
 import os
 import shutil
 import tempfile
 from collections import defaultdict
-from dataclasses import dataclass
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -62,8 +64,15 @@ class Plan(msgspec.Struct, frozen=True):
     version: int = 2
 
 
-@dataclass(frozen=True)
-class _Candidate:
+# Returns a runner for the busiest period of the given sensors.
+_RunnerFactory = Callable[[list[SensorInfo]], TrialRunner]
+
+
+@dataclasses.dataclass(frozen=True)
+class _Trial:
+    """The figures of the links of `sensors` in the period of `runner`."""
+
+    runner: TrialRunner
     sensors: list[SensorInfo]
     links: list[LinkPlan]
 
@@ -82,45 +91,59 @@ def plan_links(
     links: list[LinkPlan] = []
     with tempfile.TemporaryDirectory(prefix=".trials-", dir=output_directory) as directory:
         workload = write_workload(scenario, Path(directory), targets.seconds, targets.max_age)
-        runner = TrialRunner(workload, targets.max_age, start_progress)
+        if not workload.activity.any():
+            raise InvalidInputError(f"{scenario.path}: no sensor has two readings")
         dams = defaultdict(list)
         for sensor in workload.scenario.sensors:
             dams[sensor.dam].append(sensor)
         for members in dams.values():
-            best = _find_fewest_links(members, len(links), runner, targets)
-            hours = runner.measure_recovery(best.sensors, targets.outage_hours)
-            spare_counts = measure_spare_sensors(runner, best.sensors, best.links)
-            sensors += best.sensors
-            links += [
-                replace(
-                    link,
-                    recovery_hours=hours.get(link.link),
-                    spare_sensor_count=spare_counts[link.link],
-                )
-                for link in best.links
-            ]
+            with tempfile.TemporaryDirectory(dir=directory) as dam_directory:
+                factory = partial(_create_runner, scenario, dam_directory, targets, start_progress)
+                trials = _find_fewest_links(members, len(links), factory, targets)
+                sensors += trials[0].sensors
+                links += _merge_trials([_measure_reserves(trial, targets) for trial in trials])
         _write_planned_scenario(output_directory, scenario, workload.scenario, sensors)
     plan = Plan(links, scenario.radio, targets)
     (output_directory / PLAN_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
     return plan
 
 
+def _create_runner(
+    source: Scenario,
+    parent_directory: str,
+    targets: PlanTargets,
+    start_progress: ProgressFactory,
+    sensors: list[SensorInfo],
+) -> TrialRunner:
+    directory = Path(tempfile.mkdtemp(dir=parent_directory))
+    selection = dataclasses.replace(source, sensors=sensors)
+    workload = write_workload(selection, directory, targets.seconds, targets.max_age)
+    return TrialRunner(workload, targets.max_age, start_progress)
+
+
 def _find_fewest_links(
-    sensors: list[SensorInfo], first_number: int, runner: TrialRunner, targets: PlanTargets
-) -> _Candidate:
-    """Narrow the range between a link count that misses the targets and one that meets them."""
+    sensors: list[SensorInfo],
+    first_number: int,
+    create_runner: _RunnerFactory,
+    targets: PlanTargets,
+) -> list[_Trial]:
+    """Narrow the range between a link count that misses the targets and one that meets them.
+
+    Return the trials of the latter, beginning with that of the whole dam.
+    """
+    runner = create_runner(sensors)
     assigner = LinkAssigner(sensors, runner.workload.scenario.radio, targets.max_age)
     failed_count = math.ceil(len(sensors) / MAX_LINK_ADDRESSES) - 1
-    best: _Candidate | None = None
+    best: list[_Trial] | None = None
     # The step doubles, for links that are late although their mean load fits.
     step = 1
-    while best is None or len(best.links) > failed_count + 1:
+    while best is None or len(best[0].links) > failed_count + 1:
         estimate = math.ceil(assigner.total_load / (1 - targets.min_headroom))
         if best is None:
             link_count = min(max(estimate, failed_count + step), len(sensors))
         else:
-            midpoint = (failed_count + len(best.links)) // 2
-            link_count = min(max(estimate, midpoint), len(best.links) - 1)
+            midpoint = (failed_count + len(best[0].links)) // 2
+            link_count = min(max(estimate, midpoint), len(best[0].links) - 1)
         link_indices = assigner.assign_links(link_count)
         names = [f"link-{first_number + index:03d}" for index in range(link_count)]
         assigned = [
@@ -129,15 +152,62 @@ def _find_fewest_links(
         ]
         links = runner.measure_links(assigned, f"a link count of {link_count}")
         links.sort(key=lambda link: names.index(link.link))
+        trials = [_Trial(runner, assigned, links)]
+        if link_count > 1 and all(_meets_targets(link, targets) for link in links):
+            trials += _measure_link_peaks(trials[0], create_runner)
+            links = _merge_trials(trials)
         assigner.update_loads(link_indices, [1 - link.headroom for link in links])
         failures = [link for link in links if not _meets_targets(link, targets)]
         if not failures:
-            best = _Candidate(assigned, links)
+            best = trials
         elif best is None and not any(map(_may_gain_from_split, failures)):
             raise RokstadError(_describe_failure(failures[0], targets))
         else:
             failed_count, step = link_count, 2 * step if failed_count else step
     return best
+
+
+def _measure_link_peaks(dam_trial: _Trial, create_runner: _RunnerFactory) -> list[_Trial]:
+    """Return a trial of each link that is busier in another period than in that of its dam."""
+    trials = []
+    for link in dam_trial.links:
+        sensors = [sensor for sensor in dam_trial.sensors if sensor.link == link.link]
+        runner = create_runner(sensors)
+        if not runner.workload.is_busiest_during(dam_trial.runner.workload):
+            links = runner.measure_links(sensors, f"the busiest period of {link.link}")
+            trials.append(_Trial(runner, sensors, links))
+    return trials
+
+
+def _measure_reserves(trial: _Trial, targets: PlanTargets) -> _Trial:
+    """Return `trial` with each link's `recovery_hours` and `spare_sensor_count`."""
+    hours = trial.runner.measure_recovery(trial.sensors, targets.outage_hours)
+    counts = measure_spare_sensors(trial.runner, trial.sensors, trial.links)
+    links = [
+        replace(link, recovery_hours=hours.get(link.link), spare_sensor_count=counts[link.link])
+        for link in trial.links
+    ]
+    return dataclasses.replace(trial, links=links)
+
+
+def _merge_trials(trials: list[_Trial]) -> list[LinkPlan]:
+    """Return the worst value of each figure of each link."""
+    merged: dict[str, LinkPlan] = {}
+    for link in (link for trial in trials for link in trial.links):
+        other = merged.get(link.link, link)
+        hours, other_hours = link.recovery_hours, other.recovery_hours
+        merged[link.link] = replace(
+            link,
+            headroom=min(link.headroom, other.headroom),
+            peak_headroom=min(link.peak_headroom, other.peak_headroom),
+            p99_age=max(link.p99_age, other.p99_age),
+            late_fraction=max(link.late_fraction, other.late_fraction),
+            recovery_hours=None
+            if hours is None or other_hours is None
+            else max(hours, other_hours),
+            spare_sensor_count=min(link.spare_sensor_count, other.spare_sensor_count),
+        )
+    return list(merged.values())
 
 
 def _meets_targets(link: LinkPlan, targets: PlanTargets) -> bool:

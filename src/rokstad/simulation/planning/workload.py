@@ -28,18 +28,28 @@ _MIN_DURATION_AGES = 4
 _BATCH_VALUES = 16_000_000
 # No reading takes more bits than a raw float64.
 _MAX_READING_BITS = 64
+# Periods whose activities differ by less than this share are equally busy.
+_ACTIVITY_TOLERANCE = 0.02
 
 
 @dataclasses.dataclass(frozen=True)
 class Workload:
     """`scenario` has the busiest period after `warm_up_seconds`.
 
-    It is `share` of the duration of the recording.
+    It is `share` of the duration of the recording. `activity` estimates the bits of each row of
+    the recording, and `busiest_rows` selects the rows of the period.
     """
 
     scenario: Scenario
     warm_up_seconds: int
     share: float
+    activity: FloatArray
+    busiest_rows: slice
+
+    def is_busiest_during(self, other: "Workload") -> bool:
+        """Return whether these sensors are as busy in the period of `other` as in their own."""
+        peak = self.activity[self.busiest_rows].sum()
+        return bool(self.activity[other.busiest_rows].sum() >= (1 - _ACTIVITY_TOLERANCE) * peak)
 
 
 def write_workload(source: Scenario, directory: Path, seconds: int, max_age: int) -> Workload:
@@ -59,12 +69,11 @@ def write_workload(source: Scenario, directory: Path, seconds: int, max_age: int
             bits = np.log2(2 + np.abs(np.diff(values[rows])) / sensor.error_bound)
         activity[rows[1:]] += np.minimum(bits, _MAX_READING_BITS)
         sensors.append(_set_recorded_interval(sensor, rows, row_interval))
-    if not activity.any():
-        raise InvalidInputError(f"{source.path}: no sensor has two readings")
 
     warm_up_seconds = min(_WARM_UP_AGES * max_age, duration // 3)
     length = min(duration, warm_up_seconds + seconds)
-    start = _find_busiest_second(activity, row_seconds, seconds) - warm_up_seconds
+    busiest_rows = _find_busiest_rows(activity, row_seconds, seconds)
+    start = int(row_seconds[busiest_rows.start]) - warm_up_seconds
     start = min(max(0, start), duration - length)
     # A sensor takes at most one sample per second.
     offsets, rows = np.unique(row_seconds - start, return_index=True)
@@ -75,7 +84,7 @@ def write_workload(source: Scenario, directory: Path, seconds: int, max_age: int
         series[index, offsets[is_selected]] = values[rows[is_selected]]
     settings = ScenarioSettings(source.seed, radio=source.radio)
     path = write_scenario(directory, settings, sensors, source.start + start, series)
-    return Workload(load_scenario(path), warm_up_seconds, length / duration)
+    return Workload(load_scenario(path), warm_up_seconds, length / duration, activity, busiest_rows)
 
 
 def write_doubled_workload(
@@ -117,8 +126,9 @@ def _set_recorded_interval(sensor: SensorInfo, rows: IntArray, row_interval: flo
     )
 
 
-def _find_busiest_second(activity: FloatArray, row_seconds: IntArray, seconds: int) -> int:
-    """Return the start of the period of `seconds` whose rows have the greatest total activity."""
+def _find_busiest_rows(activity: FloatArray, row_seconds: IntArray, seconds: int) -> slice:
+    """Return the rows of the period of `seconds` that has the greatest total activity."""
     cumulative = np.append(0, activity.cumsum())
-    totals = cumulative[row_seconds.searchsorted(row_seconds + seconds)] - cumulative[:-1]
-    return int(row_seconds[totals.argmax()])
+    ends = row_seconds.searchsorted(row_seconds + seconds)
+    start = int((cumulative[ends] - cumulative[:-1]).argmax())
+    return slice(start, int(ends[start]))
