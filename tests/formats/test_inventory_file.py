@@ -108,6 +108,33 @@ def test_any_text_is_parsed_or_refused(tmp_path_factory, body):
         assert len({(sensor.link, sensor.address) for sensor in sensors}) == len(sensors) > 0
 
 
+def test_concatenated_inventories_have_one_header(tmp_path):
+    text = f"\ufeff{HEADER}a,d,l,k\n\ufeff{HEADER.upper()}b,d,l,k\n"
+    assert [sensor.sensor_id for sensor in parse_inventory(tmp_path, text)] == ["a", "b"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (HEADER + "a,d,l,k\nsensor_id,link,dam,kind\nb,l,d,k\n", "line 3: this header differs"),
+        (HEADER + 'a,d,l,k\nb,",l,k\nc,",l,k\n', "line 3: .*ditto mark"),
+        (HEADER + 'a,d,l,k\nb,",","\nc,",","\n', "line 3: .*ditto mark"),
+        (HEADER + 'a,d,l,k\nb,"""",l,k\n', "line 3: dam is the ditto mark"),
+        ("sensor_id,dam,link,kind,unit,Error bound (mm)\na,d,l,k,m,2\n", "must be in 'm'"),
+        ("sensor_id,dam,link,kind,Interval (min)\na,d,l,k,2\n", "must be in 's'"),
+    ],
+)
+def test_ambiguous_rows_and_units_are_refused(tmp_path, text, message):
+    with pytest.raises(InvalidInputError, match=message):
+        parse_inventory(tmp_path, text)
+
+
+def test_a_numeric_column_may_state_its_unit(tmp_path):
+    header = "sensor_id,dam,link,kind,unit,Error bound (m),ValidMax [m],Interval (s)\n"
+    (sensor,) = parse_inventory(tmp_path, header + "a,d,l,k,m,0.002,7,60\n")
+    assert (sensor.error_bound, sensor.valid_max, sensor.interval_seconds) == (0.002, 7, 60)
+
+
 def test_kinds_that_differ_only_in_spelling_are_reported():
     kinds = ("seepage", "strain", "Seepage")
     sensors = [SensorInfo(kind, "dam", "link", kind) for kind in kinds]

@@ -474,6 +474,7 @@ def test_an_error_names_the_option_that_resolves_it(tmp_path, text, message, opt
         (format_rows("02:30,1", date="2024-03-31"), {"timezone": "Europe/Oslo"}, "does not exist"),
         (format_rows("02:30,1", date="2024-10-27"), {"timezone": "Europe/Oslo"}, "occurs twice"),
         (TOA5, {"timezone": "Oslo"}, "--timezone must be"),
+        (TOA5, {"timezone": "__init__/x"}, "--timezone must be"),
         (TOA5, {"value_column": "depth"}, "no column 'depth'"),
     ],
 )

@@ -24,6 +24,22 @@ def test_rows_become_rules(tmp_path, delimiter, decimal):
     ]
 
 
+def test_concatenated_files_have_one_header(tmp_path):
+    rules = read_text(tmp_path, "name,high\na,1\n\ufeffName,High\nb,2\n")
+    assert rules == [LimitRule(name="a", high=1), LimitRule(name="b", high=2)]
+
+
+def test_ditto_marks_omit_no_rule(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"line 3: .*ditto mark"):
+        read_text(tmp_path, 'name,high,note\na,1,x\nb,2,"\nc,3,"\n')
+
+
+def test_keywords_may_have_any_letter_case(tmp_path):
+    text = "name,type,severity,max_change,window_seconds\na,Rate of change,CRITICAL,1,60\n"
+    expected = RateOfChangeRule(name="a", severity="critical", max_change=1, window_seconds=60)
+    assert read_text(tmp_path, text) == [expected]
+
+
 def test_empty_limit_is_inherited_and_off_switches_it_off(tmp_path):
     rules = read_text(tmp_path, "name;low;high;high_high;persistence_seconds\na;;1,5;Off;30\n")
     assert rules == [LimitRule(name="a", high=1.5, high_high="off", persistence_seconds=30)]

@@ -19,7 +19,9 @@ def import_files(
         Path | None, Option(metavar="CSV", help="Inventory with links, kinds and coordinates.")
     ] = None,
     link_size: Annotated[int, Option(help="Sensors per link, without --sensors.")] = 300,
-    time_column: Annotated[str | None, Option(help="Column with the time.")] = None,
+    time_column: Annotated[
+        str | None, Option(help="Column with the time, or its date or clock time.")
+    ] = None,
     sensor_column: Annotated[str | None, Option(help="Column with a long table's ids.")] = None,
     value_column: Annotated[str | None, Option(help="Column with a long table's values.")] = None,
     exclude: Annotated[list[str] | None, Option(help="Column to skip. Repeatable.")] = None,
@@ -47,6 +49,9 @@ def import_files(
     skip_invalid_rows: Annotated[
         bool, Option("--skip-invalid-rows", help="Skip and report rows without a valid time.")
     ] = False,
+    pad_short_rows: Annotated[
+        bool, Option("--pad-short-rows", help="A short row lacks its last cells, and no others.")
+    ] = False,
     on_conflict: Annotated[
         ConflictPolicy, Option(help="Which of two values for one sensor and time to keep.")
     ] = ConflictPolicy.ERROR,
@@ -69,6 +74,7 @@ def import_files(
         missing=tuple(missing or ()),
         keep_sentinels=keep_sentinels,
         skip_invalid_rows=skip_invalid_rows,
+        pad_short_rows=pad_short_rows,
         on_conflict=on_conflict,
         interval=interval,
         keep_interval=keep_interval,

@@ -46,13 +46,14 @@ class CsvDialect(StrEnum):
 
 # Text is up to five times larger than Arrow, so it is produced in slices of a batch.
 _SLICE_ROWS = 16_384
-_FORMULA_PATTERN = re.compile(r"[\t\r\n]|\s*[=+\-@]")
+# Text that already looks escaped is escaped again, so that different ids stay different.
+_FORMULA_PATTERN = re.compile(r"'*([\t\r\n]|\s*[=+\-@])")
 # Text that a spreadsheet would convert to a number, a date such as SEP-01, a time or a Boolean.
 _MONTH_PATTERN = r"(?:jan|feb|mar|apr|ma[iy]|jun|jul|aug|sep|o[ck]t|nov|de[cs])[a-z]*"
 _NUMERIC_PATTERN = re.compile(
     rf"true|false|(?=.*\d)(?:{_MONTH_PATTERN}|[\d.,:/e+\- %$€£()]|[ap]m)++", re.IGNORECASE
 )
-_QUOTING_PATTERN = re.compile(r'[",;\t\r\n]')
+_QUOTING_PATTERN = re.compile(r'[",;\t\r\n\ufeff]')
 
 
 def format_json_rows(batch: pa.RecordBatch, prefix: str, suffix: str) -> Iterator[memoryview]:

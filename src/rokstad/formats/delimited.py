@@ -13,6 +13,8 @@ from rokstad.errors import InvalidInputError
 DELIMITERS = (",", ";", "\t", "|")
 # UTF-8 with an optional byte order mark.
 DEFAULT_ENCODING = "utf-8-sig"
+# Each part of a concatenated file can begin with one.
+BYTE_ORDER_MARK = "\ufeff"
 MAX_PREAMBLE_ROWS = 100
 # While delimiters are tried, a whole line of a wide file can be one cell.
 MAX_CELL_LENGTH = 1 << 24
@@ -20,7 +22,9 @@ MAX_CELL_LENGTH = 1 << 24
 # A lone surrogate, which no decoded text contains.
 _END_MARKER = "\ud800"
 # Text that an export protects from a spreadsheet: ="007", or an apostrophe before a formula.
-_ESCAPED_PATTERN = re.compile(r"""="([^"]*)"|'(\s*[=+\-@].*)""", re.DOTALL)
+_ESCAPED_PATTERN = re.compile(r"""="([^"]*)"|'('*(?:[\t\r\n]|\s*[=+\-@]).*)""", re.DOTALL)
+# A cell that stands for the one above it.
+DITTO_PATTERN = re.compile(r"""[-\s]*(["\u201c-\u201e\u3003\u00ab\u00bb]|''|ditto)[-\s]*""", re.I)
 
 
 class TextEncodingError(InvalidInputError):
@@ -58,9 +62,9 @@ def iterate_rows(path: Path, delimiter: str, encoding: str = DEFAULT_ENCODING) -
 
     def iterate_lines(file: Iterable[str]) -> Iterator[str]:
         nonlocal is_terminated
-        for line in file:
+        for number, line in enumerate(file, 1):
             is_terminated = line.endswith(("\n", "\r"))
-            yield line
+            yield line.lstrip(BYTE_ORDER_MARK) if number == line_number else line
         # The lenient parser would take the rest of the file as the content of an open quote.
         yield _END_MARKER
 
@@ -96,15 +100,55 @@ def read_first_rows(path: Path, delimiter: str, encoding: str = DEFAULT_ENCODING
 
 
 def find_header(path: Path, column_names: Sequence[str]) -> tuple[str, Row, Iterator[Row]]:
-    """Return the delimiter, the first row that has `column_names[0]`, and the rows below it."""
+    """Return the delimiter, the first row that has `column_names[0]`, and the records below it."""
     for delimiter in DELIMITERS:
         for index, row in enumerate(read_first_rows(path, delimiter)):
             if column_names[0] in map(normalize_column_name, row.cells):
-                return delimiter, row, islice(iterate_rows(path, delimiter), index + 1, None)
+                rows = islice(iterate_rows(path, delimiter), index + 1, None)
+                return delimiter, row, _iterate_records(path, delimiter, row, column_names[0], rows)
     raise InvalidInputError(
         f"{path}: no column {column_names[0]!r} in the first {MAX_PREAMBLE_ROWS} rows; "
         f"expected the header {','.join(column_names)}"
     )
+
+
+def _iterate_records(
+    path: Path, delimiter: str, header: Row, key_name: str, rows: Iterable[Row]
+) -> Iterator[Row]:
+    """Yield `rows` without the repetitions of `header` that concatenated files have."""
+    names = _list_column_names(header)
+    key_index = names.index(key_name)
+    for row in rows:
+        texts = _list_column_names(row)
+        if texts == names:
+            continue
+        if key_name in texts and 2 * len({*texts} & {*names} - {""}) > min(len(names), 4):
+            raise InvalidInputError(
+                f"{path}: line {row.line_number}: this header differs from that on line "
+                f"{header.line_number}; give all rows the same columns, below one header"
+            )
+        # A key is unique and opaque, so it is never a ditto mark.
+        cells = row.cells[:key_index] + row.cells[key_index + 1 :]
+        validate_quotes(path, Row(row.line_number, cells), delimiter)
+        yield row
+
+
+def _list_column_names(row: Row) -> list[str]:
+    names = list(map(normalize_column_name, row.cells))
+    while names and not names[-1]:
+        names.pop()
+    return names
+
+
+def validate_quotes(path: Path, row: Row, delimiter: str) -> None:
+    """Raise `InvalidInputError` if a lone quote has joined the following cells into one."""
+    boundaries = (delimiter, "\r", "\n")
+    for text in (cell.strip(" ") for cell in row.cells if delimiter in cell):
+        if text.startswith(boundaries) and text.endswith((*boundaries, '"')):
+            raise InvalidInputError(
+                f"{path}: line {row.line_number}: a lone quote, such as a ditto mark, joins the "
+                f"cells {text[:60]!r}; replace it with the value"
+            )
 
 
 def select_cells(header: Row, rows: Iterable[Row], column_names: Sequence[str]) -> Iterator[str]:

@@ -2,7 +2,7 @@
 
 import csv
 import math
-import unicodedata
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
@@ -10,7 +10,14 @@ from pathlib import Path
 
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.errors import InvalidInputError
-from rokstad.formats.delimited import Row, find_header, normalize_column_name, select_cells
+from rokstad.formats.delimited import (
+    BYTE_ORDER_MARK,
+    DITTO_PATTERN,
+    Row,
+    find_header,
+    normalize_column_name,
+    select_cells,
+)
 from rokstad.formats.number_text import NumberParser
 from rokstad.protocol.inventory import (
     INVENTORY_COLUMNS,
@@ -20,12 +27,21 @@ from rokstad.protocol.inventory import (
     assign_addresses,
     validate_sensor,
 )
+from rokstad.protocol.spellings import normalize_spelling
 
 MAX_SENSORS = 1_000_000
 MAX_COORDINATE_METRES = 1e8
 
 _AXES = ("x", "y", "z")
 _INSTRUMENT_COLUMNS = ("error_bound", "interval_seconds", "valid_min", "valid_max")
+# A column name that ends with a unit, such as "Error bound (m)".
+_UNIT_SUFFIX_PATTERN = re.compile(r"([^(\[]*)[(\[]([^()\[\]]*)[)\]]")
+# Spellings of the unit of coordinates, which include those for metres above sea level.
+_METRE_UNITS = ("m", "metre", "metres", "meter", "meters", "masl", "moh")
+# Spellings of the unit of `interval_seconds`.
+_SECOND_UNITS = ("s", "sec", "seconds")
+# The units under which a column named "Interval" is a duration, and not a range of depths.
+_DURATION_UNITS = (*_SECOND_UNITS, "min", "minutes", "h", "hours")
 
 
 def read_inventory(path: Path) -> list[SensorInfo]:
@@ -34,6 +50,11 @@ def read_inventory(path: Path) -> list[SensorInfo]:
     rows = list(islice(all_rows, MAX_SENSORS + 1))
     numbers = NumberParser(select_cells(header, rows, _AXES + _INSTRUMENT_COLUMNS), delimiter)
     column_indices = _index_columns(path, header)
+    header_units = {
+        name: unit
+        for name in _AXES + _INSTRUMENT_COLUMNS
+        if name in column_indices and (unit := _split_unit(header.cells[column_indices[name]])[1])
+    }
     # Ids are opaque, so their spaces are kept unless the header shows that cells are padded.
     is_padded = any(cell != cell.strip() for cell in header.cells)
     sensors: list[SensorInfo] = []
@@ -46,6 +67,7 @@ def read_inventory(path: Path) -> list[SensorInfo]:
             for name, index in column_indices.items():
                 if index < len(cells):
                     fields[name] = cells[index].strip() if is_padded else cells[index]
+            _validate_units(fields, header_units)
             sensor = _parse_sensor(fields, numbers)
             first_line = line_numbers.setdefault(sensor.sensor_id, line_number)
             if first_line != line_number:
@@ -61,8 +83,14 @@ def write_inventory(path: Path, sensors: Iterable[SensorInfo]) -> None:
     """Write `sensors` in the format that `read_inventory` reads."""
     sensors = list(sensors)
     attribute_names = dict.fromkeys(name for sensor in sensors for name, _ in sensor.attributes)
+    # Without quotes, the mark would be read as the start of a concatenated file.
+    has_mark = any(sensor.sensor_id.startswith(BYTE_ORDER_MARK) for sensor in sensors)
     with path.open("w", encoding="utf-8", newline="") as file:
-        writer = csv.DictWriter(file, (*INVENTORY_COLUMNS, *attribute_names))
+        writer = csv.DictWriter(
+            file,
+            (*INVENTORY_COLUMNS, *attribute_names),
+            quoting=csv.QUOTE_ALL if has_mark else csv.QUOTE_MINIMAL,
+        )
         writer.writeheader()
         for sensor in sensors:
             row = {name: getattr(sensor, name) for name in INVENTORY_COLUMNS if name not in _AXES}
@@ -71,18 +99,24 @@ def write_inventory(path: Path, sensors: Iterable[SensorInfo]) -> None:
 
 
 def describe_similar_names(sensors: Sequence[SensorInfo]) -> Iterator[str]:
-    """Yield a warning per misspelled dam or kind, whose sensors an alarm rule would miss."""
-    for field in ("dam", "kind"):
-        spellings: dict[str, str] = {}
+    """Yield a warning per misspelled kind or padded name, whose sensors a rule would miss."""
+    spellings: dict[str, str] = {}
+    for name in dict.fromkeys(sensor.kind for sensor in sensors):
+        if (other := spellings.setdefault(normalize_spelling(name), name)) != name:
+            yield f"{other!r} and {name!r} look alike, but each is a kind of its own"
+    for field in ("sensor_id", "link"):
         for name in dict.fromkeys(getattr(sensor, field) for sensor in sensors):
-            key = "".join(unicodedata.normalize("NFKC", name).casefold().split()).rstrip(".")
-            if (other := spellings.setdefault(key, name)) != name:
-                yield f"{other!r} and {name!r} look alike, but each is a {field} of its own"
+            if name != name.strip():
+                yield f"the outer spaces of {name!r} are part of that {field}"
 
 
 def _index_columns(path: Path, header: Row) -> dict[str, int]:
     """Return the index of each named column. An attribute keeps the header's spelling."""
     names = [normalize_column_name(cell) for cell in header.cells]
+    exact_names = set(names)
+    for index, field in enumerate(map(_match_field, header.cells)):
+        if field and field not in exact_names:
+            names[index] = field
     for name in INVENTORY_COLUMNS:
         count = names.count(name)
         if count > 1 or (count == 0 and name in REQUIRED_FIELDS):
@@ -97,7 +131,48 @@ def _index_columns(path: Path, header: Row) -> dict[str, int]:
     return indices
 
 
+def _split_unit(column_name: str) -> tuple[str, str]:
+    match = _UNIT_SUFFIX_PATTERN.fullmatch(column_name.strip())
+    return (match[1], match[2].strip()) if match else (column_name, "")
+
+
+def _remove_separators(text: str) -> str:
+    return re.sub(r"[\s_.:*-]", "", text.lower())
+
+
+def _match_field(column_name: str) -> str | None:
+    """Return the numeric field for a name such as "ErrorBound" or "Valid min. (m)"."""
+    name, unit = map(_remove_separators, _split_unit(column_name))
+    if name == "interval" and unit in _DURATION_UNITS:
+        return "interval_seconds"
+    return {_remove_separators(field): field for field in _AXES + _INSTRUMENT_COLUMNS}.get(name)
+
+
+def _validate_units(fields: dict[str, str], header_units: dict[str, str]) -> None:
+    """Raise `ValueError` if the header gives a number another unit than its field has."""
+    for name, unit in header_units.items():
+        if name in (*_AXES, "interval_seconds"):
+            spellings = _METRE_UNITS if name in _AXES else _SECOND_UNITS
+            expected = unit if _remove_separators(unit) in spellings else spellings[0]
+        else:
+            expected = fields["unit"].strip() or unit
+        if unit != expected and fields[name].strip():
+            raise ValueError(
+                f"{name} must be in {expected!r}, but its column is in {unit!r}; "
+                "convert the column, or rename it to keep it as an attribute"
+            )
+
+
 def _parse_sensor(fields: dict[str, str], numbers: NumberParser) -> SensorInfo:
+    for name in ("dam", "link", "kind"):
+        # An import uses the unit as the kind, and a quote is also the unit of inches.
+        if DITTO_PATTERN.fullmatch(fields[name]) and (name, fields[name]) != (
+            "kind",
+            fields["unit"],
+        ):
+            raise ValueError(
+                f"{name} is the ditto mark {fields[name]!r}; replace it with the value"
+            )
     x, y, z = (_parse_coordinate(axis, fields[axis].strip(), numbers) for axis in _AXES)
     error_bound, interval, valid_min, valid_max = (
         _parse_optional_number(name, fields[name].strip(), numbers) for name in _INSTRUMENT_COLUMNS

@@ -1,9 +1,10 @@
 """Alignment of samples to evenly spaced rows. Times are in Unix microseconds."""
 
+import re
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, tzinfo
 
 import numpy as np
 
@@ -44,8 +45,11 @@ def plan_grid(
     series: Sequence[Series], sensor_count: int, options: ImportOptions, notes: list[str]
 ) -> Grid:
     """Return the grid of the most frequently sampled series. Describe its gaps in `notes`."""
-    lower_bound = _parse_bound("--start", options.start or "1970-01-01T00:00Z", options)
-    upper_bound = _parse_bound("--end", options.end or "2100-01-01T00:00Z", options)
+    zones = {zone for part in series for zone in part.table.zones}
+    if options.timezone:
+        zones = {parse_timezone(options.timezone)}
+    lower_bound = _parse_bound("--start", options.start or "1970-01-01T00:00Z", zones)
+    upper_bound = _parse_bound("--end", options.end or "2100-01-01T00:00Z", zones)
     # The series of a wide table share one array.
     time_arrays = [
         _sort_distinct(times[(times >= lower_bound) & (times < upper_bound)])
@@ -56,7 +60,10 @@ def plan_grid(
         raise InvalidInputError(
             f"no row is between --start {options.start} and --end {options.end}"
         )
-    if options.interval is None:
+    has_exact_times = all(part.table.is_export for part in series) and len(times) > 1
+    if options.interval is None and has_exact_times and not options.keep_interval:
+        interval = int(np.gcd.reduce(np.diff(times)))
+    elif options.interval is None:
         intervals = [_infer_interval(array) for array in time_arrays if len(array) > 1]
         interval = min(intervals or [_infer_interval(times) if len(times) > 1 else MICROSECONDS])
     else:
@@ -103,7 +110,8 @@ def align_series(
         raise InvalidInputError(
             f"sensor {parts[0].sensor_id!r} has two values for "
             f"{format_time(grid.start + rows[index] * grid.interval)}: {first} and {second}; "
-            "pass --on-conflict first or last, a shorter --interval, or the logger's --timezone"
+            "pass --on-conflict first or last, a shorter --interval, or the logger's --timezone; "
+            "if they are from different sensors, pass --sensor-column"
         )
     is_moved = times[indices] != grid.start + rows * grid.interval
     counts["merged repeated readings"] += int((~is_first & ~is_conflict).sum())
@@ -124,12 +132,21 @@ def _create_second_grid(recorded: Grid, sensor_count: int) -> Grid:
     return grid
 
 
-def _parse_bound(option: str, text: str, options: ImportOptions) -> int:
+def _parse_bound(option: str, text: str, zones: set[tzinfo]) -> int:
     try:
         time = datetime.fromisoformat(text)
     except ValueError as error:
         raise InvalidInputError(f"{option} must be an ISO 8601 time, got {text!r}") from error
-    return convert_time(time.replace(tzinfo=time.tzinfo or parse_timezone(options.timezone)))
+    # `fromisoformat` accepts any separator, so it reads an offset after a date as a clock time.
+    if re.match(r"(\d{4}-\d\d-\d\d|\d{8})[+-]", text):
+        raise InvalidInputError(f"{option} must have a clock time before its offset, got {text!r}")
+    bounds = {convert_time(time.replace(tzinfo=time.tzinfo or zone)) for zone in zones}
+    if len(bounds) > 1:
+        raise InvalidInputError(
+            f"{option} {text} is ambiguous, because the files have times in several zones; "
+            "add a UTC offset to it, or pass --timezone"
+        )
+    return bounds.pop()
 
 
 def _sort_distinct(times: IntArray) -> IntArray:
@@ -169,7 +186,8 @@ def _check_gaps(grid: Grid, times: IntArray, sensor_count: int, notes: list[str]
         problem = "over 99% of them empty" if is_sparse else f"over {MAX_CELLS:,} cells"
         raise InvalidInputError(
             f"the recording spans {grid.row_count:,} rows of {grid.interval / MICROSECONDS:g} s, "
-            f"{problem}; {description}; select a part with --start and --end"
+            f"{problem}; {description}; select a part with --start and --end, "
+            "or pass a longer --interval"
         )
 
 

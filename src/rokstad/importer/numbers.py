@@ -27,6 +27,9 @@ def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalS
     texts = (column.cells for column in columns if column.is_text)
     if not any(pc.any(pc.match_substring_regex(cells, r",|\..*\.")).as_py() for cells in texts):
         return DecimalSeparator.POINT
+    has_point = (pc.any(pc.match_substring(each.cells, ".")).as_py() for each in columns)
+    if table.is_export and table.delimiter == ";" and not any(has_point):
+        return DecimalSeparator.COMMA
     matches = {
         column: {separator: _match_numbers(column, separator) for separator in DecimalSeparator}
         for column in columns

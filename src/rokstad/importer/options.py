@@ -38,6 +38,7 @@ class ImportOptions:
     missing: tuple[str, ...] = ()
     keep_sentinels: bool = False
     skip_invalid_rows: bool = False
+    pad_short_rows: bool = False
     on_conflict: ConflictPolicy = ConflictPolicy.ERROR
     interval: float | None = None
     keep_interval: bool = False

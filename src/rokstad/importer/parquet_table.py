@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from rokstad.formats.readings_file import translate_parquet_errors
-from rokstad.importer.table import Column, Table, validate_cell_count
+from rokstad.importer.table import Column, Table, is_export_header, validate_cell_count
 
 
 def read_parquet_table(path: Path) -> Table:
@@ -19,6 +19,7 @@ def read_parquet_table(path: Path) -> Table:
     ):
         validate_cell_count(path, file.metadata.num_rows * file.metadata.num_columns)
         data = file.read()
+        is_export = is_export_header(data.column_names)
         columns = []
         for name, cells in zip(data.column_names, data.columns, strict=True):
             if pa.types.is_dictionary(cells.type):
@@ -26,6 +27,7 @@ def read_parquet_table(path: Path) -> Table:
             if cells.type in (pa.string(), pa.large_string(), pa.string_view()) or (
                 pa.types.is_date(cells.type) or pa.types.is_time(cells.type)
             ):
-                cells = pc.utf8_trim_whitespace(cells.cast(pa.string())).fill_null("")
+                cells = cells.cast(pa.string()).fill_null("")
+                cells = cells if is_export else pc.utf8_trim_whitespace(cells)
             columns.append(Column(name, cells))
-    return Table(path, columns, np.arange(1, data.num_rows + 1))
+    return Table(path, columns, np.arange(1, data.num_rows + 1), is_export=is_export)

@@ -66,6 +66,8 @@ def _parse_rule(names: list[str], cells: list[str], numbers: NumberParser) -> Ru
     for name, text in zip(names, map(str.strip, cells), strict=False):
         if name in LIMIT_LABELS and text.lower() == "off":
             fields[name] = "off"
+        elif text and name in ("type", "severity"):
+            fields[name] = normalize_column_name(text)
         elif text and name not in _IGNORED_COLUMNS:
             fields[name] = numbers.parse_number(name, text) if name in _NUMERIC_COLUMNS else text
     try:

@@ -1,39 +1,26 @@
 """The sensors' series in a wide table (a column per sensor) or a long one (a row per reading)."""
 
 import re
-from collections import Counter, defaultdict
+from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
+import pyarrow.compute as pc
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name, unescape_cell
+from rokstad.importer.label_columns import find_label_columns, is_counter, validate_other_column
 from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, parse_values
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import SAMPLED_CELLS, Column, Logger, Table, format_names
+from rokstad.importer.table import Column, Logger, Table, format_names
 from rokstad.importer.time_column import extract_time_column
 
-# The names of a long table's column of sensor ids.
-_SENSOR_COLUMNS = ("sensor_id", "sensor", "sensor_name", "instrument", "channel", "tag", "variable")
-# These name the sensor only beside a value column; otherwise they tend to name the row or logger.
-_GENERIC_SENSOR_COLUMNS = ("parameter", "name", "id")
-# The names of a column that identifies each row's station or logger.
-_STATION_COLUMNS = (
-    *("site_no", "site_id", "site", "station_no", "station_id", "station", "location"),
-    *("logger_id", "device_id", "serial_number", "serial_no", "serial"),
-)
 # The names of a long table's column of readings.
 _VALUE_COLUMNS = ("value", "reading", "measurement")
 # The names of columns that number the rows.
 _RECORD_COLUMNS = ("record", "recnbr", "record_number", "row", "index", "#", "__index_level_0__")
-# The names of columns that number the rows if their values count. "NO" is also a gas.
-_COUNTER_NAME = re.compile(
-    r"(row|line|rec(ord)?|sample|scan|seq(uence)?|entry|point|lfd)?[\W_]*(n[or°º]?|num(ber)?|id)?\W*",
-    re.IGNORECASE,
-)
-# A value of such a column.
-_COUNT = re.compile(r"\d{1,15}(\.0)?")
 # The unit at the end of a name such as "Level (m)".
 _UNIT_SUFFIX = re.compile(r"\s[(\[]([^()\[\]]*[^\d,()\[\]][\d,]*)[)\]]$")
 
@@ -53,24 +40,34 @@ class Series:
 
 def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     """Return the series of `table`, whose columns are consumed."""
-    time_column = extract_time_column(table, options)
-    valid_rows = time_column.get_valid_rows()
-    _remove_ignored_columns(table, options)
+    _remove_columns(table, set(map(normalize_column_name, options.exclude)), "excluded columns")
     value_column = table.find_column(options.value_column, _VALUE_COLUMNS)
-    sensor_column = table.find_column(
-        options.sensor_column, _SENSOR_COLUMNS + (_GENERIC_SENSOR_COLUMNS if value_column else ())
+    labels = find_label_columns(table, value_column, options)
+    sensor_column = labels.sensor
+    unit_column = (
+        table.find_column(None, ("unit", "units")) if sensor_column or value_column else None
     )
-    unit_column = table.find_column(None, ("unit", "units")) if sensor_column else None
-    station_column = table.find_column(None, _STATION_COLUMNS)
-    if station_column in (sensor_column, value_column):
-        station_column = None
-    label_columns = (sensor_column, unit_column, station_column)
+    label_columns = (sensor_column, unit_column, *labels.subjects)
+    sensor_ids = _unescape_ids(table, sensor_column)
+    time_column = extract_time_column(table, (value_column, *label_columns), options)
+    valid_rows = time_column.get_valid_rows()
+    groups = _group_rows(table, [sensor_column, *labels.subjects], valid_rows)
+    labels.validate_groups(table, groups)
+    _remove_columns(table, _RECORD_COLUMNS, "record numbers")
+    _remove_columns(table, [""], "columns without a name")
     columns = [column for column in table.columns if column not in label_columns]
-    if counters := [each for each in columns if each is not value_column and _is_counter(each)]:
+    if counters := [each for each in columns if each is not value_column and is_counter(each)]:
         names = [column.name for column in counters]
         table.notes.append(f"skipped record numbers: {format_names(names)}")
         columns = [column for column in columns if column not in counters]
-    if value_column and (sensor_column or options.value_column):
+    is_wide = not (value_column and (sensor_column or options.value_column))
+    row_groups = list(groups.values())
+    for column in columns:
+        if column is not value_column and len(columns) > 1 and not table.is_export:
+            validate_other_column(
+                table, column, row_groups, may_have_readings=is_wide or not sensor_column
+            )
+    if value_column and not is_wide:
         if others := [column.name for column in columns if column is not value_column]:
             table.notes.append(f"skipped columns beside the value column: {format_names(others)}")
         columns = [value_column]
@@ -78,15 +75,10 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     names = _make_names_unique(table, list(values))
 
     series = []
-    for key, rows in _group_rows(table, [station_column, sensor_column], valid_rows).items():
-        station, group_name = map(unescape_cell, key)
-        if sensor_column and not group_name:
-            raise table.create_cell_error(sensor_column, rows[0], "is not a sensor id")
-        logger = table.logger
-        if station:
-            # The ids of a long table get the station only where they collide.
-            logger = Logger(logger.station, station) if sensor_column else Logger(station)
-        times = time_column.resolve_times(rows)
+    for (sensor_text, *label_texts), rows in groups.items():
+        group_name = sensor_ids.get(sensor_text, sensor_text)
+        logger = labels.build_logger(table.logger, label_texts)
+        times = time_column.resolve_times(rows, values.values())
         for unit, unit_rows in _group_by_unit(table, unit_column, rows).items():
             unit_times = times[rows.searchsorted(unit_rows)]
             for (column, column_values), name in zip(values.items(), names, strict=True):
@@ -94,9 +86,28 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
                 if group_name and len(values) > 1:
                     sensor_id = f"{group_name}/{name}"
                 samples = (unit_times, column_values[unit_rows], table, unit_rows)
-                series.append(Series(sensor_id, unit or _get_unit(column), logger, *samples))
+                row_unit = unit if sensor_column or column is value_column else ""
+                series.append(Series(sensor_id, row_unit or _get_unit(column), logger, *samples))
     table.columns.clear()
     return series
+
+
+def _unescape_ids(table: Table, column: Column | None) -> dict[str, str]:
+    """Return the id for each cell of `column` that was escaped for a spreadsheet."""
+    if column is None or table.delimiter is None:
+        return {}
+    texts = column.list_distinct_texts()
+    ids = {text: name for text in texts if (name := unescape_cell(text)) and name != text}
+    if table.is_export and ids:
+        # Only the dialects for spreadsheets write ="007", and their times have no "Z".
+        is_rfc_3339 = table.columns[1].sample_texts()[0].endswith("Z")
+        plain_texts = (text for text in texts if is_rfc_3339 or text not in ids)
+        # Only the raw dialect leaves a formula unescaped.
+        if any(text.lstrip().startswith(("=", "+", "-", "@")) for text in plain_texts):
+            return {}
+    if ids:
+        table.notes.append(f"removed the spreadsheet escapes of {format_names(list(ids))}")
+    return ids
 
 
 def _make_names_unique(table: Table, columns: list[Column]) -> list[str]:
@@ -122,27 +133,10 @@ def _get_unit(column: Column) -> str:
     return column.unit or (match[1] if match else "")
 
 
-def _remove_ignored_columns(table: Table, options: ImportOptions) -> None:
-    reasons = dict.fromkeys(_RECORD_COLUMNS, "record numbers")
-    reasons[""] = "columns without a name"
-    reasons |= dict.fromkeys(map(normalize_column_name, options.exclude), "excluded columns")
-    groups: dict[str | None, list[Column]] = defaultdict(list)
-    for column in table.columns:
-        groups[reasons.get(normalize_column_name(column.name))].append(column)
-    table.columns = groups.pop(None, [])
-    for reason, columns in groups.items():
-        table.notes.append(f"skipped {reason}: {format_names([column.name for column in columns])}")
-
-
-def _is_counter(column: Column) -> bool:
-    """Return whether `column` has a counter's name, and integers that mostly step by one."""
-    texts = list(map(str, column.cells[:SAMPLED_CELLS].to_pylist()))
-    if not (_COUNTER_NAME.fullmatch(column.name[:40]) and all(map(_COUNT.fullmatch, texts))):
-        return False
-    steps = np.diff(list(map(float, texts)))
-    if not steps.size:
-        return texts in (["0"], ["1"])
-    return bool(max(np.mean(steps == 1), np.mean(steps == -1)) > 0.5)
+def _remove_columns(table: Table, names: Collection[str], reason: str) -> None:
+    if removed := [each for each in table.columns if normalize_column_name(each.name) in names]:
+        table.columns = [column for column in table.columns if column not in removed]
+        table.notes.append(f"skipped {reason}: {format_names([column.name for column in removed])}")
 
 
 def _parse_columns(
@@ -151,12 +145,17 @@ def _parse_columns(
     separator = options.decimal or infer_decimal_separator(table, columns)
     is_used = np.zeros(len(table.line_numbers), bool)
     is_used[valid_rows] = True
+    may_be_invalid = np.ones(len(is_used), bool)
+    if table.is_export and (validity := table.find_column(None, ["is_invalid"])):
+        may_be_invalid = np.array(
+            pc.not_equal(pc.utf8_lower(table.convert_to_text(validity)), "false")
+        )
     sentinel_counts: Counter[float] = Counter()
     parsed = {}
     for column in columns:
         values = parse_values(table, column, is_used, separator, options)
         if values is not None:
-            is_sentinel = np.isin(values, list_sentinels(table, values, options))
+            is_sentinel = np.isin(values, list_sentinels(table, values, options)) & may_be_invalid
             sentinel_counts.update(values[is_sentinel].tolist())
             parsed[column] = np.where(is_sentinel, np.nan, values)
     text_names = format_names([column.name for column in columns if column not in parsed])

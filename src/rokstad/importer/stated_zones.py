@@ -1,6 +1,8 @@
 """The time zone of each row, wherever the file states it."""
 
-from datetime import tzinfo
+import re
+from collections.abc import Sequence
+from datetime import UTC, tzinfo
 
 import numpy as np
 
@@ -9,43 +11,64 @@ from rokstad.errors import InvalidInputError
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Column, Table
 from rokstad.importer.zones import (
+    ORDINARY_WORDS,
     ZONE_LABEL_PATTERN,
     ZONE_PATTERN,
+    find_header_zones,
+    find_timezone,
     find_zone_statements,
-    find_zones,
     parse_timezone,
     parse_zone_value,
 )
 
-# Abbreviations that are also the states and locations of instruments.
-_ORDINARY_WORDS = {"WET", "WEST", "EST"}
+
+def extract_zone_column(table: Table, columns: Sequence[Column]) -> Column | None:
+    """Remove and return the one of `columns` that clearly has each row's zone, if there is one."""
+    column = next(filter(_has_zone_name, columns), None) or next(filter(_has_zones, columns), None)
+    if column is None:
+        return None
+    table.columns.remove(column)
+    return Column(column.name, table.convert_to_text(column))
 
 
-def extract_zone_column(table: Table) -> Column | None:
-    """Remove and return the column that has each row's zone, if there is one."""
-    for column in table.columns:
-        cells = set(column.sample_texts()) - _ORDINARY_WORDS
-        has_zone_name = bool(ZONE_LABEL_PATTERN.fullmatch(column.name.partition("(")[0].strip()))
-        # "Tz" is also the name of a tilt or a torque.
-        if column.name.lower() == "tz":
-            has_zone_name = any(map(parse_zone_value, column.sample_texts()))
-        if has_zone_name or (cells and all(map(ZONE_PATTERN.fullmatch, cells))):
-            table.columns.remove(column)
-            return Column(column.name, table.convert_to_text(column))
-    return None
+def _has_zone_name(column: Column) -> bool:
+    # "Tz" is also the name of a tilt or a torque.
+    if column.name.lower() == "tz":
+        return any(map(ZONE_PATTERN.fullmatch, column.sample_texts()))
+    return bool(ZONE_LABEL_PATTERN.fullmatch(column.name.partition("(")[0].strip()))
+
+
+def _has_zones(column: Column) -> bool:
+    """Return whether every cell is a zone. An abbreviation or "+00:05" also has other meanings."""
+    texts = _list_possible_zones(column)
+    is_named = column.name.lower() == "zone"
+    return bool(texts) and all(
+        find_timezone(text) and (is_named or re.match(r"(?!US/)\w+/|(UTC|GMT).", text))
+        for text in texts
+    )
+
+
+def _list_possible_zones(column: Column) -> list[str]:
+    """Return the distinct cells of `column` if all of them have the form of a zone."""
+    is_zone = parse_zone_value if column.name.lower() == "tz" else ZONE_PATTERN.fullmatch
+    if not any(is_zone(text) for text in set(column.sample_texts()) - set(ORDINARY_WORDS)):
+        return []
+    texts = column.list_distinct_texts()
+    return texts if all(is_zone(text) for text in texts) else []
 
 
 def assign_zones(
     table: Table,
     time_column: Column,
     zone_column: Column | None,
+    other_columns: Sequence[Column],
     is_local: BoolArray,
     options: ImportOptions,
 ) -> list[tuple[tzinfo, BoolArray]]:
     """Partition the rows that `is_local` selects by their zone.
 
     A row's own zone has priority, then the time column's header, the text around the table, and
-    `--timezone`.
+    `--timezone`. That is required if the text or one of `other_columns` only suggests a zone.
     """
     assignments = []
     is_unassigned = is_local.copy()
@@ -62,13 +85,16 @@ def assign_zones(
                 zone_column, int(is_unassigned.argmax()), "is not one time zone; pass --timezone"
             )
     if is_unassigned.any():
-        assignments.append((_select_table_zone(table, time_column, options), is_unassigned))
+        zone = _select_table_zone(table, time_column, other_columns, options)
+        assignments.append((zone, is_unassigned))
     return assignments
 
 
-def _select_table_zone(table: Table, time_column: Column, options: ImportOptions) -> tzinfo:
-    header = f"{time_column.name} {time_column.unit}".strip()
-    statements = dict.fromkeys(find_zones(header), header) or find_zone_statements(table.comments)
+def _select_table_zone(
+    table: Table, time_column: Column, other_columns: Sequence[Column], options: ImportOptions
+) -> tzinfo:
+    statements = find_header_zones(time_column.name, time_column.unit)
+    statements = statements or find_zone_statements(table.comments)
     texts = " and ".join(repr(text[:80]) for text in dict.fromkeys(statements.values()))
     if len(statements) == 1 and (zone := next(iter(statements))):
         precedence = ", which overrides --timezone" if options.timezone else ""
@@ -79,5 +105,10 @@ def _select_table_zone(table: Table, time_column: Column, options: ImportOptions
             raise InvalidInputError(
                 f"{table.path}: the time zone in {texts} is ambiguous; pass --timezone"
             )
+        for column in other_columns:
+            if set(map(find_timezone, _list_possible_zones(column))) - {UTC}:
+                raise table.create_cell_error(
+                    column, 0, "may be a time zone; pass --timezone, or name the column 'timezone'"
+                )
         table.notes.append("read times without a zone as UTC; --timezone selects another zone")
     return parse_timezone(options.timezone)

@@ -2,11 +2,13 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from datetime import tzinfo
 from pathlib import Path
 
 import pyarrow as pa
 
 from rokstad.arrays import IntArray
+from rokstad.delivery.schemas import READING_SCHEMA
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name
 from rokstad.formats.readings_file import translate_parquet_errors
@@ -17,11 +19,13 @@ MAX_CELLS = 100_000_000
 SAMPLED_CELLS = 20
 # The number of names that a message lists.
 _MAX_LISTED_NAMES = 8
+# The first columns of an export.
+_EXPORT_NAMES: list[str] = READING_SCHEMA.names
 
 
 @dataclass(frozen=True, eq=False)
 class Column:
-    """A named column. Text cells are stripped and never null."""
+    """A named column. Text cells are never null, and are stripped except for an export's ids."""
 
     name: str
     cells: pa.ChunkedArray
@@ -36,14 +40,22 @@ class Column:
         """Return the first cells of a text column."""
         return self.cells[:SAMPLED_CELLS].to_pylist() if self.is_text else []
 
+    def list_distinct_texts(self) -> list[str]:
+        """Return the distinct cells of a text column, except the empty one."""
+        return list(filter(None, self.cells.unique().to_pylist())) if self.is_text else []
+
 
 @dataclass(frozen=True)
 class Logger:
-    """The device that recorded a table, as far as the file identifies it."""
+    """The device that recorded a table, as far as the file identifies it.
+
+    `labels` has every `(name, value)` that identifies a series, such as `("well", "PZ-1")`.
+    """
 
     station: str = ""
     serial_number: str = ""
     is_campbell: bool = False
+    labels: tuple[tuple[str, str], ...] = ()
 
 
 @dataclass
@@ -51,6 +63,8 @@ class Table:
     """`line_numbers` has each row's line, or its number in a Parquet file (no `delimiter`).
 
     `comments` has lines of text around the rows. `notes` has all that was skipped or assumed.
+    `is_export` marks Rokstad's own format, whose ids and times are exact. `zones` has the zones
+    of the times, once they are parsed.
     """
 
     path: Path
@@ -60,6 +74,8 @@ class Table:
     logger: Logger = field(default_factory=Logger)
     comments: Sequence[str] = ()
     notes: list[str] = field(default_factory=list)
+    is_export: bool = False
+    zones: set[tzinfo] = field(default_factory=set)
 
     def describe_row(self, row: int) -> str:
         """Return the file and line of the row with index `row`."""
@@ -88,6 +104,11 @@ class Table:
             names = format_names([column.name for column in self.columns])
             raise InvalidInputError(f"{self.path}: no column {name!r} among {names}")
         return None
+
+
+def is_export_header(names: Sequence[str]) -> bool:
+    """Return whether `names` are the columns of Rokstad's own export of readings."""
+    return list(names[: len(_EXPORT_NAMES)]) == _EXPORT_NAMES
 
 
 def validate_cell_count(source: object, cell_count: int) -> None:

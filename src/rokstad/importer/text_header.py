@@ -17,8 +17,9 @@ from rokstad.formats.delimited import (
     read_first_rows,
     unescape_cell,
 )
+from rokstad.importer.label_names import LABEL_NAME, SERIAL_SUBJECT, get_subject
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import Logger
+from rokstad.importer.table import Logger, is_export_header
 from rokstad.importer.time_text import CLOCK_PATTERN, TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
 from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
 
@@ -26,21 +27,21 @@ from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
 _CAMPBELL_SIGNATURES = ("TOA5", "TOACI1")
 # A cell that a row of units does not have.
 NUMBER_PATTERN = re.compile(r"[+-]?\d[\d.,]*")
+# Unix seconds to nanoseconds since 2001.
+_UNIX_TIME_PATTERN = re.compile(r"[1-4]\d{9}(\d{3})*([.,]\d+)?")
 # The first cell of a row that is labelled as the units.
 _UNITS_LABEL_PATTERN = re.compile(r"\W*(units?|uom|einheit(en)?|enhet(er)?|unités?)\W*", re.I)
 # A column's width and type, which USGS RDB files have in the position of a unit.
 _RDB_TYPE_PATTERN = re.compile(r"\d+[sdn]")
-# A line that names where a logger is installed.
-_STATION_PATTERN = re.compile(
-    r"\W*(?:location|station|site|well|plot title)(?:[ _](?:name|id))?\s*[:=\t][:=\s]*([^\t]+)",
+# A line that identifies a logger, or where it is installed.
+_LABEL_LINE_PATTERN = re.compile(rf"\W*{LABEL_NAME}\s*[:=\t][:=\s]*[^\t]", re.IGNORECASE)
+# A label and its value. A line can have several, in separate cells.
+_LABEL_PATTERN = re.compile(
+    rf"(?:^|\t)[^\w\t]*{LABEL_NAME} *[:=\t][:=\s]*(?![^\t]*:(?:\t|$))(?P<value>[^\t]+)",
     re.IGNORECASE,
 )
-# A line that identifies a logger.
-_SERIAL_PATTERN = re.compile(
-    r"\W*(?:(?:logger|device)[ _])?(?:serial(?:[ _](?:number|no\.?))?|s/?n)"
-    r"\s*[:=\t][:=\s]*([^\t]+)",
-    re.IGNORECASE,
-)
+# The subjects of the labels whose value can precede a sensor id.
+_STATION_SUBJECTS = ("location", "station", "site", "well", "plot title")
 # A line with the unit of the column that the preceding line names.
 _UNIT_PATTERN = re.compile(r"unit\s*[:=]\s*(.+)", re.IGNORECASE)
 
@@ -71,11 +72,13 @@ def parse_header(
     notes = []
     if preamble and is_signature(preamble[-1]):
         cells = preamble[-1].cells
-        logger = Logger(cells[1], "".join(cells[3:4]), is_campbell=True)
+        logger = Logger(
+            cells[1], "".join(cells[3:4]), is_campbell=True, labels=(("station", cells[1]),)
+        )
         skipped_rows = [*preamble[:-1], *subheader[2:]]
         lines = join_labels(skipped_rows)
     else:
-        logger = Logger(_find_value(_STATION_PATTERN, lines), _find_value(_SERIAL_PATTERN, lines))
+        logger = parse_logger(lines)
         skipped_rows = [*preamble, *(row for row in subheader if row is not unit_row)]
         if unit_row:
             notes.append(("read units", unit_row.line_number))
@@ -105,19 +108,20 @@ def _find_unit_row(names: Sequence[str], subheader: Sequence[Row]) -> Row | None
 
 def has_units_label(row: Row) -> bool:
     """Return whether `row` says that it has the units."""
-    return bool(_UNITS_LABEL_PATTERN.fullmatch(next(filter(None, row.cells))))
+    return bool(_UNITS_LABEL_PATTERN.fullmatch(next(filter(None, row.cells)))) and not _has_time(
+        row
+    )
 
 
 def is_signature(row: Row) -> bool:
     """Return whether `row` is the first line of a Campbell Scientific table."""
-    return len(row.cells) > 1 and row.cells[0] in _CAMPBELL_SIGNATURES
+    return len(row.cells) > 1 and row.cells[0] in _CAMPBELL_SIGNATURES and not _has_time(row)
 
 
 def is_property(row: Row) -> bool:
     """Return whether `row` gives a logger's station, serial number or time zone."""
     line = "\t".join(row.cells)
-    patterns = (_STATION_PATTERN, _SERIAL_PATTERN, ZONE_LABEL_PATTERN)
-    return any(pattern.match(line) for pattern in patterns)
+    return bool(_LABEL_LINE_PATTERN.match(line) or ZONE_LABEL_PATTERN.match(line))
 
 
 def join_labels(rows: Sequence[Row]) -> list[str]:
@@ -132,8 +136,15 @@ def join_labels(rows: Sequence[Row]) -> list[str]:
     return lines
 
 
-def _find_value(pattern: re.Pattern[str], lines: Sequence[str]) -> str:
-    return next((match[1].strip(":= ") for match in map(pattern.match, lines) if match), "")
+def parse_logger(lines: Sequence[str]) -> Logger:
+    """Return the logger that labels such as "Well: PZ-1" in `lines` identify."""
+    matches = chain.from_iterable(map(_LABEL_PATTERN.finditer, lines))
+    pairs = [(get_subject(match), match["value"].strip(":= ")) for match in matches]
+    return Logger(
+        next((value for subject, value in pairs if subject in _STATION_SUBJECTS), ""),
+        ", ".join(value for subject, value in pairs if subject == SERIAL_SUBJECT),
+        labels=tuple(pair for pair in pairs if pair[0] != SERIAL_SUBJECT),
+    )
 
 
 def find_header(path: Path, options: ImportOptions) -> tuple[str, int]:
@@ -145,6 +156,8 @@ def find_header(path: Path, options: ImportOptions) -> tuple[str, int]:
     candidates = []
     for delimiter in DELIMITERS:
         rows = read_first_rows(path, delimiter, options.encoding)
+        if rows and is_export_header(rows[0].cells):
+            return delimiter, 0
         sample = [Row(row.line_number, [cell.strip() for cell in row.cells]) for row in rows]
         candidates += [
             (score, (delimiter, index)) for score, index in _score_headers(sample, options)
@@ -208,6 +221,10 @@ def has_timestamp(row: Row) -> bool:
     return any(map(TIMESTAMP_PATTERN.fullmatch, row.cells))
 
 
+def _has_time(row: Row) -> bool:
+    return has_timestamp(row) or any(map(_UNIX_TIME_PATTERN.fullmatch, row.cells))
+
+
 def is_time_name(cell: str, options: ImportOptions) -> bool:
     """Return whether `cell` is the name of a time column."""
     if options.time_column is None:
@@ -219,4 +236,4 @@ def has_data(row: Row) -> bool:
     """Return whether `row` has a time or a number, unlike the rows of units below a header."""
     return any(
         TIMESTAMP_PATTERN.match(cell) or NUMBER_PATTERN.fullmatch(cell) for cell in row.cells
-    ) and not (row.cells[0] == "TS" or is_signature(row))
+    ) and not is_signature(row)

@@ -3,7 +3,7 @@
 import re
 from array import array
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from copy import copy
 from itertools import chain, islice, takewhile, tee
 from pathlib import Path
@@ -15,14 +15,24 @@ from pyarrow import csv
 
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import (
+    BYTE_ORDER_MARK,
     DEFAULT_ENCODING,
     Row,
     UnclosedQuoteError,
     UnterminatedRow,
     iterate_rows,
+    validate_quotes,
 )
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import SAMPLED_CELLS, Column, Table, format_names, validate_cell_count
+from rokstad.importer.short_rows import ShortRowRuns
+from rokstad.importer.table import (
+    SAMPLED_CELLS,
+    Column,
+    Table,
+    format_names,
+    is_export_header,
+    validate_cell_count,
+)
 from rokstad.importer.text_header import (
     NUMBER_PATTERN,
     Header,
@@ -36,9 +46,10 @@ from rokstad.importer.text_header import (
     is_time_name,
     join_labels,
     parse_header,
+    parse_logger,
 )
-from rokstad.importer.time_text import TIMESTAMP_PATTERN
-from rokstad.importer.zones import ZONE_LABEL_PATTERN
+from rokstad.importer.time_text import TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
+from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
 
 # The number of cells that are converted to Arrow together.
 _BATCH_CELLS = 50_000
@@ -63,6 +74,7 @@ class _TableBuilder:
         self._line_numbers = array("q")
         self._chunks: list[list[pa.Array]] = [[] for _ in header.names]
         self._batch: list[list[str]] = []
+        self._short_rows = ShortRowRuns()
         for action, line_number in header.notes:
             self.add_note(action, line_number)
 
@@ -89,6 +101,7 @@ class _TableBuilder:
                 row.line_number,
             )
             cells = cells[:-1]
+        self._short_rows.add_row(row)
         self._line_numbers.append(row.line_number)
         self._batch.append(cells[:column_count] + [""] * (column_count - len(cells)))
         if len(self._batch) >= max(64, _BATCH_CELLS // column_count):
@@ -109,6 +122,8 @@ class _TableBuilder:
             )
             is_text &= len(row.cells) != next_cell_count or sum(map(bool, row.cells)) == 1
             if is_text or first.startswith("#") or ZONE_LABEL_PATTERN.match(first):
+                if next_cell_count and not self._options.skip_invalid_rows:
+                    self._validate_remark(row)
                 self.add_note("skipped text", row.line_number)
                 self._comments.append(row)
             else:
@@ -122,6 +137,8 @@ class _TableBuilder:
             chunks += column.chunks
 
     def build_table(self) -> Table:
+        if not self._options.pad_short_rows:
+            self._short_rows.validate_layout(self._path)
         self._flush_batch()
         cells = (pa.chunked_array(chunks, pa.string()) for chunks in self._chunks)
         return Table(
@@ -132,7 +149,22 @@ class _TableBuilder:
             self.header.logger,
             [*self.header.zone_lines, *join_labels(self._comments)],
             [f"{note} on line {format_names(lines)}" for note, lines in self._noted_lines.items()],
+            is_export_header(self.header.names),
         )
+
+    def _validate_remark(self, row: Row) -> None:
+        """Raise `InvalidInputError` if `row`, between records, names another logger or zone."""
+        (line,) = join_labels([row])
+        stated, current = parse_logger([line]), self.header.logger
+        is_same_device = stated.serial_number in ("", current.serial_number)
+        new_zones = find_zone_statements([line]).keys() - find_zone_statements(
+            self.header.zone_lines
+        )
+        if any(new_zones) or not (is_same_device and set(stated.labels) <= set(current.labels)):
+            raise InvalidInputError(
+                f"{self._path}: line {row.line_number}: {line[:60]!r} may begin another series "
+                "or zone; repeat the header below it, or pass --skip-invalid-rows if it is a remark"
+            )
 
     def _flush_batch(self) -> None:
         validate_cell_count(self._path, len(self._line_numbers) * len(self._chunks))
@@ -176,9 +208,16 @@ class _TextReader:
         return [builder.build_table() for builder in self._builders.values()]
 
     def _iterate_stripped_rows(self) -> Iterator[Row]:
+        is_export = False
         try:
             for row in iterate_rows(self._path, self._delimiter, self._options.encoding):
-                yield row._replace(cells=list(map(str.strip, row.cells)))
+                stripped = row._replace(cells=list(map(str.strip, row.cells)))
+                is_export = is_export or is_export_header(row.cells)
+                if is_export and any(map(TIMESTAMP_PATTERN.fullmatch, row.cells[1:2])):
+                    stripped.cells[0] = row.cells[0]
+                elif self._delimiter in "".join(row.cells) and has_data(stripped):
+                    validate_quotes(self._path, row, self._delimiter)
+                yield stripped
         except UnclosedQuoteError as error:
             if not error.is_truncated_line:
                 raise
@@ -188,7 +227,11 @@ class _TextReader:
         """Continue after `rows`, of which the last has the names. Also return the first record."""
         name_index, first_record = len(rows) - 1, None
         for row in self._rows:
-            if has_data(row) and not self._precedes_units(row):
+            # "TS" is the unit of the time column in a Campbell table.
+            has_units = row.cells[0] == "TS" and TIME_COLUMN_PATTERN.match(
+                rows[name_index].cells[0]
+            )
+            if has_data(row) and not has_units and not self._precedes_units(row):
                 first_record = row
                 break
             # The supposed names were those of an empty table, or metadata.
@@ -223,7 +266,7 @@ class _TextReader:
         if self._may_be_regular:
             self._may_be_regular = False
             line_number = first_record.line_number
-            columns = _read_regular_rows(self._path, self._delimiter, line_number, len(names))
+            columns = _read_regular_rows(self._path, self._delimiter, line_number, names)
             if columns and _has_only_times(columns[time_index]):
                 builder.add_columns(line_number, columns)
                 return []
@@ -287,10 +330,10 @@ def _split_preamble(rows: list[Row], column_count: int) -> tuple[list[Row], list
 
 
 def _read_regular_rows(
-    path: Path, delimiter: str, first_line_number: int, column_count: int
+    path: Path, delimiter: str, first_line_number: int, header_names: Sequence[str]
 ) -> list[pa.ChunkedArray] | None:
     """Read with Arrow, which is faster, if each line from the given one is a complete row."""
-    names = list(map(str, range(column_count)))
+    names, is_export = list(map(str, range(len(header_names)))), is_export_header(header_names)
     skipped_count = first_line_number - 1
     with pa.OSFile(str(path)) as file:
         file.seek(file.size() - 1)
@@ -313,15 +356,16 @@ def _read_regular_rows(
             )
         except (pa.ArrowInvalid, UnicodeError):
             return None
-    if any(_has_line_break(chunk) for column in table.columns for chunk in column.chunks):
+    if any(_has_line_boundary(chunk) for column in table.columns for chunk in column.chunks):
         return None
-    return [pc.utf8_trim_whitespace(column) for column in table.columns]
+    columns = [pc.utf8_trim_whitespace(column) for column in table.columns]
+    return None if is_export and columns[0] != table.columns[0] else columns
 
 
 def _has_only_times(cells: pa.ChunkedArray) -> bool:
     return bool(pc.all(pc.match_substring_regex(cells, _TIME_START_PATTERN.pattern)).as_py())
 
 
-def _has_line_break(cells: pa.StringArray) -> bool:
+def _has_line_boundary(cells: pa.StringArray) -> bool:
     text = bytes(cells.buffers()[2] or b"")
-    return b"\n" in text or b"\r" in text
+    return b"\n" in text or b"\r" in text or BYTE_ORDER_MARK.encode() in text

@@ -3,7 +3,7 @@
 Python code runs once per distinct date and per distinct clock time, not once per row.
 """
 
-from datetime import datetime, timedelta, tzinfo
+from datetime import datetime, timedelta, timezone, tzinfo
 
 import numpy as np
 import pyarrow as pa
@@ -32,8 +32,9 @@ def split_timestamps(cells: pa.Array) -> tuple[pa.DictionaryArray, pa.Dictionary
 
 def parse_timestamps(
     dates: pa.DictionaryArray, clocks: pa.DictionaryArray, date_format: str
-) -> tuple[IntArray, BoolArray]:
-    """Return the times, and which of them have no zone and are therefore still local."""
+) -> tuple[IntArray, BoolArray, set[tzinfo]]:
+    """Return the times, which of them have no zone and are still local, and the others' zones."""
+    zones: set[tzinfo] = set()
     midnights = np.full(len(dates.dictionary), INVALID_TIME)
     for index, text in enumerate(dates.dictionary.to_pylist()):
         if date := parse_date(text, date_format):
@@ -45,12 +46,15 @@ def parse_timestamps(
             time_of_day, utc_offset = clock
             offsets[index] = (time_of_day - (utc_offset or timedelta())) // _MICROSECOND
             is_local[index] = utc_offset is None
+            if utc_offset is not None:
+                zones.add(timezone(utc_offset))
     clock_indices = clocks.indices.to_numpy()
-    return midnights[dates.indices.to_numpy()] + offsets[clock_indices], is_local[clock_indices]
+    times = midnights[dates.indices.to_numpy()] + offsets[clock_indices]
+    return times, is_local[clock_indices], zones
 
 
 def parse_numeric_times(cells: pa.Array) -> tuple[IntArray, BoolArray]:
-    """Like `parse_timestamps`, for serial dates and for Unix seconds to nanoseconds.
+    """Return the times for serial dates or Unix seconds to nanoseconds, and which are local.
 
     The ranges of these are disjoint. The lower bound of Unix times, in 1979, excludes compact dates
     such as 202401011200.

@@ -1,18 +1,18 @@
 """The time of each row of a table, in Unix microseconds."""
 
-import re
+from collections.abc import Collection
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rokstad.arrays import BoolArray, IntArray
+from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.delivery.times import UNIX_EPOCH
-from rokstad.errors import InvalidInputError
 from rokstad.formats.readings_file import MAX_TIMESTAMP
 from rokstad.importer.options import ImportOptions
+from rokstad.importer.repeated_hour import find_clock_change
 from rokstad.importer.stated_zones import assign_zones, extract_zone_column
 from rokstad.importer.table import Column, Table, format_names
 from rokstad.importer.time_arrays import (
@@ -23,18 +23,17 @@ from rokstad.importer.time_arrays import (
     parse_timestamps,
     split_timestamps,
 )
-from rokstad.importer.time_text import (
-    CLOCK_PATTERN,
-    TIME_COLUMN_PATTERN,
-    TIMESTAMP_PATTERN,
-    infer_date_formats,
-)
+from rokstad.importer.time_selection import extract_time_parts
+from rokstad.importer.time_text import infer_date_formats
 from rokstad.protocol.link import MICROSECONDS
 
 # YYYYMMDDHH, which has the magnitude of Unix seconds.
 _COMPACT_HOUR_PATTERN = r"^(19|20)\d\d[01]\d[0-3]\d[0-2]\d$"
-# "mS" is a conductance.
-_MILLISECOND_NAME_PATTERN = re.compile(r"ms|(?i:msecs?|millis|milliseconds?)")
+# "08:00-09:00", which is either a period or a clock time with a UTC offset.
+_PERIOD_PATTERN = (
+    r"\s(?P<hour>\d\d?)[:.](?P<minute>\d\d)(?i:\s?[AP]M)?\s*- ?"
+    r"(?P<end_hour>\d\d?)(?::(?P<end_minute>\d\d))?$"
+)
 
 
 @dataclass(frozen=True)
@@ -49,32 +48,51 @@ class TimeColumn:
         """Return the indices of the rows that have a time."""
         return np.flatnonzero(self.candidates[:, 0] != INVALID_TIME)
 
-    def resolve_times(self, rows: IntArray) -> IntArray:
-        """Return the times of one sensor's `rows`. Their order resolves a repeated hour."""
+    def resolve_times(self, rows: IntArray, columns: Collection[FloatArray]) -> IntArray:
+        """Return the times of one sensor's `rows`. Their order resolves a repeated hour.
+
+        `columns` has the values of the table, which identify duplicate rows.
+        """
         times, later_times = self.candidates[rows].T
         ambiguous = np.flatnonzero(times != later_times)
         if not len(ambiguous):
             return np.array(times)
-        if np.median(np.diff(times, append=times[-1])) < 0:
-            ambiguous = ambiguous[::-1]
+        steps = np.diff(times)
+        direction = -1 if np.sign(steps).sum() < 0 else 1
+        ambiguous = ambiguous[::direction]
+        forward_steps = np.abs(steps[steps * direction > 0])
+        usual_step = float(np.median(forward_steps)) if len(forward_steps) else 0.0
         is_new_year = np.abs(np.diff(times[ambiguous])) > 86_400 * MICROSECONDS
         for indices in np.split(ambiguous, np.flatnonzero(is_new_year) + 1):
-            restarts = np.flatnonzero(np.diff(times[indices]) <= 0) + 1
-            if len(restarts) != 1:
+            last, next_index = indices[-1], indices[-1] + direction
+            change = find_clock_change(
+                times[indices],
+                np.column_stack([values[rows[indices]] for values in columns]),
+                later_times[last] - times[last],
+                usual_step,
+                is_followed=0 <= next_index < len(times) and times[next_index] > times[last],
+            )
+            if change is None:
                 raise self.table.create_cell_error(
                     self.column,
                     rows[indices[0]],
                     "occurs twice when summer time ends, and the row order does not show which "
                     "is meant; add UTC offsets, or pass a fixed offset as --timezone",
                 )
-            times[indices[restarts[0] :]] = later_times[indices[restarts[0] :]]
+            times[indices[change:]] = later_times[indices[change:]]
         return np.array(times)
 
 
-def extract_time_column(table: Table, options: ImportOptions) -> TimeColumn:
-    """Remove the columns that form the time from `table`, and parse them."""
-    zone_column = extract_zone_column(table)
-    column, millisecond_column = _extract_columns(table, options)
+def extract_time_column(
+    table: Table, reserved: Collection[Column | None], options: ImportOptions
+) -> TimeColumn:
+    """Remove the columns that form the time from `table`, and parse them. None is in `reserved`."""
+
+    def list_free_columns() -> list[Column]:
+        return [column for column in table.columns if column not in reserved]
+
+    column, millisecond_column = extract_time_parts(table, reserved, options)
+    zone_column = extract_zone_column(table, list_free_columns())
     encoded = column.cells.combine_chunks().dictionary_encode()
     times, is_local = _parse_texts(table, column, encoded.dictionary, options)
     is_local &= (times >= 0) & (times < MAX_TIMESTAMP * MICROSECONDS)
@@ -82,7 +100,9 @@ def extract_time_column(table: Table, options: ImportOptions) -> TimeColumn:
     if millisecond_column:
         times += parse_milliseconds(table.convert_to_text(millisecond_column))
     candidates = np.column_stack([times, times])
-    for zone, has_zone in assign_zones(table, column, zone_column, is_local, options):
+    zones = assign_zones(table, column, zone_column, list_free_columns(), is_local, options)
+    for zone, has_zone in zones:
+        table.zones.add(zone)
         candidates[has_zone] = convert_local_times(times[has_zone], zone)
         for row in np.flatnonzero(candidates[:, 0] > candidates[:, 1])[:1]:
             raise table.create_cell_error(
@@ -117,43 +137,25 @@ def format_time(time_us: int) -> str:
     return (UNIX_EPOCH + timedelta(microseconds=int(time_us))).isoformat().replace("+00:00", "Z")
 
 
-def _extract_columns(table: Table, options: ImportOptions) -> tuple[Column, Column | None]:
-    """Remove and return the date and clock time as one text column, and any milliseconds."""
-
-    def rank_column(column: Column) -> tuple[bool, bool]:
-        is_timestamp = pa.types.is_timestamp(column.cells.type)
-        has_times = is_timestamp or any(map(TIMESTAMP_PATTERN.fullmatch, column.sample_texts()))
-        return has_times, bool(TIME_COLUMN_PATTERN.match(column.name))
-
-    column = table.find_column(options.time_column)
-    if column is None:
-        column = max(table.columns, key=rank_column, default=None)
-        if column is None or not any(rank_column(column)):
-            raise InvalidInputError(f"{table.path}: found no time column; pass --time-column")
-    next_index = table.columns.index(column)
-    del table.columns[next_index]
-    matches = list(filter(None, map(TIMESTAMP_PATTERN.fullmatch, column.sample_texts())))
-    column = Column(column.name, table.convert_to_text(column), column.unit)
-    has_only_dates = matches and not any(match["clock"] for match in matches)
-    if has_only_dates and (clock := next(filter(_is_clock_column, table.columns), None)):
-        next_index = table.columns.index(clock)
-        del table.columns[next_index]
-        cells = pc.binary_join_element_wise(column.cells, clock.cells, " ")
-        column = Column(f"{column.name} {clock.name}", cells, f"{column.unit} {clock.unit}")
-    for following in table.columns[next_index : next_index + 1]:
-        if _MILLISECOND_NAME_PATTERN.fullmatch(following.name):
-            table.notes.append(f"read {following.name!r} as the milliseconds of the time")
-            return column, table.columns.pop(next_index)
-    return column, None
-
-
-def _is_clock_column(column: Column) -> bool:
-    # "10.15" is a clock time only under a name such as "Time".
-    has_time_name = TIME_COLUMN_PATTERN.fullmatch(column.name)
-    return any(
-        CLOCK_PATTERN.fullmatch(text) and (":" in text or has_time_name)
-        for text in column.sample_texts()
+def _validate_offsets(table: Table, column: Column, unique_cells: pa.Array) -> None:
+    """Refuse times such as "08:00-09:00", unless the column shows that they have UTC offsets."""
+    matches = pc.extract_regex(unique_cells, _PERIOD_PATTERN).drop_null()
+    if not len(matches):
+        return
+    hours, minutes, end_hours, end_minutes = (
+        pc.utf8_lpad(part, 1, "0").cast(pa.int64()).to_numpy() for part in matches.flatten()
     )
+    starts, ends = np.unique([hours + minutes / 60, end_hours + end_minutes / 60], axis=1)
+    # The offsets of one zone are at most 12 hours west, and differ only by summer time.
+    may_be_offsets = ends.max() <= 12 and set(ends - ends.min()) <= {0, 1}
+    may_be_periods = len(set(ends)) == len(ends) and ((ends - starts) % 24 <= 12).all()
+    if may_be_periods or not may_be_offsets:
+        raise table.create_cell_error(
+            column,
+            pc.index(pc.match_substring_regex(column.cells, _PERIOD_PATTERN), True).as_py(),
+            "may be a period or have a UTC offset; write one clock time and pass --timezone, "
+            "or write the offset after seconds, as in 08:00:00-09:00",
+        )
 
 
 def _parse_texts(
@@ -165,11 +167,17 @@ def _parse_texts(
         raise table.create_cell_error(column, 0, "is YYYYMMDDHH or Unix seconds; use ISO 8601")
     if not dates:
         table.notes.append(f"read {column.name!r} as Unix times or spreadsheet serial dates")
-        return parse_numeric_times(unique_cells)
+        times, is_local = parse_numeric_times(unique_cells)
+        if (times[~is_local] >= 0).any():
+            table.zones.add(UTC)
+        return times, is_local
+    _validate_offsets(table, column, unique_cells)
     date_formats = [options.date_format] if options.date_format else infer_date_formats(dates)
     if len(date_formats) > 1:
         choices = " or ".join(f"--date-format '{date_format}'" for date_format in date_formats)
         raise table.create_cell_error(column, 0, f"is ambiguous; pass {choices}")
     if not options.date_format and not date_formats[0].startswith("%Y"):
         table.notes.append(f"read dates as {date_formats[0]}")
-    return parse_timestamps(date_cells, clock_cells, date_formats[0])
+    times, is_local, zones = parse_timestamps(date_cells, clock_cells, date_formats[0])
+    table.zones |= zones
+    return times, is_local

@@ -28,11 +28,10 @@ TIME_COLUMN_PATTERN = re.compile(
 
 _FOUR_DIGIT_FORMATS = (
     *("%Y-%m-%d", "%d-%m-%Y", "%m-%d-%Y", "%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y"),
-    *("%d-%b-%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%Y/%m/%d"),
+    *("%d-%b-%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%Y/%m/%d", "%Y.%m.%d"),
 )
 _DATE_FORMATS = (
     *_FOUR_DIGIT_FORMATS,
-    "%Y.%m.%d",
     *(date_format.replace("%Y", "%y") for date_format in _FOUR_DIGIT_FORMATS),
 )
 _MAX_SAMPLED_DATES = 1000
@@ -54,7 +53,10 @@ def parse_clock(text: str) -> tuple[timedelta, timedelta | None] | None:
         return None
     hour = int(match["hour"])
     if match["meridiem"]:
-        hour = hour % 12 + 12 * (match["meridiem"].upper() == "PM")
+        is_afternoon = match["meridiem"].upper() == "PM"
+        if hour > (23 if is_afternoon else 12):
+            return None
+        hour = hour % 12 + 12 * is_afternoon
     seconds = float((match["second"] or "0").replace(",", "."))
     clock = timedelta(hours=hour, minutes=int(match["minute"]), seconds=seconds)
     # Campbell loggers can write midnight as 24:00 of the previous day.

@@ -37,7 +37,23 @@ ZONE_LABEL_PATTERN = re.compile(
 # An offset that only a label identifies as one, such as "-5".
 _BARE_OFFSET_PATTERN = re.compile(r"(?<![\w.])[+-](?:\d\d?|\d{4}|\d:\d\d)(?![\d.:])")
 # Text about times. Elsewhere, words such as "WEST" are not zones.
-_TIME_WORD_PATTERN = re.compile(r"time|clock|\btid|zeit|utc|gmt", re.IGNORECASE)
+_TIME_WORD_PATTERN = re.compile(
+    r"time|clock|\btid|zeit|utc|gmt|\b(readings|data|dates)( are)? in\b", re.IGNORECASE
+)
+# Abbreviations that are also the states and locations of instruments.
+ORDINARY_WORDS = ("WET", "WEST", "EST")
+# The words of text that refers to the time of the readings and to nothing else.
+_READING_TIME_WORD_PATTERN = re.compile(
+    r"(date|(date)?time|(time|tm)?stamp)s?|clock|hour|hr|day|(time)?zone|local|standard|coordinated"
+    r"|universal|readings?|read|sampled?|sampling|measured|measurements?|observed|observation"
+    r"|recorded|reported|logged|given|shown|logger|device|station|site|data"
+    r"|all|the|and|are|is|in|at|of|note|24h|(yy|mm|dd|hh|ss)+"
+    r"|dato|tid|tider|tidspunkt|kl|klokkeslett|alle|er|i|datum|zeit|zeiten|uhrzeit|heure|hora"
+)
+# The boundary between two words in camel case.
+_WORD_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])")
+# The start of a further label on a line, as in "Time zone: UTC; Interval: 60".
+_NEXT_LABEL_PATTERN = re.compile(r"(?<=[\w)])[\t;,] ?[A-Za-z ]{1,40}[:=\t]")
 # A clock time, such as that of an export.
 _CLOCK_PATTERN = re.compile(r"(?<![+\d:-])(?<![+-] )\d\d?:\d\d")
 
@@ -52,7 +68,7 @@ def find_timezone(name: str) -> tzinfo | None:
         return timezone(-offset if match["sign"] == "-" else offset)
     try:
         return ZoneInfo(name)
-    except (ZoneInfoNotFoundError, ValueError, OSError):
+    except (ZoneInfoNotFoundError, ValueError, TypeError, OSError):
         return None
 
 
@@ -71,10 +87,36 @@ def find_zones(text: str) -> set[tzinfo | None]:
     return set(map(find_timezone, ZONE_PATTERN.findall(text)))
 
 
+def _mentions_zone(text: str) -> bool:
+    """Return whether `text` has a zone, also in another letter case or as in "TimeCET"."""
+    spaced = _WORD_BOUNDARY_PATTERN.sub(" ", text)
+    names = set(ZONE_PATTERN.findall(f"{spaced.upper()} {spaced.title()}")) - set(ORDINARY_WORDS)
+    return bool(names or find_zones(text))
+
+
+def names_reading_time(text: str) -> bool:
+    """Return whether `text` has only zones and words such as "Reading date" or "Times are in"."""
+    spaced = _WORD_BOUNDARY_PATTERN.sub(" ", ZONE_PATTERN.sub(" ", text))
+    words = re.findall(r"[^\W_]+", spaced.lower())
+    return all(map(_READING_TIME_WORD_PATTERN.fullmatch, words))
+
+
 def parse_zone_value(text: str) -> tzinfo | None:
-    """Return the one zone in `text`, which follows a label such as "Time zone", or else None."""
-    zones = find_zones(text) or set(map(find_timezone, _BARE_OFFSET_PATTERN.findall(text)))
-    return zones.pop() if len(zones) == 1 else None
+    """Return the zone that `text` states, or None if it has several or says anything else."""
+    if not (zones := find_zones(text)):
+        zones = set(map(find_timezone, _BARE_OFFSET_PATTERN.findall(text)))
+        text = _BARE_OFFSET_PATTERN.sub("", text)
+    is_plain = names_reading_time(re.sub(r"\b(h|hours)\b", "", text)) and "?" not in text
+    return zones.pop() if len(zones) == 1 and is_plain else None
+
+
+def find_header_zones(name: str, unit: str) -> dict[tzinfo | None, str]:
+    """Like `find_zone_statements`, for the `name` and `unit` of a time column."""
+    header = f"{name} {unit}".strip()
+    if len(find_zones(header)) != 1:
+        return {None: header} if _mentions_zone(header) else {}
+    parts = filter(find_zones, [header, unit, *re.findall(r"[(\[]([^()\[\]]*)[)\]]", name)])
+    return {next(filter(None, map(parse_zone_value, parts)), None): header}
 
 
 def find_zone_statements(lines: Iterable[str]) -> dict[tzinfo | None, str]:
@@ -82,11 +124,15 @@ def find_zone_statements(lines: Iterable[str]) -> dict[tzinfo | None, str]:
     statements: dict[tzinfo | None, str] = {}
     for line in lines:
         if label := ZONE_LABEL_PATTERN.search(line):
-            statements[parse_zone_value(line.replace(label[0], ""))] = line
+            qualifier = re.split(r"[\t;,]", line[: label.start()])[-1]
+            value = _NEXT_LABEL_PATTERN.split(line[label.end() :])[0]
+            statements[parse_zone_value(f"{qualifier} {value}")] = line
         elif _CLOCK_PATTERN.search(line):
             # The zone of an export time may differ from that of the readings.
             if find_zones(line) - {UTC}:
                 statements[None] = line
-        elif _TIME_WORD_PATTERN.search(line):
-            statements |= dict.fromkeys(find_zones(line), line)
+        elif (word := _TIME_WORD_PATTERN.search(line)) and _mentions_zone(line):
+            # In "Station WEST time", the abbreviation is a name.
+            is_title = any(name.isalpha() for name in ZONE_PATTERN.findall(line[: word.start()]))
+            statements[None if is_title else parse_zone_value(line)] = line
     return statements

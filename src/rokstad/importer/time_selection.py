@@ -1,0 +1,176 @@
+"""Selection of the columns that form the time of a row."""
+
+import re
+from collections.abc import Collection
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from rokstad.errors import InvalidInputError
+from rokstad.importer.options import ImportOptions
+from rokstad.importer.table import SAMPLED_CELLS, Column, Table, format_names
+from rokstad.importer.time_arrays import parse_numeric_times
+from rokstad.importer.time_text import CLOCK_PATTERN, TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
+from rokstad.importer.zones import ZONE_LABEL_PATTERN, names_reading_time
+
+# Names that mean the whole time of a row, whatever other columns it has.
+_TIMESTAMP_NAMES = ("timestamp", "tmstamp", "datetime")
+# A word in the name of a column of clock times.
+_CLOCK_NAME_PATTERN = re.compile(r"time|clock|hour|hr|hhmm|tid|kl|zeit|heure|hora", re.IGNORECASE)
+# A clock time that is also a number.
+_NUMERIC_CLOCK_PATTERN = re.compile(r"([01]?\d|2[0-4])\.?[0-5]\d")
+# The start of any other clock time, duration or period.
+_CLOCK_START_PATTERN = re.compile(r"\d\d?([:h]\d\d| ?[ap]\.?m\b)", re.IGNORECASE)
+# The clock time that a spreadsheet or a Parquet timestamp adds to a date.
+_MIDNIGHT_PATTERN = r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$"
+# The name of a column of AM and PM, which can also be empty.
+_MERIDIEM_NAME_PATTERN = re.compile(r"(a\W?m[\W_]*p\W?m\W?|meridiem)?", re.IGNORECASE)
+# A cell of such a column.
+_MERIDIEM_PATTERN = re.compile(r"[ap]\.?m\.?", re.IGNORECASE)
+# A clock time to which a column can add milliseconds.
+_WHOLE_SECOND_PATTERN = r"[ T]\d\d?[:.]\d\d[:.]\d\d([.,]0+)?([^.,\d]|$)|^\d{9,10}$"
+# "mS" is a conductance.
+_MILLISECOND_NAME_PATTERN = re.compile(r"ms|(?i:msecs?|millis|milliseconds?)")
+
+
+def extract_time_parts(
+    table: Table, reserved: Collection[Column | None], options: ImportOptions
+) -> tuple[Column, Column | None]:
+    """Remove and return the date and clock time as one text column, and any milliseconds."""
+    selected = table.find_column(options.time_column)
+    columns = [column for column in table.columns if column not in (*reserved, selected)]
+    clock = None
+    if selected and not _has_times(table, selected) and any(map(_has_dates, columns)):
+        selected, clock = None, selected
+    date = selected or _select_date_column(table, columns)
+    columns = [column for column in columns if column is not date]
+    parts, cells = [date], table.convert_to_text(date)
+    dates = pc.replace_substring_regex(cells, _MIDNIGHT_PATTERN, "")
+    if clock is None and _has_only_dates(dates):
+        clock = _select_clock_column(table, columns)
+    if clock:
+        parts.append(clock)
+        cells = pc.binary_join_element_wise(dates, _format_clocks(table, clock), " ")
+    name, unit = " ".join(part.name for part in parts), " ".join(part.unit for part in parts)
+    if meridiem := _select_meridiem_column(table, columns, cells):
+        parts.append(meridiem)
+        cells = pc.binary_join_element_wise(
+            cells, pc.replace_substring(meridiem.cells, ".", ""), " "
+        )
+    if len(parts) > 1 or any(map(_has_dates, columns)):
+        table.notes.append(f"read times from {format_names([part.name for part in parts])}")
+    next_index = table.columns.index(parts[-1]) + 1
+    milliseconds = None
+    has_whole_seconds = pc.any(
+        pc.match_substring_regex(cells[:SAMPLED_CELLS], _WHOLE_SECOND_PATTERN)
+    ).as_py()
+    for following in table.columns[next_index : next_index + 1] if has_whole_seconds else []:
+        if following in columns and _MILLISECOND_NAME_PATTERN.fullmatch(following.name):
+            table.notes.append(f"read {following.name!r} as the milliseconds of the time")
+            milliseconds = following
+    table.columns = [column for column in table.columns if column not in (*parts, milliseconds)]
+    return Column(name, cells, unit), milliseconds
+
+
+def _has_dates(column: Column) -> bool:
+    is_timestamp = bool(pa.types.is_timestamp(column.cells.type))
+    return is_timestamp or any(map(TIMESTAMP_PATTERN.match, column.sample_texts()))
+
+
+def _has_times(table: Table, column: Column) -> bool:
+    """Return whether `column` has dates, Unix times or serial dates."""
+    sample = table.convert_to_text(Column(column.name, column.cells[:SAMPLED_CELLS]))
+    return _has_dates(column) or bool((parse_numeric_times(sample.combine_chunks())[0] >= 0).any())
+
+
+def _has_only_dates(cells: pa.ChunkedArray) -> bool:
+    sample = cells[:SAMPLED_CELLS].to_pylist()
+    if matches := list(filter(None, map(TIMESTAMP_PATTERN.fullmatch, sample))):
+        return not any(match["clock"] for match in matches)
+    return all(re.fullmatch(r"\d{5}", text) for text in sample)
+
+
+def _select_date_column(table: Table, columns: list[Column]) -> Column:
+    named = [column for column in columns if TIME_COLUMN_PATTERN.match(column.name)]
+    dated = [
+        column
+        for column in columns
+        if _has_dates(column) or (column in named and _has_times(table, column))
+    ]
+    candidates = (
+        [column for column in dated if column.name.lower() in _TIMESTAMP_NAMES]
+        or [column for column in dated if column.name and names_reading_time(column.name)]
+        or dated
+        or named[:1]
+    )
+    if not candidates:
+        raise InvalidInputError(f"{table.path}: found no time column; pass --time-column")
+    for other in candidates[1:]:
+        if other.cells != candidates[0].cells:
+            problem = f"may be the time, as may column {candidates[0].name!r}; pass --time-column"
+            raise table.create_cell_error(other, 0, problem)
+    return candidates[0]
+
+
+def _select_clock_column(table: Table, columns: list[Column]) -> Column | None:
+    """Return the column whose name and cells are both those of clock times."""
+    named = [
+        column
+        for column in columns
+        if _CLOCK_NAME_PATTERN.search(column.name)
+        and names_reading_time(column.name)
+        and not ZONE_LABEL_PATTERN.match(column.name)
+        and (not column.is_text or column.list_distinct_texts())
+    ]
+    if len(named) == 1 and any(map(CLOCK_PATTERN.fullmatch, named[0].sample_texts())):
+        return named[0]
+    for column in named or filter(_may_have_clocks, columns):
+        raise table.create_cell_error(
+            column,
+            0,
+            f"may be the clock time of the date; pass --time-column {column.name!r} if it is, "
+            f"as HH:MM or HHMM, or else --exclude {column.name!r}",
+        )
+    return None
+
+
+def _may_have_clocks(column: Column) -> bool:
+    texts = column.sample_texts()
+    if texts and all(map(_NUMERIC_CLOCK_PATTERN.fullmatch, texts)):
+        return bool(re.search(r"(?i)(?<![a-z])(time|tid|zeit)(?![a-z])", column.name))
+    return any(map(_CLOCK_START_PATTERN.match, texts))
+
+
+def _format_clocks(table: Table, column: Column) -> pa.ChunkedArray:
+    """Return the cells of a column of clock times, with HHMM as HH:MM."""
+    cells = table.convert_to_text(column)
+    if not pc.any(pc.match_substring_regex(cells, r"^\d{3,4}$")).as_py():
+        return cells
+    padded = pc.if_else(pc.utf8_is_decimal(cells), pc.utf8_lpad(cells, 4, "0"), cells)
+    return pc.replace_substring_regex(padded, r"^(\d\d)(\d\d)$", r"\1:\2")
+
+
+def _select_meridiem_column(
+    table: Table, columns: list[Column], times: pa.ChunkedArray
+) -> Column | None:
+    """Return the column of AM and PM, if `times` are on a 12-hour clock and lack them."""
+    candidates = [
+        column
+        for column in columns
+        if (texts := list(filter(None, column.sample_texts())))
+        and (
+            all(map(_MERIDIEM_PATTERN.fullmatch, texts))
+            or (column.name and _MERIDIEM_NAME_PATTERN.fullmatch(column.name))
+        )
+    ]
+    if not candidates or not pc.any(pc.match_substring_regex(times, r"[ T][\d:.,]+$")).as_py():
+        return None
+    for column in candidates:
+        if _MERIDIEM_NAME_PATTERN.fullmatch(column.name):
+            if (row := pc.index(column.cells, "").as_py()) >= 0:
+                raise table.create_cell_error(column, row, "must be AM or PM")
+            return column
+    if pc.any(pc.match_substring_regex(times, r"[ T](0?0|1[3-9]|2\d)[:.][\d:.,]+$")).as_py():
+        return None
+    problem = "may be part of the time; name the column 'AM/PM' if it is, or else --exclude it"
+    raise table.create_cell_error(candidates[0], 0, problem)

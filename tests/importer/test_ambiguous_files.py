@@ -1,0 +1,207 @@
+"""No guess changes the sensor or the time of a reading."""
+
+from datetime import datetime, timedelta
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from rokstad.errors import InvalidInputError
+from rokstad.importer.conversion import import_recordings
+from rokstad.importer.options import ImportOptions
+
+FIRST, SECOND = "2024-03-13 15:00", "2024-03-13 16:00"
+TWO_SERIES = [{FIRST: 1.5}, {SECOND: 2.5}]
+
+
+@pytest.fixture
+def import_series(tmp_path):
+    """Return a function that imports texts, and returns {UTC time: value} for each sensor."""
+
+    def import_texts(*texts, **options):
+        paths = [tmp_path / f"{index}.csv" for index in range(len(texts))]
+        for path, text in zip(paths, texts, strict=True):
+            path.write_text(text)
+        result = import_recordings(paths, tmp_path / "output", ImportOptions(**options))
+        start, step = datetime.fromisoformat(result.start), timedelta(0, result.interval_seconds)
+        return [
+            {
+                f"{start + row * step:%Y-%m-%d %H:%M}": value
+                for row, value in enumerate(column.to_pylist())
+                if not np.isnan(value)
+            }
+            for column in pq.read_table(tmp_path / "output/readings.parquet").columns[1:]
+        ]
+
+    return import_texts
+
+
+@pytest.mark.parametrize(
+    "preamble",
+    [
+        "Site: R\nWell: {}",
+        "Site,R,Well no.,{}",
+        "Site:,,Well:,{}",
+        "Location: R\nBorehole: {}",
+        "Site: R\nS/N: {}",
+    ],
+)
+def test_every_label_above_a_table_separates_series(import_series, preamble):
+    texts = [
+        f"{preamble.format(name)}\ntime,a\n{row}\n"
+        for name, row in (("P1", f"{FIRST},1.5"), ("P2", f"{SECOND},2.5"))
+    ]
+    assert import_series(*texts) == import_series("".join(texts)) == TWO_SERIES
+
+
+@pytest.mark.parametrize(
+    ("header", "cells"),
+    [
+        ("Site: R\ntime,station,parameter,value", "P{},Level"),
+        ("time,site,station,Level", "R,{}"),
+        ("time,Point ID,Level", "{}"),
+        ("time,Well,Level", "P{}"),
+        ("time,instrument,parameter,result", "P,p{}"),
+        ("time,sensor,channel,value", "P,{}"),
+        ("time,sensor_id,value", "US/PZ-{}"),
+    ],
+)
+def test_every_label_column_separates_series(import_series, header, cells):
+    text = f"{header}\n{FIRST},{cells.format(1)},1.5\n{SECOND},{cells.format(2)},2.5\n"
+    assert import_series(text) == TWO_SERIES
+
+
+@pytest.mark.parametrize("sensor_id", ["PDT", "Europe/Oslo", "TS", "TOA5", "Unit"])
+def test_a_sensor_id_has_no_other_meaning(import_series, sensor_id):
+    text = f"tag,time,value\n{sensor_id},{FIRST},1.5\n{sensor_id},{SECOND},2.5\n"
+    assert import_series(text) == [{FIRST: 1.5, SECOND: 2.5}]
+    assert import_series(f"tag,time,value\n{sensor_id},1710342000,1.5\n") == [{FIRST: 1.5}]
+
+
+@pytest.mark.parametrize(
+    ("names", "cells"),
+    [
+        ("Date,Fill time,Time", "2024-03-13,1:25,15:00"),
+        ("Date,Time to fill,Reading time", "2024-03-13,1:25,15:00"),
+        ("Date,Time,Time zone", "2024-03-13,16:00,CET"),
+        ("Date,On time,Time", "2024-03-13,1:25,15:00"),
+        ("Date,Time,AM/PM", "2024-03-13,3:00,PM"),
+        ("Timestamp,", "2024-03-13 3:00,p.m."),
+        ("Date,Time", "2024-03-13 00:00:00,15:00"),
+        ("Date installed,Reading date", f"2020-01-20,{FIRST}"),
+        ("Date installed,timestamp", "2020-01-20,1710342000"),
+    ],
+)
+def test_the_time_comes_from_the_columns_that_name_it(import_series, names, cells):
+    assert import_series(f"{names},a\n{cells},1.5\n") == [{FIRST: 1.5}]
+
+
+@pytest.mark.parametrize(
+    ("header", "cells", "options"),
+    [
+        ("Date,Time", "2024-03-13,1500", {"time_column": "Time"}),
+        ("Date,Visit", "2024-03-13,15:00", {"time_column": "Visit"}),
+        ("Date,Fill time", "2024-03-14,1:25", {"exclude": ("Fill time",), "timezone": "+09:00"}),
+        ("Sent,Taken", f"{SECOND},{FIRST}", {"time_column": "Taken"}),
+        ("time", "24.03.13 15:00", {"date_format": "%y.%m.%d"}),
+        ("time,type", f"{SECOND},PDT", {"timezone": "+01:00"}),
+        ("time,drift", f"{SECOND},+00:05", {"timezone": "+01:00"}),
+        ("time (cet)", SECOND, {"timezone": "+01:00"}),
+        ("Station WEST time\ntime", FIRST, {"timezone": "UTC"}),
+        ("Date,Start time", "2024-03-13,15.00", {"time_column": "Start time"}),
+        ("Time (not UTC)", SECOND, {"timezone": "+01:00"}),
+        ("Time series of the WEST abutment\ntime", FIRST, {"timezone": "UTC"}),
+        ("WET WELL LEVEL, REAL-TIME DATA\ntime", SECOND, {"timezone": "+01:00"}),
+        ("Times are local and not UTC\ntime", SECOND, {"timezone": "+01:00"}),
+        ("Computer time zone: UTC\ntime", SECOND, {"timezone": "+01:00"}),
+        ("Time zone: UTC+2 in summer\ntime", SECOND, {"timezone": "+01:00"}),
+    ],
+)
+def test_an_ambiguous_time_needs_an_option(import_series, header, cells, options):
+    text = f"{header},a\n{cells},1.5\n"
+    with pytest.raises(InvalidInputError, match="--" + next(iter(options)).replace("_", "-")):
+        import_series(text)
+    assert import_series(text, **options) == [{FIRST: 1.5}]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("Date,Time,a\n2024-03-13,15:00-16:00,1\n", "may be a period"),
+        ("time,a\n2024-03-13 08:00-09:00,1\n2024-03-14 08:00-09:00,2\n", "may be a period"),
+        (f"time,tag,depth,value\n{FIRST},T,1,1\n{SECOND},T,2,2\n", "--sensor-column 'depth'"),
+        (f"time,Well,a\n{FIRST},1,1\n{SECOND},2,2\n", "--sensor-column 'Well'"),
+        (f"time,a\n{FIRST},1\nTime zone: CET\n{SECOND},2\n", "line 3: .*or zone"),
+        ("Date,Time,Shift,a\n2024-03-13,3:00,PM,1\n", "may be part of the time"),
+        ("Date,Time,a\n45364,15:00,1\n", "is not a date"),
+        (f"time,Messstelle,a\n{FIRST},P1,1\n{SECOND},P2,2\n", "--sensor-column 'Messstelle'"),
+        (f"time,parameter,name,value\n{FIRST},a,x,1\n{SECOND},a,y,2\n", "--sensor-column 'name'"),
+        (f"time,station,a\n{FIRST},x,1\n{SECOND},,2\n{FIRST},y,3\n", "line 3: .*every row"),
+        (f"Well: P1\ntime,a\n{FIRST},1\nWell: P2\n{SECOND},2\n", "line 4: .*another series"),
+        (f'time,a,note\n{FIRST},1,"\n{SECOND},2,"\n', "line 2: .*ditto mark"),
+        (f'time,tag,value\n{FIRST},x,1\n{SECOND},"""",2\n', "line 3: .*not a sensor id"),
+    ],
+)
+def test_an_ambiguous_file_is_refused_with_its_cause(import_series, text, message):
+    with pytest.raises(InvalidInputError, match=message):
+        import_series(text)
+
+
+@pytest.mark.parametrize("time", [" 10:00-05:00", "T07:00-08:00", " 07:00:00-08:00"])
+def test_the_offset_of_a_timestamp_outranks_the_option(import_series, time):
+    assert import_series(f"time,a\n2024-03-13{time},1.5\n", timezone="CET") == [{FIRST: 1.5}]
+
+
+def format_autumn_rows(rows):
+    return "time,a\n" + "".join(f"2024-10-27 {row}\n" for row in rows.split())
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "01:50,0 02:00,1 02:10,2 02:10,2 02:20,3",
+        "01:50,0 02:00,1 02:10,2 02:20,3 02:10,2 02:20,3 02:30,4",
+        "01:40,0 01:50,0 02:00,1 02:20,3 02:10,2",
+        "00:00,0 01:00,1 02:00,2 02:00,2",
+    ],
+)
+def test_a_duplicate_or_unordered_row_is_no_clock_change(import_series, rows):
+    with pytest.raises(InvalidInputError, match="occurs twice"):
+        import_series(format_autumn_rows(rows), timezone="Europe/Oslo")
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ("01:00,0 02:00,1 02:00,1 02:00,2 03:00,3", [0, 1, 2, 3]),
+        ("01:00,1 02:00,1 02:00,1 03:00,1", [1, 1, 1, 1]),
+    ],
+)
+def test_a_clock_change_is_found_among_equal_rows(import_series, rows, expected):
+    (series,) = import_series(format_autumn_rows(rows), timezone="Europe/Oslo")
+    assert list(series.values()) == expected
+
+
+def test_each_concatenated_file_may_have_a_byte_order_mark(import_series):
+    table = '\ufeff"TOA5","{}"\n"TIMESTAMP","a"\n"TS","m"\n"","Smp"\n"{}",{}\n'
+    text = table.format("North", FIRST, 1.5) + table.format("South", SECOND, 2.5)
+    assert import_series(text) == TWO_SERIES
+    text = f"tag,time,value\nx,{FIRST},1.5\n\ufeffx,{SECOND},2.5\n"
+    assert import_series(text) == [{FIRST: 1.5, SECOND: 2.5}]
+
+
+def test_a_removed_column_shifts_no_values(import_series):
+    text = f"time,a,b\n2024-03-13 14:00,1,5\n{FIRST},6\n{SECOND},7\n"
+    with pytest.raises(InvalidInputError, match=r"line 3: .*--pad-short-rows"):
+        import_series(text)
+    assert list(map(len, import_series(text, pad_short_rows=True))) == [3, 1]
+
+
+@pytest.mark.parametrize(("name", "offset"), [("time (CET)", ""), ("time", "+01:00")])
+def test_start_is_in_the_zone_of_the_file(import_series, name, offset):
+    text = f"{name},a\n{FIRST}{offset},1.5\n{SECOND}{offset},2.5\n"
+    assert import_series(text, start=SECOND) == [{FIRST: 2.5}]
+    with pytest.raises(InvalidInputError, match="several zones"):
+        import_series(text, f"time,b\n{FIRST}Z,1\n", start=SECOND)
+    with pytest.raises(InvalidInputError, match="clock time before its offset"):
+        import_series(text, start="2024-03-13+01:00")
