@@ -4,7 +4,7 @@
 
 **Cause.** Any single step that did not advance was taken for the clock change.
 
-**Fix.** A step back must fit the sampling interval, or be followed by rows after that hour. A row that repeats an earlier time and value needs both.
+**Fix.** A step back must fit the sampling interval, or be followed by rows after that hour. A row that repeats an earlier time and value needs both. This first version refused the script's control, whose clock goes back after a gap, so a step back that gives an earlier time another value also counts.
 
 **Cost.** A constant series with a gap at the change is refused.
 

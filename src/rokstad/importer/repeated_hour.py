@@ -24,4 +24,6 @@ def find_clock_change(
     if rows[index] in rows[:index]:
         # Either a constant reading or a duplicate row.
         return index if is_regular and is_followed else None
-    return index if is_regular or (step < 0 and is_followed) else None
+    # A row that is only out of order gives no time a second value.
+    has_second_value = times[index] in times[:index]
+    return index if is_regular or (step < 0 and (is_followed or has_second_value)) else None
