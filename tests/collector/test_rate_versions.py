@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from rokstad.collector.events import ReportVerified
 from rokstad.formats.scenario import RadioSettings
+from rokstad.protocol.grants import FIRST_PACKET_MODES
 from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion
 from rokstad.protocol.reports import SeriesReport, create_rate_report
 from rokstad.sensor.answers import AnswerEncoder
@@ -140,7 +141,11 @@ def test_packets_under_an_incomplete_table_wait_for_the_report(is_table_stale):
     run.start_collector(NEXT_EPOCH, is_rate_table_complete=False)
     arrivals = [packet for _ in range(50) for packet in run.field.run_second()]
     assert not run.collector.advance(run.field.second, arrivals, can_transmit=False).records
-    assert (run.run_until(480).ages[:400] > 0).all()
+    # The reports follow the inherited lease, which ends at 481.
+    assert (run.run_until(511).ages[:400] > 0).all()
     # The packets have the versions that the sensors reported, so none is requested again.
-    assert run.counters["syndrome_packets"] > 60 and run.counters["granted_syndrome_packets"] < 20
+    grants = [grant for each in run.beacons if each.second > START + 450 for grant in each.grants]
+    ends = [grant.end - START for grant in grants if grant.terms.kind in FIRST_PACKET_MODES]
+    requested_count = sum(400 < end <= 450 for end in ends)
+    assert run.counters["syndrome_packets"] > 60 and requested_count < 5
     assert all(run.summary.rates[each].active.version.epoch != Epoch(1, 1) for each in range(60))

@@ -220,9 +220,20 @@ def test_standing_grant_needs_a_lease_which_only_a_renewing_beacon_extends(senso
 
 
 def test_lease_of_a_large_link_is_short_and_outlasts_a_failover(sensor):
-    deliver_command(sensor, 104, 1, Session(EPOCH, 0, 300))
+    session = Session(EPOCH, 0, 300)
+    deliver_beacon(sensor, 102, Renewal(ADMISSION_ID, ALL_ADDRESSES), session=session, is_sync=True)
+    deliver_command(sensor, 104, 1, session)
     deliver_beacon(sensor, 106, session=Session(NEXT_SESSION.epoch, 0, 300), is_sync=True)
     assert list_standing_seconds(sensor, 106, 400) == [109, 119]
+
+
+def test_session_that_has_not_admitted_a_sensor_gives_it_no_lease(sensor):
+    deliver_command(sensor, 102, 1)
+    deliver_beacon(sensor, 200, session=NEXT_SESSION, is_sync=True, renews_lease=True)
+    assert list_standing_seconds(sensor, 200, 220) == []
+    renewal = Renewal(ADMISSION_ID, ALL_ADDRESSES)
+    deliver_beacon(sensor, 220, renewal, session=NEXT_SESSION, renews_lease=True)
+    assert list_standing_seconds(sensor, 220, 240) == [229, 239]
 
 
 def test_bias_applies_to_its_group_until_the_next_session(sensor):

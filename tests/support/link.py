@@ -80,13 +80,14 @@ class LinkRun:
     def counters(self):
         return Counter(self.collector.get_status().counters)
 
-    def start_collector(self, epoch, *, is_rate_table_complete=True):
+    def start_collector(self, epoch, *, is_rate_table_complete=True, open_grants=None):
         neighbourhood = Neighbourhood({LINK: self.config.sensors}, self.config.max_age)
         neighbourhood.load_history(LINK, self.blocks)
         self.epoch, self.neighbourhood = epoch, neighbourhood
         self.collector = LinkCollector(
             self.config, epoch=epoch, summary=self.summary, neighbourhood=neighbourhood,
             is_rate_table_complete=is_rate_table_complete, second=self.field.second,
+            open_grants=open_grants,
         )  # fmt: skip
 
     def run_until(self, elapsed_seconds):

@@ -100,11 +100,11 @@ static void apply_beacon(Sensor *sensor) {
     const Beacon *beacon = &sensor->beacon;
     uint8_t previous[SETTINGS_BYTES], current[SETTINGS_BYTES];
     pack_settings(settings, previous);
-    if (beacon->renews_lease) renew_lease(sensor);
     if (!are_equal_sessions(&settings->session, &beacon->session)) start_session(sensor);
     if (has_own_introduction(sensor->own, beacon)) settings->admission = ADMISSION_UNKNOWN;
     apply_announcements(sensor, true);
     int64_t until = apply_announcements(sensor, false);
+    if (beacon->renews_lease && settings->admission == ADMISSION_ADMITTED) renew_lease(sensor);
     pack_settings(settings, current);
     if (apply_acknowledgement(sensor, until) || memcmp(previous, current, SETTINGS_BYTES)) {
         settings->stored_second = beacon->second;

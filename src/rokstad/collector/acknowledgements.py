@@ -36,6 +36,9 @@ class Acknowledger:
         self._served_ends: list[int | None] = [None] * len(rows)
         self._round, self._renewal_count = 0, _INITIAL_RENEWALS
         self._renewals: list[Renewal] = []
+        self._address_renewals: list[Renewal] = []
+        # The addresses that no renewal can list yet.
+        self._unlisted = {row.address for row in rows if not self._get_admission_id(row.address)}
 
     def repeat_renewals(self) -> None:
         """Renew the admissions with the next acknowledgements."""
@@ -44,14 +47,15 @@ class Acknowledger:
     def renew_address(self, address: int) -> None:
         """Renew the admission at `address` with the next beacon."""
         renewal = Renewal(self._get_admission_id(address), ((address, address + 1),))
-        if renewal.admission_id and renewal not in self._renewals:
-            self._renewals.append(renewal)
+        if renewal.admission_id and renewal not in self._address_renewals:
+            self._address_renewals.append(renewal)
 
     def add_announcements(self, builder: FrameBuilder) -> None:
         """Add the renewals and the acknowledgement that are due."""
         second = builder.beacon.second
         max_ranges = min(max(builder.max_beacon_size // 4 - 4, 1), _MAX_RANGES)
-        is_due = second >= self._due_second
+        if is_due := second >= self._due_second:
+            self._renew_reported_admissions(builder.beacon.session)
         if (
             is_due
             and not self._renewals
@@ -59,8 +63,13 @@ class Acknowledger:
         ):
             self._renewals = self._list_renewals(builder.beacon.session, max_ranges)
             self._renewal_count = max(self._renewal_count - 1, 0)
-        if self._renewals and builder.add_announcement(self._renewals[-1]):
-            self._renewals.pop()
+        # The renewals of single addresses recur, so they must not displace those of the link.
+        has_renewal = False
+        for renewals in (self._renewals, self._address_renewals):
+            if renewals and builder.add_announcement(renewals[-1]):
+                renewals.pop()
+                has_renewal = True
+        if has_renewal:
             builder.add_grant(_CLAIM)
         if is_due:
             acknowledgement = self._create_acknowledgement(second - 1, max_ranges)
@@ -72,6 +81,13 @@ class Acknowledger:
     def _get_admission_id(self, address: int) -> int:
         rate = self._rows[address].rate
         return 0 if rate.state is RateState.UNKNOWN else rate.active.admission_id
+
+    def _renew_reported_admissions(self, session: Session) -> None:
+        """A sensor that has reported an earlier session's rate gets no lease without a renewal."""
+        ids = {address: self._get_admission_id(address) for address in self._unlisted}
+        self._unlisted = {address for address, admission_id in ids.items() if not admission_id}
+        if set(ids.values()) - {0, compute_admission_id(session.epoch, session.generation)}:
+            self.repeat_renewals()
 
     def _list_renewals(self, session: Session, max_ranges: int) -> list[Renewal]:
         addresses: dict[int, list[Range]] = defaultdict(list)

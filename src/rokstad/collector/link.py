@@ -38,9 +38,11 @@ from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import Beacon, RateCommand, encode_beacon
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import Epoch, Limits, Mode, Session
 from rokstad.protocol.records import (
+    UNVERIFIED_RATES_KEY,
     Block,
     LinkSummary,
     LogChunk,
@@ -86,8 +88,8 @@ class LinkCollector:
 
     `summary` holds what is on a majority of replicas. `repairing` holds ranges that are on fewer:
     they are neither requested nor acknowledged. Unless `is_rate_table_complete`, each sensor is
-    asked for its rate before the packets of its standing grant are accepted. `has_lease` tells of
-    a lease that an earlier collector began, and that `summary` may lack.
+    asked for its rate before the packets of its standing grant are accepted. `open_grants` are
+    those of the gateway's last beacon, or None if it has sent none since it started.
 
     Unless `has_complete_history`, `summary` may lack a device and its readings. Then no device
     takes over, and no second is collected that may be stored from another one.
@@ -103,7 +105,7 @@ class LinkCollector:
         neighbourhood: Neighbourhood | None,
         second: int,
         repairing: Mapping[int, Sequence[Range]] | None = None,
-        has_lease: bool = False,
+        open_grants: OpenGrants | None = None,
         has_complete_history: bool = True,
     ) -> None:
         self.second, self._config, self._epoch = second, config, epoch
@@ -134,9 +136,17 @@ class LinkCollector:
         self._unbound = UnboundDevices(length, duplicates, second)
 
         side_information = SideInformation(config, neighbourhood)
+        self._rate_revision = summary.rate_revision
+        unverified = summary.states.get(UNVERIFIED_RATES_KEY)
+        if open_grants and open_grants.rate_revision > self._rate_revision:
+            # The replicas have lost a record whose command a sensor may have taken.
+            self._rate_revision = open_grants.rate_revision
+            unverified = StateRecord(UNVERIFIED_RATES_KEY, self._get_revision(), b"")
+            self._records.append(unverified)
         table = RateTable(
             config, epoch, summary,
             is_complete=is_rate_table_complete, get_revision=self._get_revision,
+            unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
@@ -147,11 +157,16 @@ class LinkCollector:
         self.rate_controller = RateController(
             config, table, self._layout, self._series, side_information, self._risk, second
         )
+        # A beacon precedes its record, so only the gateway can rule out a lease.
+        has_cells = any(entry.has_unknown_cell or entry.list_grants() for entry in table.entries)
+        has_lease = second < open_grants.lease_end if open_grants else has_cells
         self.scheduler = Scheduler(
             config, Session(epoch, 0, sensor_count), self._sensors, self._layout,
             self.rate_controller, was_leasing=has_lease or self._memory.has_lease,
             frame_seconds=self._memory.frame_seconds, second=second,
         )  # fmt: skip
+        if open_grants or saved_memory or has_cells:
+            self.scheduler.inherit_grants(open_grants)
 
     def advance(
         self, second: int, arrivals: Sequence[Packet], *, can_transmit: bool = True
@@ -206,6 +221,7 @@ class LinkCollector:
                     self._series[record.address].confirm_start(record.start)
                 case RateRecord():
                     self.rate_controller.table.confirm_record(record)
+                    self._rate_revision = max(self._rate_revision, record.revision)
                     self._sensors.changed.add(record.address)
 
     def confirm_coverage(self, covered: Mapping[int, Sequence[Range]]) -> None:
@@ -213,6 +229,10 @@ class LinkCollector:
         for address, ranges in covered.items():
             for start, end in ranges if address < len(self._series) else ():
                 self._series[address].confirm_range(start, end)
+
+    def get_open_grants(self) -> OpenGrants:
+        """Return what the beacons so far leave in force."""
+        return self.scheduler.get_open_grants(self._rate_revision)
 
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""

@@ -46,6 +46,7 @@ class Pacer:
         self.airtime_price, self.lag_seconds = min(max(cold_load, _MIN_AIRTIME_PRICE), 1.0), 0
         frame_seconds = tuning.BACKLOG_FRAME_BYTES / airtime.budget.bytes_per_second
         self.max_frame_seconds = min(_round_to_period(frame_seconds), MAX_FRAME_SECONDS)
+        self.longest_frame_seconds = max(self.max_frame_seconds, 2 * BEACON_PERIOD_SECONDS)
         self._earlier_lag = (0, 0)
         self.queue_seconds, self._block_rate = 0.0, sensor_count / length
         self._late_share = tuning.LATE_SHARE / 2
@@ -71,7 +72,7 @@ class Pacer:
         """Return a frame's length. A longer one saves beacons, but delays its retries."""
         if self.lag_seconds > BEACON_PERIOD_SECONDS or (self.queue_seconds and not is_leased):
             seconds = max(_round_to_period(self.lag_seconds / 2), 2 * BEACON_PERIOD_SECONDS)
-            return min(seconds, max(self.max_frame_seconds, 2 * BEACON_PERIOD_SECONDS))
+            return min(seconds, self.longest_frame_seconds)
         return BEACON_PERIOD_SECONDS * (1 + (self.wait_seconds > 2 * BEACON_PERIOD_SECONDS))
 
     def choose_shape(

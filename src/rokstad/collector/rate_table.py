@@ -12,6 +12,7 @@
 
 A change that an earlier owner left pending is INHERITED: this owner cannot repeat the command,
 because its version names the earlier epoch. Without a complete table every sensor is UNKNOWN.
+After a restore or another loss of records, each one is until it has a newer record.
 """
 
 import enum
@@ -86,6 +87,15 @@ class RateEntry:
         """Whether the sensor has reported a rate that is not in the table, as after a restore."""
         return not self.active.admission_id and self.active.version != INITIAL_RATE.version
 
+    @property
+    def has_unknown_cell(self) -> bool:
+        """Whether the sensor may have a standing grant that `list_grants` lacks."""
+        return self.state is RateState.UNKNOWN or self.has_unknown_grant
+
+    def list_grants(self) -> list[StandingGrant]:
+        """Return the standing grants of the active and the pending rate."""
+        return [rate.grant for rate in (self.active, self.pending) if rate and rate.grant]
+
     def list_accepted_rates(self) -> list[Rate]:
         """Return the rates that the sensor may be using."""
         is_commanded = self.state is not RateState.REPLICATING
@@ -103,6 +113,7 @@ class RateTable:
         *,
         is_complete: bool,
         get_revision: Callable[[], Revision],
+        unverified_revision: Revision | None,
     ) -> None:
         self._config, self._epoch, self._get_revision = config, epoch, get_revision
         # The number of devices that have taken over an address in this epoch.
@@ -110,18 +121,24 @@ class RateTable:
         state = RateState.STABLE if is_complete else RateState.UNKNOWN
         self.entries = [RateEntry(state) for _ in config.sensors]
         for address, entry in enumerate(self.entries):
-            if record := summary.rates.get(address):
+            record = summary.rates.get(address)
+            if unverified_revision and (record is None or record.revision <= unverified_revision):
+                entry.state = RateState.UNKNOWN
+            is_known = entry.state is RateState.STABLE
+            if record:
                 entry.series_id, entry.active = record.series_id, record.active
                 # No device has kept a rate of an earlier radio format.
                 if record.active.coding and not record.active.admission_id:
                     entry.active = INITIAL_RATE
                 if record.pending and record.pending.admission_id:
                     entry.pending = record.pending
-                    entry.state = RateState.INHERITED if is_complete else state
+                    entry.state = RateState.INHERITED if is_known else RateState.UNKNOWN
+                    # No renewal names a pending admission, so no standing grant can confirm it.
+                    entry.is_doubted = record.pending.admission_id != entry.active.admission_id
             else:
                 # If its readings have outlived its record, the device may have any rate.
                 entry.is_doubted = address in summary.covered
-            if is_complete:
+            if is_known:
                 entry.durable_version = entry.active.version
 
     def bind_series(self, address: int, series_id: int) -> RateRecord | None:

@@ -1,5 +1,6 @@
 """The scheduler: it decides who transmits when. `docs/scheduler.md` says why it is stable."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -31,7 +32,9 @@ from rokstad.protocol.beacon import (
 from rokstad.protocol.duty_cycle import DutyCredit
 from rokstad.protocol.grants import BLOCK_KINDS, MAX_SPAN, GrantKind
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Session
+from rokstad.protocol.records import Revision
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, BlockGrid, get_lease_seconds
 
 # A session starts with this many sync beacons. A sensor without the time needs two.
@@ -80,10 +83,14 @@ class Scheduler:
         self.acknowledger = Acknowledger(table.rows, length, second)
         self._duty = DutyCredit(config.budget, second, has_credit=True)
         self._credits_us = dict.fromkeys(Need, 0.0)
+        # The limit of the calls' share. It falls while they displace other requests.
+        self._max_call_share = 1.0
         self._lease_seconds = get_lease_seconds(count, length)
         # The seconds of the last two leases.
         self._lease = range(second, second + was_leasing * (self._lease_seconds + 4))
         self._previous_lease, self._has_inherited_lease = self._lease, was_leasing
+        # The end of the last lease that this scheduler has renewed.
+        self._own_lease_end = second
         self._granted: dict[int, list[Slot]] = defaultdict(list)
         self._frame_end = self._beacon_second = self._session_second = self._sync_second = second
         # The previous owner may have just begun another frame as long as its last one.
@@ -113,6 +120,23 @@ class Scheduler:
         """Whether the airtime is too scarce for a lease, so that new rates would not be used."""
         has_queue = not self.is_leasing and self._pacer.queue_seconds > tuning.MAX_QUEUE_SECONDS
         return has_queue or self.estimate_load() > tuning.MAX_LEASED_LOAD
+
+    def inherit_grants(self, grants: OpenGrants | None) -> None:
+        """Avoid an earlier collector's `grants`. None stands for the longest frame and lease."""
+        if grants is None:
+            beacon_second = self._second + BEACON_PERIOD_SECONDS
+            self._frame_end = beacon_second - self._second % BEACON_PERIOD_SECONDS
+            self._frame_end += self._pacer.longest_frame_seconds
+            self._layout.inherit_lease(self._lease.stop, len(self.table.rows))
+        else:
+            self._frame_end = max(self._frame_end, grants.free_second + 1)
+            self._layout.inherit_lease(grants.lease_end, grants.sensor_count)
+
+    def get_open_grants(self, rate_revision: Revision) -> OpenGrants:
+        """Return what the beacons so far, and the inherited ones, leave in force."""
+        free_second = next(filter(self.can_plan, itertools.count(self._second + 1)))
+        lease_end = max(self._own_lease_end, self._layout.inherited_lease_end or self._second)
+        return OpenGrants(free_second, lease_end, self._layout.address_count, rate_revision)
 
     def start_generation(self) -> None:
         """Start a new session, in which only the devices that the rates name are admitted."""
@@ -151,6 +175,7 @@ class Scheduler:
             second + 1 - self._grid.block_length,
         )
         self.table.changed.update(addresses)
+        self._layout.expire_lease(second)
         if self._pacer.lag_seconds > BEACON_PERIOD_SECONDS and not self._is_leased(second):
             self._load.record_backlog_second(self._answered_us)
         self._answered_us = 0
@@ -291,6 +316,9 @@ class Scheduler:
         self._accrue_credits(requests, second_count)
         service = FrameService(builder, finder, self._sizer, context, self._credits_us)
         pacer.record_lags(service.serve_requests(requests))
+        share = self._max_call_share
+        share = share / 2 if service.has_overflowed else share + tuning.MIN_SHARE
+        self._max_call_share = min(max(share, tuning.MIN_SHARE), 1.0)
         if pacer.lag_seconds > BEACON_PERIOD_SECONDS:
             self._overflow_second = second
         # One round of double blocks saves a packet per sensor, which drains such a lag.
@@ -344,7 +372,9 @@ class Scheduler:
     # The lease
 
     def _is_leased(self, second: int) -> bool:
-        return second in self._lease or second in self._previous_lease
+        # An inherited lease of fewer sensors is longer than `_lease_seconds`.
+        is_inherited = second < (self._layout.inherited_lease_end or second)
+        return is_inherited or second in self._lease or second in self._previous_lease
 
     def _should_lease(self) -> bool:
         """Standing grants save beacons, but they would overtake blocks that wait for airtime."""
@@ -471,6 +501,7 @@ class Scheduler:
         for need in (Need.CALL, *needs):
             count = len({each.address for each in requests if each.need is need})
             shares[need] = max(count / len(self.table.rows), tuning.MIN_SHARE)
+        shares[Need.CALL] = min(shares[Need.CALL], self._max_call_share)
         for need, share in shares.items():
             earned_us = share * second_count * MICROSECONDS
             self._credits_us[need] = min(self._credits_us[need], 0.0) + earned_us
@@ -486,6 +517,7 @@ class Scheduler:
             if second not in self._lease:
                 self._previous_lease, self._lease = self._lease, range(second + 1, second + 1)
             self._lease = range(self._lease.start, second + 1 + self._lease_seconds)
+            self._own_lease_end = self._lease.stop
         limits_us = [
             self._layout.get_free_airtime(each, is_leased=self._is_leased(each)) for each in seconds
         ]

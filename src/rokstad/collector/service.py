@@ -62,6 +62,8 @@ class FrameService:
         self._blocks: dict[int, list[BlockId]] = {}
         # The sensors whose duty cycle allows no further block in this frame.
         self._exhausted: set[int] = set()
+        # Whether a request other than a call was due, and did not fit.
+        self.has_overflowed = False
 
     def serve_requests(self, requests: Iterable[Request]) -> list[int]:
         """Return for how long each block of the frontier that did not fit has been due."""
@@ -83,6 +85,8 @@ class FrameService:
                 if row.address in self._exhausted:
                     continue
                 refusals[need] += request.boundary < finder.horizon - 1 or not request.block
+                is_due = request.ready_second <= finder.second
+                self.has_overflowed |= is_due and need not in (Need.CALL, Need.PROBE)
                 if need is Need.BLOCK:
                     lags.append(finder.second - request.boundary)
                 continue

@@ -7,6 +7,7 @@ from itertools import islice
 
 from rokstad.gateway.discovery import OwnerDiscovery
 from rokstad.protocol.link import Packet, RadioBudget
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch
 from rokstad.replication import messages
 from rokstad.replication.frames import Outbox
@@ -52,7 +53,7 @@ class Gateway:
         # The incarnations that have neither answered the ticks nor reported their epoch's end.
         self._silent_owners: set[int] = set()
         self._newest_second: int | None = None
-        self._open_grants = messages.OpenGrants()
+        self._open_grants: OpenGrants | None = None
         # The last reply with beacons. A duplicate of it must not go on air.
         self._beacon_reply: messages.TickReply | None = None
         self._packet_counts: deque[int] = deque(maxlen=messages.RECENT_TICKS)

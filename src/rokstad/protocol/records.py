@@ -11,6 +11,8 @@ from rokstad.protocol.rates import Rate
 
 # (epoch number, sequence number within the epoch)
 Revision = tuple[int, int]
+# Rate records up to the revision of this empty state record may have successors that are lost.
+UNVERIFIED_RATES_KEY = "collector/unverified/1"
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -131,3 +133,8 @@ class LinkSummary(msgspec.Struct):
     states: dict[str, StateRecord] = {}
     newest: dict[int, NewestReading] = {}
     chunks: dict[str, ChunkHeader] = {}
+
+    @property
+    def rate_revision(self) -> Revision:
+        """The revision of the newest rate record."""
+        return max((record.revision for record in self.rates.values()), default=(0, 0))

@@ -124,7 +124,6 @@ class CollectorDriver:
         if tick.second <= self._fault.second:
             tick = replace(tick, arrivals=[])
         can_transmit = tick.second == session.current_second and not session.ticks
-        can_transmit &= tick.second >= session.inherited_grants.free_second
         self._has_pending_tick = True
         collector.process_tick(worker_messages.ProcessTick(tick, can_transmit), self._store_result)
 
@@ -168,7 +167,7 @@ class CollectorDriver:
             repairing=self._repairing,
             is_rate_table_complete=self._is_rate_table_complete,
             second=session.start_second,
-            has_lease=session.inherited_grants.has_lease,
+            open_grants=session.inherited_grants,
         )
         remote = self._context.runtime.workers.create_object(
             predictor.remote.worker,

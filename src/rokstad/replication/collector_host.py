@@ -2,14 +2,12 @@
 
 import traceback
 from collections.abc import Callable
-from itertools import count
 
 import msgspec
 
 from rokstad.collector.link import LinkCollector
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.replication import worker_messages as messages
-from rokstad.replication.messages import OpenGrants
 from rokstad.storage.batches import pack_records
 
 
@@ -43,8 +41,7 @@ class CollectorHost:
                 # An invalid block must raise here, and not in the node.
                 pack_records(step.records)
                 duplicates = collector.list_duplicate_addresses()
-                free_second = next(filter(collector.scheduler.can_plan, count(tick.second + 1)))
-                grants = OpenGrants(free_second, collector.scheduler.has_lease)
+                grants = collector.get_open_grants()
                 return messages.TickResult(step.records, step.beacons, duplicates, grants)
             case messages.ConfirmRecords(records):
                 self._collectors[object_id].confirm_records(records)
@@ -78,7 +75,7 @@ class CollectorHost:
                     has_complete_history=request.is_rate_table_complete,
                     neighbourhood=self._predictors[request.predictor_id],
                     second=request.second,
-                    has_lease=request.has_lease,
+                    open_grants=request.open_grants,
                 )
                 return self._route_request(object_id, messages.ReportStatus(includes_sensors=True))
             case messages.Release():

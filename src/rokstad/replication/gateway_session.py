@@ -3,6 +3,7 @@
 from collections import deque
 
 from rokstad.protocol.link import Packet
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.replication import messages
 from rokstad.replication.runtime import LinkContext
 
@@ -62,7 +63,7 @@ class GatewaySession:
         if self._reports_commits:
             self.send_reply([])
 
-    def send_reply(self, beacons: list[Packet], grants: messages.OpenGrants | None = None) -> None:
+    def send_reply(self, beacons: list[Packet], grants: OpenGrants | None = None) -> None:
         self._open_grants = grants or self._open_grants
         uncommitted = self._uncommitted_seconds
         committed_second = uncommitted[0] - 1 if uncommitted else self._answered_second

@@ -9,6 +9,7 @@ from rokstad.protocol.link import (
     Packet,
     RadioBudget,
 )
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.radio_limits import validate_budget
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, LogChunk, Revision
@@ -202,13 +203,6 @@ class Tick(_Message, frozen=True):
     arrivals: list[Packet]
 
 
-class OpenGrants(_Message, frozen=True):
-    """What a beacon leaves in force. The answer to a tick before `free_second` could overlap it."""
-
-    free_second: int = 0
-    has_lease: bool = False
-
-
 class TickBatch(_GatewayRequest, frozen=True, tag=18):
     """Consecutive ticks.
 
@@ -225,7 +219,7 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
     reports_commits: bool
     gateway_name: Annotated[str, msgspec.Meta(max_length=100)]
     recent_packet_count: int
-    open_grants: OpenGrants = OpenGrants()
+    open_grants: OpenGrants | None = None
 
     def __post_init__(self) -> None:
         _GatewayRequest.__post_init__(self)
@@ -240,7 +234,7 @@ class TickReply(_Message, frozen=True, tag=19):
     answered_second: int
     committed_second: int
     beacons: list[Packet]
-    open_grants: OpenGrants = OpenGrants()
+    open_grants: OpenGrants | None = None
 
 
 # From a node to a node.

@@ -9,9 +9,10 @@ import msgspec
 from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.configuration.model import Inventory
 from rokstad.protocol.link import LinkConfig, Packet
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import Block, LinkSummary, Record
-from rokstad.replication.messages import OpenGrants, Tick
+from rokstad.replication.messages import Tick
 from rokstad.storage.coverage import Coverage
 
 
@@ -54,7 +55,7 @@ class CreateCollector(_Message):
     repairing: Coverage
     is_rate_table_complete: bool
     second: int
-    has_lease: bool
+    open_grants: OpenGrants | None
 
 
 class ProcessTick(_Message):

@@ -161,21 +161,23 @@ class Sensor:
             self._crossings.attempt_second = second
         if is_new_session:
             self._biases = [0] * len(self._biases)
-        if beacon.renews_lease:
-            if second >= self._lease_end:
-                self._lease_start = second + 1
-            self._lease_end = orders.lease_end
         self._beacon_second, self._turns = second, orders.turns.get(own.address, ())
         items = orders.announcements
         has_broadcast = None in items or None in orders.turns
-        if not (is_new_session or self._turns or has_broadcast or own.address in items):
-            return _EMPTY_RECEPTION
-        acknowledged = self._update_settings(
-            beacon, items.get(own.address, []) + items.get(None, [])
-        )
-        if self.settings.admission == Admission.DISPLACED:
-            self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
-        return Reception(acknowledged, self._turns)
+        reception = _EMPTY_RECEPTION
+        if is_new_session or self._turns or has_broadcast or own.address in items:
+            acknowledged = self._update_settings(
+                beacon, items.get(own.address, []) + items.get(None, [])
+            )
+            if self.settings.admission == Admission.DISPLACED:
+                self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
+            reception = Reception(acknowledged, self._turns)
+        # A collector that has not admitted the device may not know its standing grant.
+        if beacon.renews_lease and self.settings.admission == Admission.ADMITTED:
+            if second >= self._lease_end:
+                self._lease_start = second + 1
+            self._lease_end = orders.lease_end
+        return reception
 
     def get_slot_packet(self, second: int) -> Packet | None:
         """Return the packet of the standing grant in link time `second`."""

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import LinkSummary, Record
+from rokstad.protocol.records import UNVERIFIED_RATES_KEY, LinkSummary, Record, StateRecord
 from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_file
 from rokstad.storage.archiver import read_unsealed_blocks
 from rokstad.storage.batches import unpack_records
@@ -184,9 +184,10 @@ class _Merge:
         self._copy_links(store, lambda name: name not in directory_names)
         if targets:
             self._transfer_links(store, targets, now)
-        store.write(
-            {link: [RESTORE_RECORD] for link in store.get_links() if link in restored_links}
-        )
+        for link in restored_links.intersection(store.get_links()):
+            # The sensors may have taken other rates since the backup.
+            revision = store.get_summary(link).rate_revision
+            store.write({link: [RESTORE_RECORD, StateRecord(UNVERIFIED_RATES_KEY, revision, b"")]})
 
     def _transfer_links(self, store: Store, targets: IdentityMap, now: float) -> None:
         """Copy links to a temporary store, and from there to the addresses of `targets`."""
