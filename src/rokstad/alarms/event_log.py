@@ -51,6 +51,7 @@ class EventLog:
         self.ids.reset_ids(self._events)
         # `ids` has saved the causes before the first, and forgotten others before the second.
         self._saved_sequence = self._forgotten_sequence = self.first_sequence
+        self._last_wall_times = self._index_wall_times()
 
     @property
     def first_sequence(self) -> int:
@@ -73,7 +74,16 @@ class EventLog:
         self._saved_sequence = max(self._saved_sequence, end)
 
     def append_event(self, event: AlarmEvent) -> None:
-        """Number `event`, and add it as uncommitted."""
+        """Number `event`, and add it as uncommitted.
+
+        The log is read in the order of wall-clock time, and the nodes' clocks differ. So no event
+        gets an earlier time than the previous one of its alarm.
+        """
+        alarm = event.alarm
+        last_time = self._last_wall_times.get(alarm.id, alarm.raise_wall_time)
+        if event.wall_time < last_time and not event.is_copy:
+            event = replace(event, wall_time=last_time)
+        self._last_wall_times[alarm.id] = max(last_time, event.wall_time)
         silent_count = self._count_silent_entries() + event.is_silent
         self._events.append(replace(event, sequence=self.next_sequence, silent_count=silent_count))
 
@@ -146,9 +156,17 @@ class EventLog:
             del self._events[: self._find_index(page_end)]
             if page_end - self._forgotten_sequence >= len(self._events):
                 self.ids.reset_ids(self._events)
+                self._last_wall_times = self._index_wall_times()
                 self._forgotten_sequence = page_end
         self.page_checksums[slot] = compute_checksum(events)
         self._pages.append((events[-1].sequence + 1, slot))
+
+    def _index_wall_times(self) -> dict[str, float]:
+        """Return the time of each alarm's last retained event, by alarm id."""
+        events = (each for each in self._events if isinstance(each, AlarmEvent))
+        return {
+            each.alarm.id: each.wall_time for each in sorted(events, key=attrgetter("wall_time"))
+        }
 
     def _count_silent_entries(self) -> int:
         return self._events[-1].silent_count if self._events else 0

@@ -13,6 +13,9 @@ from rokstad.protocol.ranges import Range
 # The number of alarms that a report can list.
 MAX_ALARM_COUNT = 50_000
 
+# Orders the states of one alarm: (is current, is closed, wall-clock time, sequence number).
+_Position = tuple[bool, bool, float, int]
+
 
 @dataclass(frozen=True, order=True)
 class AlarmResponse:
@@ -31,20 +34,23 @@ class AlarmHistory:
     def __init__(self, period: Range) -> None:
         self._period = period
         # Each alarm, after the position in the log at which it had that state.
-        self._alarms: dict[str, tuple[tuple[float, int], AlarmView]] = {}
+        self._alarms: dict[str, tuple[_Position, AlarmView]] = {}
         self._responses: dict[str, set[AlarmResponse]] = defaultdict(set)
         self._actions: dict[str, ActionView] = {}
 
     def add_open_alarms(self, alarms: Iterable[AlarmView]) -> None:
         """Add the current state of `alarms`, which may have had no event since the period began."""
         for alarm in filter(self._has_started, alarms):
-            self._add_alarm((float("inf"), 0), alarm)
+            self._add_alarm((True, False, 0, 0), alarm)
 
     def add_page(self, page: EventList) -> None:
         """Add a page of the log. Pages may overlap, and come in any order."""
         self._actions |= {action.id: action for action in page.actions}
         for event in (each for each in page.events if self._has_started(each.alarm)):
-            self._add_alarm((event.recorded_at.timestamp(), event.sequence), event.alarm)
+            # An alarm that is not open has closed, even if another node's clock or a rollback
+            # gave an earlier event a later time or sequence number.
+            time = event.recorded_at.timestamp()
+            self._add_alarm((False, _is_closed(event.alarm), time, event.sequence), event.alarm)
             if event.user is not None and event.type != "acknowledged":
                 response = AlarmResponse(
                     event.recorded_at,
@@ -76,7 +82,7 @@ class AlarmHistory:
     def _has_started(self, alarm: AlarmView) -> bool:
         return alarm.started_at.timestamp() < self._period[1]
 
-    def _add_alarm(self, position: tuple[float, int], alarm: AlarmView) -> None:
+    def _add_alarm(self, position: _Position, alarm: AlarmView) -> None:
         if alarm.id not in self._alarms or self._alarms[alarm.id][0] < position:
             self._alarms[alarm.id] = position, alarm
         if alarm.acknowledged_at is not None and alarm.acknowledged_by is not None:
@@ -90,3 +96,7 @@ class AlarmHistory:
                 f"a report lists at most {MAX_ALARM_COUNT} alarms, and the period from start to "
                 "end has more; choose a shorter one"
             )
+
+
+def _is_closed(alarm: AlarmView) -> bool:
+    return bool(alarm.cleared_at and alarm.acknowledged_at and not alarm.shelved_until)

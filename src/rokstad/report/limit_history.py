@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 
@@ -31,6 +32,12 @@ class LimitSpan:
     start: int
     end: int
     limits: Limits
+
+
+class _RuleChange(NamedTuple):
+    second: int
+    old: Rule | None
+    new: Rule | None
 
 
 def get_addition_second(sensor: SensorInfo) -> int:
@@ -89,12 +96,21 @@ def _undo_changes(
     With it come the `sensor` selectors of those rules, and a resolver of the rules before it.
     """
     by_name = {rule.name: rule for rule in rules}
-    changes = [action for action in actions if action.type in _RULE_ACTIONS]
-    changes.sort(key=attrgetter("recorded_at"), reverse=True)
-    for second, group in groupby(changes, lambda each: math.ceil(each.recorded_at.timestamp())):
-        selectors: set[str | None] = set()
-        for action in group:
+    changes_by_name: dict[str, list[_RuleChange]] = defaultdict(list)
+    for action in sorted(actions, key=attrgetter("recorded_at")):
+        if action.type in _RULE_ACTIONS:
             old, new = msgspec.convert((action.old, action.new), tuple[Rule | None, Rule | None])
+            change = _RuleChange(math.ceil(action.recorded_at.timestamp()), old, new)
+            changes_by_name[(action.old or action.new)["name"]].append(change)
+    changes = [
+        change
+        for name, own_changes in changes_by_name.items()
+        for change in _order_changes(by_name.get(name), own_changes)
+    ]
+    changes.sort(key=attrgetter("second"), reverse=True)
+    for second, group in groupby(changes, attrgetter("second")):
+        selectors: set[str | None] = set()
+        for _, old, new in group:
             if old is not None:
                 by_name[old.name] = old
             elif new is not None:
@@ -102,6 +118,30 @@ def _undo_changes(
             selectors |= {rule.sensor for rule in (old, new) if isinstance(rule, LimitRule)}
         if selectors:
             yield second, selectors, TriggerResolver(list(by_name.values()))
+
+
+def _order_changes(rule: Rule | None, changes: Sequence[_RuleChange]) -> list[_RuleChange]:
+    """Return the `changes` that led to `rule`, newest first. They are given in the order of time.
+
+    Each has the time of the node that made it, so they are ordered as an Eulerian path through
+    the rule's values. There is none if the rule was also changed while it applied to another dam.
+    """
+    by_result: dict[Rule | None, list[_RuleChange]] = defaultdict(list)
+    for change in changes:
+        by_result[change.new].append(change)
+    stack: list[_RuleChange] = []
+    path: list[_RuleChange] = []
+    while (candidates := by_result[stack[-1].old if stack else rule]) or stack:
+        if candidates:
+            stack.append(candidates.pop())
+        else:
+            path.append(stack.pop())
+    ordered, second = [], MAX_SECOND
+    for change in reversed(path):
+        if change.new == rule:
+            rule, second = change.old, min(second, change.second)
+            ordered.append(change._replace(second=second))
+    return ordered if len(ordered) == len(changes) else list(reversed(changes))
 
 
 def _resolve_limits(resolver: TriggerResolver, sensor: SensorInfo) -> Limits:
