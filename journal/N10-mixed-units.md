@@ -11,10 +11,11 @@ whatever their units.
 **Rejected.** Refusing another unit in `add-sensors`, which would leave existing inventories wrong.
 
 **Fix.** `latest` gives only a reading in the last installation's unit. An interval with valid
-values in two units keeps its counts, and has null statistics. The axis of the dashboard's plot is a
-separate change.
+values in two units keeps its counts, and has null statistics. The dashboard's plots give each unit of a
+sensor's installations its own axis, draw limits only on that of the present unit, and leave out an
+interval that spans the change. *Expected value* shows only the present unit.
 
 **Cost.** That one interval has no statistics. A query that ends or starts at the change has them.
 
-**Tests.** Both tests of `tests/delivery/test_changed_unit.py` failed before. The finder's script
-also checks the axis, and was not rerun for this change.
+**Tests.** Both tests of `tests/delivery/test_changed_unit.py` failed before. So did
+`test_old_readings_are_plotted_in_their_own_unit`. The finder's `page_cases.py --case unit` exits 0.

@@ -531,7 +531,7 @@ def test_token_of_one_dam_shows_its_limits_and_opens_every_view(page, cluster):
 def test_values_become_stale_without_gateway_and_page_is_outdated_without_node(page, cluster):
     sign_in(page, cluster, "observer", route="#sensor/weir-1")
     expect(page.locator(".tiles").first).to_contain_text("Stale")
-    expect(page.locator(".tiles s")).to_have_text("1.00 l/s")
+    expect(page.locator(".tiles s")).to_have_text("0.9990 l/s")
     page.context.set_offline(True)
     page.evaluate("dispatchEvent(new Event('refresh'))")
     expect(page.locator("#banner")).to_contain_text("Not updated since")

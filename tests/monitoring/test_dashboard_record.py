@@ -100,7 +100,7 @@ def list_report_rows(page, section):
 
 def test_slow_instrument_has_a_value_an_unbroken_line_and_calendar_means(page, cluster):
     sign_in(page, cluster, "analyst", route="#sensor/joint?zone=Europe/Oslo")
-    expect(page.locator(".tiles").first).to_contain_text(re.compile(r"2\.09[01]\d mm"))
+    expect(page.locator(".tiles").first).to_contain_text(re.compile(r"2\.09[01]\d{3} mm"))
     expect(page.locator(".plot .legend").first).to_contain_text("joint")
     expect(page.locator(".plot .legend").first).not_to_contain_text("No sample")
     assert set(np.diff(get_line(page)["x"])) == {HOUR} and None not in get_line(page)["y"]

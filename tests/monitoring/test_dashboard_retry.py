@@ -27,13 +27,21 @@ def cluster(tmp_path_factory):
         yield started
 
 
-def test_note_is_stored_once(page, cluster):
+@pytest.mark.parametrize("text", ["same-page", "new-page"])
+def test_note_is_stored_once(page, cluster, text):
     route = "#sensor/a?start=2026-01-01T00:00:00Z&end=2026-01-02T00:00:00Z"
-    sign_in(page, cluster, "kari", "operator", route)
+    sign_in(page, cluster, text, "operator", route)
     page.evaluate(DROP_FIRST_RESPONSE)
     page.get_by_role("button", name="Add note").click()
-    page.get_by_label("Note", exact=True).fill("Grouting")
+    page.get_by_label("Note", exact=True).fill(text)
     page.get_by_role("dialog").get_by_role("button", name="Add note").click()
     expect(page.get_by_role("dialog")).to_contain_text("does not answer")
+    if text == "new-page":
+        # As before a move to another node.
+        page.evaluate("import('/dashboard/drafts.js').then((drafts) => drafts.exportDraft())")
+        page.reload()
+        expect(page.locator("#updated")).to_contain_text("Updated")
+        page.get_by_role("button", name="Add note").click()
     confirm_dialog(page, "Add note", "From")
-    assert len(send_request(cluster, "GET", "annotations")["annotations"]) == 1
+    notes = send_request(cluster, "GET", "annotations")["annotations"]
+    assert [note["text"] for note in notes].count(text) == 1

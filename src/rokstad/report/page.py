@@ -101,5 +101,6 @@ def render_report(report: Report) -> str:
 def _format_reading(value: float | None, sensor: SensorInfo) -> str:
     if value is None:
         return "none"
-    decimal_count = max(math.ceil(-math.log10(sensor.error_bound)), 0)
+    # Quantization leaves only a thousandth of the error bound for rounding.
+    decimal_count = max(math.ceil(math.log10(500 / sensor.error_bound)), 0)
     return min(f"{value:.{decimal_count}f}", f"{value:.16e}", key=len)

@@ -15,7 +15,8 @@ from rokstad.server.api.session_cookies import SessionCookies
 from rokstad.server.context import NodeContext
 
 SIGN_IN_PATH = "/sign-in"
-PUBLIC_PATHS = frozenset({"/healthz", "/readyz", SIGN_IN_PATH})
+SIGN_OUT_PATH = "/sign-out"
+PUBLIC_PATHS = frozenset({"/healthz", "/readyz", SIGN_IN_PATH, SIGN_OUT_PATH})
 # The methods that change nothing.
 READ_METHODS = ("GET", "HEAD")
 

@@ -13,6 +13,9 @@ from fastapi import Response
 
 _TOKEN_COOKIE = "__Host-rokstad_token"
 _KEY_COOKIE = "__Host-rokstad_key"
+# The dashboard's scripts read these two.
+_DESTINATION_COOKIE = "__Host-rokstad_destination"
+_SIGN_OUT_COOKIE = "__Host-rokstad_sign_out"
 
 
 @dataclass(frozen=True)
@@ -44,3 +47,10 @@ class SessionCookies:
             _TOKEN_COOKIE, self.encrypted_token, secure=True, httponly=True, samesite="strict"
         )
         response.set_cookie(_KEY_COOKIE, self.key, secure=True, samesite="strict")
+
+
+def delete_session_cookies(response: Response, browser_time: str) -> None:
+    """End the session of this host, and record that the user signed out at `browser_time`."""
+    for name in (_TOKEN_COOKIE, _KEY_COOKIE, _DESTINATION_COOKIE):
+        response.delete_cookie(name, secure=True, samesite="strict")
+    response.set_cookie(_SIGN_OUT_COOKIE, browser_time, secure=True, samesite="strict")

@@ -2,12 +2,14 @@
 
 import heapq
 import math
+import time
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from itertools import chain
 from typing import Literal
 
 from rokstad.configuration.model import Inventory
+from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 
 # The number of matches that a search returns by default.
@@ -64,11 +66,18 @@ def find_neighbours(inventory: Inventory, sensor: SensorInfo) -> list[SensorInfo
             distance = math.dist(sensor.position, other.position)
         return distance, other.link != sensor.link, abs(other.address - sensor.address)
 
-    candidates = (
+    now = time.time()
+    installed = (
         other
         for other in chain.from_iterable(inventory.values())
-        if other.dam == sensor.dam
-        and (other.kind, other.unit, other.valid_until) == (sensor.kind, sensor.unit, None)
+        if other.dam == sensor.dam and get_installed_range(other)[1] > now
+    )
+    # Before a scheduled replacement, an id has two installations that have not ended.
+    by_id = {other.sensor_id: other for other in sorted(installed, key=get_installed_range)}
+    candidates = (
+        other
+        for other in by_id.values()
+        if (other.kind, other.unit) == (sensor.kind, sensor.unit)
         and other.sensor_id != sensor.sensor_id
     )
     return heapq.nsmallest(NEIGHBOUR_COUNT, candidates, key=measure_distance)

@@ -1,4 +1,4 @@
-"""The routes of the dashboard. Only the sign-in page needs no token."""
+"""The routes of the dashboard. Only signing in and out needs no token."""
 
 import base64
 import hashlib
@@ -9,6 +9,7 @@ from string import Template
 from typing import Annotated
 from urllib.parse import parse_qsl, quote
 
+import httpx
 import msgspec
 from fastapi import APIRouter, HTTPException, Query, Request, Response, status
 from fastapi.responses import FileResponse, HTMLResponse, RedirectResponse
@@ -16,12 +17,12 @@ from fastapi.responses import FileResponse, HTMLResponse, RedirectResponse
 from rokstad.configuration.model import Token
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import convert_optional_second
-from rokstad.server.api.authentication import SIGN_IN_PATH, Viewer
+from rokstad.server.api.authentication import SIGN_IN_PATH, SIGN_OUT_PATH, Viewer
 from rokstad.server.api.dam_scope import NO_DAM_DATA, CallerScope
 from rokstad.server.api.responses import encode_json_response
-from rokstad.server.api.session_cookies import SessionCookies
+from rokstad.server.api.session_cookies import SessionCookies, delete_session_cookies
 from rokstad.server.context import NodeContext
-from rokstad.server.dashboard.handover import SessionTickets
+from rokstad.server.dashboard.handover import SessionTickets, Ticket
 from rokstad.server.dashboard.lookup import (
     DEFAULT_MATCH_COUNT,
     MAX_MATCH_COUNT,
@@ -36,35 +37,51 @@ _PLOTLY_FILE = "plotly.min.js"
 _MAX_FORM_BYTES = 100_000
 # The script that is part of the page, so that it runs even if no other file can be loaded.
 _LOADER = (_DIRECTORY / "static" / "loader.js").read_text(encoding="utf-8")
-# Lets the content security policy admit that script alone.
-_LOADER_HASH = base64.b64encode(hashlib.sha256(_LOADER.encode()).digest()).decode()
+_SUBMIT_SCRIPT = "document.forms[0].submit()"
 
 
-def _create_headers(node_urls: list[str]) -> dict[str, str]:
-    """Return the headers of a page that may probe, and move to, the nodes at `node_urls`."""
-    origins = " ".join(["'self'", *node_urls])
-    return {
-        # Plotly sets inline styles, and renders a downloaded image from a blob.
-        "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; "
-        "img-src 'self' data: blob:; base-uri 'none'; frame-ancestors 'none'; "
-        f"script-src 'self' 'sha256-{_LOADER_HASH}'; "
-        f"connect-src {origins}; form-action {origins}",
-        "Cache-Control": "no-cache",
-    }
+def _create_headers(inline_script: str = "") -> dict[str, str]:
+    """Return the headers of a page. One with an `inline_script` may probe and post to nodes."""
+    # Plotly sets inline styles, and renders a downloaded image from a blob.
+    policy = (
+        "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data: blob:; "
+        "base-uri 'none'; frame-ancestors 'none'; form-action 'self'"
+    )
+    if inline_script:
+        digest = base64.b64encode(hashlib.sha256(inline_script.encode()).digest()).decode()
+        # The policy is fixed when the page loads, and nodes can be added later.
+        node = "https://*:*"
+        policy += (
+            f" {node}{SIGN_IN_PATH} {node}{SIGN_OUT_PATH}; script-src 'self' 'sha256-{digest}'; "
+            f"connect-src 'self' {node}/readyz {node}/healthz"
+        )
+    return {"Content-Security-Policy": policy, "Cache-Control": "no-cache"}
 
 
-_HEADERS = _create_headers([])
+_HEADERS = _create_headers()
 
 
 def create_page_router(context: NodeContext) -> APIRouter:
     """Return the routes of the sign-in page and the static files."""
     router = APIRouter(include_in_schema=False)
-    files, tickets = _list_static_files(), SessionTickets(context.radio_key)
+    files, tickets = _list_static_files(), _create_tickets(context)
     sign_in_page = Template((_DIRECTORY / "sign-in.html").read_text(encoding="utf-8"))
     index_page = Template((_DIRECTORY / "index.html").read_text(encoding="utf-8"))
+    sign_out_page = Template((_DIRECTORY / "sign-out.html").read_text(encoding="utf-8"))
 
-    def render_sign_in(error: str, status_code: int) -> Response:
-        return HTMLResponse(sign_in_page.substitute(error=error), status_code, _HEADERS)
+    def render_sign_in(
+        error: str, status_code: int, heading: str = "Rokstad", action: str = ""
+    ) -> Response:
+        page = sign_in_page.substitute(error=error, heading=heading, action=action)
+        return HTMLResponse(page, status_code, _HEADERS)
+
+    def verify_ticket(origin: str | None, form: dict[str, str]) -> Ticket | None:
+        """Return the ticket of `form`, if `origin` is its issuer or a node of the cluster."""
+        if (ticket := tickets.redeem_ticket(form.get("ticket", ""))) is None:
+            return None
+        # Like a browser, httpx converts the host to lower case and omits the default port.
+        origins = {str(httpx.URL(url)) for url in (ticket.node_url, *_list_node_urls(context))}
+        return ticket if origin in origins else None
 
     @router.get(SIGN_IN_PATH)
     async def get_sign_in_page() -> Response:
@@ -75,15 +92,15 @@ def create_page_router(context: NodeContext) -> APIRouter:
         route = quote(form.get("route", ""), safe="/%?=&+")
         headers = {"Refresh": f"0; url=/#{route}"}
         response = HTMLResponse("Switching to this node…", headers=_HEADERS | headers)
-        cookies = SessionCookies(tickets.redeem_ticket(form["ticket"]), form.get("key", ""))
-        token = context.find_valid_token(cookies.decrypt_secret())
-        if origin in _list_node_urls(context) and token:
+        ticket = verify_ticket(origin, form)
+        cookies = SessionCookies(ticket.cookie if ticket else "", form.get("key", ""))
+        if context.find_valid_token(cookies.decrypt_secret()):
             cookies.set_cookies(response)
         return response
 
     @router.post(SIGN_IN_PATH)
     async def sign_in(request: Request) -> Response:
-        form = dict(parse_qsl((await request.body())[:_MAX_FORM_BYTES].decode("latin-1")))
+        form = await _read_form(request)
         if "ticket" in form:
             return accept_handover(request.headers.get("Origin"), form)
         # Another site could otherwise sign the user in under someone else's name.
@@ -96,6 +113,31 @@ def create_page_router(context: NodeContext) -> APIRouter:
             )
         response = RedirectResponse("/", status.HTTP_303_SEE_OTHER)
         SessionCookies.encrypt_secret(secret).set_cookies(response)
+        return response
+
+    @router.post(SIGN_OUT_PATH)
+    async def sign_out(request: Request) -> Response:
+        """Only a navigation can delete a host's cookies, so the tab visits each host in turn."""
+        form = await _read_form(request)
+        if verify_ticket(request.headers.get("Origin"), form) is None:
+            error = "Sign out in the dashboard of this node."
+            return render_sign_in(error, status.HTTP_403_FORBIDDEN, action=SIGN_IN_PATH)
+        next_url, _, remaining_urls = form.get("remaining_urls", "").partition(" ")
+        browser_time, return_url = form.get("time", ""), form.get("return_url", "")
+        response = render_sign_in("", status.HTTP_200_OK, "Signed out", SIGN_IN_PATH)
+        if next_url:
+            page = sign_out_page.substitute(
+                action=html.escape(next_url + SIGN_OUT_PATH),
+                ticket=tickets.issue_ticket(""),
+                time=html.escape(browser_time),
+                remaining_urls=html.escape(remaining_urls),
+                return_url=html.escape(return_url),
+                script=_SUBMIT_SCRIPT,
+            )
+            response = HTMLResponse(page, headers=_create_headers(_SUBMIT_SCRIPT))
+        elif return_url:
+            response = RedirectResponse(return_url + SIGN_IN_PATH, status.HTTP_303_SEE_OTHER)
+        delete_session_cookies(response, quote(browser_time))
         return response
 
     @router.get("/", dependencies=[NO_DAM_DATA])
@@ -111,7 +153,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
             session=_encode_attribute(_describe_session(caller, request, tickets)),
             nodes=_encode_attribute(other_nodes),
         )
-        headers = _create_headers(_list_node_urls(context)) | {"Cache-Control": "no-store"}
+        headers = _create_headers(_LOADER) | {"Cache-Control": "no-store"}
         return HTMLResponse(page, headers=headers)
 
     @router.get("/dashboard/{name:path}", dependencies=[NO_DAM_DATA])
@@ -127,7 +169,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
 def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> APIRouter:
     """Return the API routes that only the dashboard needs."""
     router = APIRouter(prefix="/api/v1", tags=["dashboard"])
-    tickets = SessionTickets(context.radio_key)
+    tickets = _create_tickets(context)
 
     @router.get("/session", dependencies=[NO_DAM_DATA])
     async def get_session(caller: Viewer, request: Request) -> dict[str, object]:
@@ -159,6 +201,14 @@ def create_lookup_router(context: NodeContext, delivery: DeliveryService) -> API
         return {"neighbours": [neighbour.sensor_id for neighbour in nearest]}
 
     return router
+
+
+def _create_tickets(context: NodeContext) -> SessionTickets:
+    return SessionTickets(context.radio_key, context.configuration.nodes[context.name].api_url)
+
+
+async def _read_form(request: Request) -> dict[str, str]:
+    return dict(parse_qsl((await request.body())[:_MAX_FORM_BYTES].decode("latin-1")))
 
 
 def _describe_session(

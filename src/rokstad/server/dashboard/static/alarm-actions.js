@@ -68,6 +68,7 @@ export function openAcknowledgement(alarms) {
       requestRefresh();
       reportRefusals(result);
     },
+    alarms.map((alarm) => alarm.id).sort(),
   );
 }
 
@@ -98,5 +99,5 @@ export function openShelving(alarm) {
     });
     requestRefresh();
     reportShelfRefusal(result);
-  });
+  }, alarm.id);
 }

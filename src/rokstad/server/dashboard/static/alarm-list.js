@@ -147,7 +147,7 @@ export function createAlarmList(pageSize) {
 
   async function loadAlarms(selectors) {
     showAlarms(await getResource("alarms", { ...selectors, partial: true }));
-    return list.alarms;
+    return list;
   }
 
   const element = createPanel("Open alarms", [caption, filter.element, bulkButton], table.element);

@@ -1,5 +1,6 @@
 // Requests to the node that served the page. The session cookie authenticates them.
 
+import { getCookie, KEY_COOKIE } from "./cookies.js";
 import { encodeParameters } from "./route.js";
 import { getTimeZone } from "./time.js";
 
@@ -12,18 +13,43 @@ export class ConnectionError extends Error {}
 let generation = null;
 // The last change, while its outcome is unknown. Repeating it must not apply it twice.
 let pendingChange = null;
+// The key cookie with which `session` was last verified.
+let verifiedKey = null;
+
+export function getPendingChange() {
+  return pendingChange;
+}
+
+// `change` is a result of `getPendingChange` in the page that this one replaces.
+export function restorePendingChange(change) {
+  pendingChange = change;
+}
+
+// Another tab can replace the cookies by signing in. Throws if they are now another user's.
+export async function verifySession() {
+  const key = getCookie(KEY_COOKIE);
+  if (key === verifiedKey) return;
+  const current = await getResource("session");
+  const serializeUser = ({ name, role, dams }) => JSON.stringify([name, role, dams]);
+  if (serializeUser(current) !== serializeUser(session)) {
+    dispatchEvent(new Event("userchange"));
+    throw new Error(`Another tab has signed in as ${current.name}`);
+  }
+  Object.assign(session, current);
+  verifiedKey = key;
+}
 
 function identifyChange(method, path, body) {
   if (method === "GET" || path.endsWith("/preview") || generation === null) return null;
   const content = JSON.stringify([method, path, body]);
   if (pendingChange?.content !== content) {
-    const headers = { "Idempotency-Key": crypto.randomUUID(), "Rokstad-Generation": generation };
-    pendingChange = { content, headers };
+    pendingChange = { content, key: crypto.randomUUID(), generation };
   }
   return pendingChange;
 }
 
 export async function sendRequest(method, path, body, timeoutMs = TIMEOUT_MS) {
+  if (method !== "GET") await verifySession();
   const change = identifyChange(method, path, body);
   let response, text;
   try {
@@ -32,7 +58,7 @@ export async function sendRequest(method, path, body, timeoutMs = TIMEOUT_MS) {
       headers: {
         "Content-Type": "application/json",
         "X-Requested-With": "dashboard",
-        ...change?.headers,
+        ...(change && { "Idempotency-Key": change.key, "Rokstad-Generation": change.generation }),
       },
       body: JSON.stringify(body),
       signal: AbortSignal.timeout(timeoutMs),

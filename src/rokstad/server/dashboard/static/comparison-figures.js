@@ -2,7 +2,13 @@
 
 import { formatKind } from "./format.js";
 import { loadMarkShapes } from "./plot-marks.js";
-import { createValueAxis, escapeLabel, SERIES_COLORS, VALUE_COLOR_SCALE } from "./plotting.js";
+import {
+  createUnitAxes,
+  createValueAxis,
+  escapeLabel,
+  getSeriesColor,
+  VALUE_COLOR_SCALE,
+} from "./plotting.js";
 import { loadSeries } from "./series.js";
 import { createEnvelopeTrace, createLineTrace } from "./series-traces.js";
 import { formatInstant } from "./time.js";
@@ -16,29 +22,17 @@ function formatSeriesName(sensor) {
   return escapeLabel(`${sensor.sensor_id} (${getAxisTitle(sensor)})`);
 }
 
-// Returns a layout with a y axis per unit, and a function that gives a sensor's axis.
-function createUnitAxes(sensors) {
-  const titles = [...new Set(sensors.map(getAxisTitle))];
-  const getSuffix = (index) => (index === 0 ? "" : index + 1);
-  const axes = titles.map((title, index) => {
-    const position = { overlaying: "y", side: index % 2 ? "right" : "left", anchor: "free" };
-    const overlay = { ...position, autoshift: true, showgrid: false, tickmode: "auto" };
-    return [`yaxis${getSuffix(index)}`, { ...createValueAxis(title), ...(index > 0 && overlay) }];
-  });
-  const getAxisId = (sensor) => `y${getSuffix(titles.indexOf(getAxisTitle(sensor)))}`;
-  return { layout: Object.fromEntries(axes), getAxisId };
-}
-
 // Plots `sensors` over time.
 export async function loadOverlayFigure(sensors, range) {
   const [series, shapes] = await Promise.all([
     loadSeries(sensors, range),
     loadMarkShapes(sensors.map((sensor) => sensor.sensor_id), range),
   ]);
-  const { layout, getAxisId } = createUnitAxes(sensors);
-  const traces = sensors.flatMap((sensor, index) => {
+  const parts = sensors.flatMap(series.splitByUnit);
+  const { layout, getAxisId } = createUnitAxes(parts, getAxisTitle);
+  const traces = parts.flatMap((sensor, index) => {
     const rows = series.getPoints(sensor);
-    const color = SERIES_COLORS[index];
+    const color = getSeriesColor(index);
     const shared = { yaxis: getAxisId(sensor), legendgroup: `${index}` };
     return [
       { ...createEnvelopeTrace(rows, color), ...shared, showlegend: false },
@@ -73,9 +67,11 @@ export async function loadScatterFigure(xSensor, sensors, range) {
     Math.max(...members.map((sensor) => sensor.interval_seconds)),
   );
   const selectRows = (sensor) => series.getRows(sensor).filter((row) => Number.isFinite(row.mean));
-  const xValues = new Map(selectRows(xSensor).map((row) => [row.start, row.mean]));
-  const { layout, getAxisId } = createUnitAxes(sensors);
-  const traces = sensors.map((sensor, index) => {
+  const [xPart] = series.splitByUnit(xSensor);
+  const xValues = new Map(selectRows(xPart).map((row) => [row.start, row.mean]));
+  const parts = sensors.flatMap(series.splitByUnit);
+  const { layout, getAxisId } = createUnitAxes(parts, getAxisTitle);
+  const traces = parts.map((sensor, index) => {
     const rows = selectRows(sensor).filter((row) => xValues.has(row.start));
     const times = rows.map((row) => row.start);
     return {
@@ -85,9 +81,9 @@ export async function loadScatterFigure(xSensor, sensors, range) {
       yaxis: getAxisId(sensor),
       text: times.map(formatInstant),
       mode: "markers",
-      marker: sensors.length === 1 ? createTimeMarker(times) : { color: SERIES_COLORS[index] },
+      marker: parts.length === 1 ? createTimeMarker(times) : { color: getSeriesColor(index) },
     };
   });
-  const xaxis = createValueAxis(`${xSensor.sensor_id}: ${formatKind(xSensor)}`);
+  const xaxis = createValueAxis(`${xSensor.sensor_id}: ${formatKind(xPart)}`);
   return { ...series, traces, layout: { ...layout, xaxis } };
 }

@@ -57,8 +57,9 @@ export function readNumber({ name, ariaLabel, value }) {
 // Shows a modal form, which closes once `submit(form)` resolves to anything but false.
 // If `submit` rejects, the form shows the error and focuses the input that `error.field` names.
 // Leaving the view closes the form, which would otherwise act on something that is not shown.
+// `subject` identifies what the form acts on, if the view and `title` do not.
 // The returned promise tells whether the form was submitted.
-export function openDialog(title, content, submitLabel, submit) {
+export function openDialog(title, content, submitLabel, submit, subject = null) {
   const message = createErrorMessage();
   const submitButton = createElement("button.primary", {}, submitLabel);
 
@@ -95,7 +96,7 @@ export function openDialog(title, content, submitLabel, submit) {
   const dialog = createElement("dialog", { ariaLabel: title }, form);
   document.body.append(dialog);
   dialog.showModal();
-  const { discardDraft, releaseForm } = trackForm(form, title);
+  const { discardDraft, releaseForm } = trackForm(form, title, subject);
   const interruptDialog = () => dialog.close("interrupted");
   if (submit) addEventListener("hashchange", interruptDialog);
   return new Promise((resolve) => {

@@ -1,14 +1,16 @@
 // The entries of a dialog that a navigation or a node failure interrupted.
 //
-// A draft is { route, title, entries }. The dialog of that title in that view gets them back.
+// A draft is { route, title, subject, entries }. Only a dialog that matches the first three gets
+// the entries back.
 
+import { getPendingChange, restorePendingChange } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 import { formatRoute, getParameter, parseRoute, setParameters } from "./route.js";
 
 const INPUT_SELECTOR = "input, select";
 
 let draft = null;
-// The title of each open form, and the route in which it was opened.
+// The title and subject of each open form, and the route in which it was opened.
 const openForms = new Map();
 const editedInputs = new WeakSet();
 
@@ -45,21 +47,23 @@ function setDraft(newDraft) {
   draft = newDraft;
 }
 
-function isDraftOf({ route, title }) {
-  return draft?.route === route && draft.title === title;
+function isDraftOf({ route, title, subject }) {
+  return draft?.route === route && draft.title === title && draft.subject === subject;
 }
 
 function saveDraft(form) {
-  const edited = [...form.querySelectorAll(INPUT_SELECTOR)].filter((input) =>
-    editedInputs.has(input)
-  );
-  const entries = edited.map((input) => [input.ariaLabel, readValues(input)]);
-  if (entries.length > 0) setDraft({ ...openForms.get(form), entries });
+  const inputs = [...form.querySelectorAll(INPUT_SELECTOR)];
+  if (!inputs.some((input) => editedInputs.has(input))) return;
+  // The initial times follow the plot, so they would differ when the form is opened again.
+  const isTime = (input) => input.matches(".time-field :not([hidden])") && input.value !== "";
+  const entries = inputs.filter((input) => editedInputs.has(input) || isTime(input))
+    .map((input) => [input.ariaLabel, readValues(input)]);
+  setDraft({ ...openForms.get(form), entries });
 }
 
 // Fills a visible `form` from its draft, and tracks the user's entries until `releaseForm`.
-export function trackForm(form, title) {
-  const identity = { route: getRoute(), title };
+export function trackForm(form, title, subject) {
+  const identity = { route: getRoute(), title, subject: JSON.stringify(subject) };
   const discardDraft = () => isDraftOf(identity) && setDraft(null);
   openForms.set(form, identity);
   form.addEventListener("input", ({ target }) => editedInputs.add(target));
@@ -80,15 +84,17 @@ export function trackForm(form, title) {
   return { discardDraft, releaseForm };
 }
 
-// Puts the draft in the URL, from which the page that replaces this one takes it.
+// Puts the draft in the URL, from which the page that replaces this one takes it. With it goes
+// the change whose outcome is unknown, so that submitting it again there applies it once.
 export function exportDraft() {
   for (const form of openForms.keys()) saveDraft(form);
-  setParameters({ draft: draft && JSON.stringify(draft) });
+  setParameters({ draft: draft && JSON.stringify({ ...draft, change: getPendingChange() }) });
 }
 
 export function importDraft() {
   try {
     setDraft(JSON.parse(getParameter("draft")));
+    restorePendingChange(draft?.change ?? null);
   } catch {
     setDraft(null);
   }

@@ -7,7 +7,7 @@ import { createAnchors, createBadge, createButton, createElement, createPanel } 
 import { formatKind } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { createValueAxis, getSeverityColor, SERIES_COLORS } from "./plotting.js";
-import { createFixedGrid, createGridQuery, positionRows } from "./series.js";
+import { createFixedGrid, createGridQuery, positionRows, selectInstallations } from "./series.js";
 import { createEnvelopeTrace, createLineTrace } from "./series-traces.js";
 import { convertToSeconds, formatTime } from "./time.js";
 import { createTimePlot } from "./time-plot.js";
@@ -28,6 +28,7 @@ export function confirmDriftAcceptance(selectors) {
       await postResource("drift/acceptances", { ...selectors, comment: elements.comment.value });
       requestRefresh();
     },
+    selectors,
   );
 }
 
@@ -90,7 +91,13 @@ export function createDriftPlot(id, linkedPlots) {
     patchChildren(status, renderStatus(drift));
     button.hidden = !isOperator || drift.drifting_since === null;
     if (drift.neighbours.length === 0) return null;
-    const rows = drift.series.map((row) => ({ ...row, start: convertToSeconds(row.timestamp) }));
+    const { installations } = await getResource("installations", { sensor: id });
+    const hasPresentUnit = ({ start }) =>
+      selectInstallations(installations, [start, grid.getEdge(start, 1)]).every(({ unit }) =>
+        unit === sensor.unit
+      );
+    const rows = drift.series.map((row) => ({ ...row, start: convertToSeconds(row.timestamp) }))
+      .filter(hasPresentUnit);
     const figure = createFigure(sensor, positionRows(rows, grid, range));
     return { ...figure, description: grid.description };
   }

@@ -5,6 +5,13 @@ const MIN_FAILURE_MS = 4000;
 
 let failureTime = null;
 
+// Resolves to whether the node at `url` answers, even if it is cut off from the others.
+export function isNodeRunning(url) {
+  const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
+  return fetch(`${url}/healthz`, { signal, cache: "no-store", mode: "no-cors" })
+    .then(() => true, () => false);
+}
+
 async function probeNode(url) {
   const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
   const response = await fetch(`${url}/readyz`, { signal, cache: "no-store" });

@@ -9,9 +9,10 @@ export function formatCount(count, noun) {
   return countFormat.format(count) + (noun ? ` ${noun}${count === 1 ? "" : "s"}` : "");
 }
 
-// Returns the number of decimals that resolves a sensor's error bound.
+// Returns the number of decimals that keeps a value within its error bound. Quantization leaves
+// only a thousandth of the bound for rounding.
 export function countDecimals({ error_bound: bound }) {
-  return Math.max(Math.ceil(-Math.log10(bound)), 0);
+  return Math.max(Math.ceil(Math.log10(500 / bound)), 0);
 }
 
 export function formatValue(value, decimalCount = 2) {

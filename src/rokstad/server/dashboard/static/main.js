@@ -1,7 +1,7 @@
 // Routing and polling. A view is { elements, refresh(fleet) }, created from the URL fragment.
 
 import { createAlarmBadges } from "./alarm-list.js";
-import { ConnectionError, getResource, session } from "./api.js";
+import { ConnectionError, getResource, session, verifySession } from "./api.js";
 import { createElement } from "./dom.js";
 import { exportDraft, importDraft } from "./drafts.js";
 import { findFailoverUrl } from "./failover.js";
@@ -11,12 +11,13 @@ import { purgePlots } from "./plotting.js";
 import { parseRoute } from "./route.js";
 import { createSearch } from "./search.js";
 import {
+  endAllSessions,
   endSession,
   getSessionDestination,
+  hasMissedSignOut,
   hasSession,
   isSessionEnded,
   moveSession,
-  renewTicket,
 } from "./session.js";
 import { formatTime, getTimeZone } from "./time.js";
 import { attachTimeZoneSelect } from "./time-zone-select.js";
@@ -46,7 +47,7 @@ const VIEW_CONSTRUCTORS = {
 };
 
 const findElement = (selector) => document.querySelector(selector);
-let view, timer;
+let view, timer, timeZoneWarning;
 let requestNumber = 0;
 let updatedAt = new Date();
 // True once the session has ended or moved, after which the page sends no more requests.
@@ -88,15 +89,16 @@ function showStatus({ cluster, alarms }) {
       `${links.slice(0, 5).join(", ")}${links.length > 5 ? ", …" : ""}`,
     channels.length > 0 && `Notifications are failing and being retried: ${channels.join(", ")}`,
     ...cluster.problems,
+    timeZoneWarning,
   ];
   showBanner(false, ...warnings.filter(Boolean).map((text) => createElement("div", {}, text)));
   patchChildren(findElement("#user"), renderUser(session));
   updatedAt = new Date();
-  otherNodes = cluster.nodes.filter((node) => node.name !== cluster.answered_by);
   patchChildren(findElement("#alarm-summary"), createAlarmBadges(counts, links.length === 0));
   findElement("#updated").textContent = `All times are in ${getTimeZone()}. ` +
     `Updated ${formatTime(updatedAt.toISOString())} from ${cluster.answered_by}.`;
-  document.title = counts.unacknowledged ? `(${counts.unacknowledged}) Rokstad` : "Rokstad";
+  const countText = `${counts.unacknowledged || ""}${links.length > 0 ? "?" : ""}`;
+  document.title = countText ? `(${countText}) Rokstad` : "Rokstad";
 }
 
 async function refreshView() {
@@ -107,10 +109,11 @@ async function refreshView() {
     const [cluster, alarms] = await Promise.all([
       getResource("cluster"),
       getResource("alarms", { partial: true, limit: 100 }),
+      verifySession(),
     ]);
+    otherNodes = cluster.nodes.filter((node) => node.name !== cluster.answered_by);
     if (number === requestNumber) await view.refresh({ cluster, alarms });
     if (number === requestNumber) showStatus({ cluster, alarms });
-    await renewTicket();
   } catch (error) {
     if (number === requestNumber) showFailure(error);
   }
@@ -119,7 +122,7 @@ async function refreshView() {
 
 function openRoute() {
   if (isClosed) return;
-  applyTimeZone();
+  timeZoneWarning = applyTimeZone();
   const [requestedName, id] = parseRoute();
   const name = Object.hasOwn(VIEW_CONSTRUCTORS, requestedName) ? requestedName : "fleet";
   for (const anchor of findElement("nav").children) {
@@ -141,6 +144,11 @@ function closePage() {
 
 function signOut() {
   closePage();
+  endAllSessions(otherNodes);
+}
+
+function followSignOut() {
+  closePage();
   endSession(listAlternativeNodes());
 }
 
@@ -149,7 +157,7 @@ async function checkSession() {
   const urls = otherNodes.map((node) => node.url);
   const failoverUrl = await findFailoverUrl(!findElement("#banner").hidden, urls);
   if (isClosed) return;
-  if (isSessionEnded()) return signOut();
+  if (isSessionEnded()) return followSignOut();
   const url = hasSession() ? failoverUrl : getSessionDestination();
   if (url === null) return;
   closePage();
@@ -161,6 +169,13 @@ function openSignIn() {
   if (isClosed || !hasSession()) return;
   exportDraft();
   location.assign(`/sign-in${location.hash}`);
+}
+
+function reloadPage() {
+  if (isClosed) return;
+  closePage();
+  exportDraft();
+  location.reload();
 }
 
 // A request that hangs, or a suspended computer, must not leave old values looking current.
@@ -178,9 +193,11 @@ if (session.role === "admin") {
 }
 findElement("nav").after(createSearch("Search", "Search dams, links and sensors"));
 addEventListener("unauthorized", openSignIn);
+addEventListener("userchange", reloadPage);
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 addEventListener("hashchange", openRoute);
 addEventListener("refresh", refreshView);
 document.addEventListener("visibilitychange", () => document.hidden || refreshView());
 importDraft();
+if (hasMissedSignOut()) followSignOut();
 openRoute();

@@ -24,6 +24,10 @@ export const AXIS = {
   ticklabelstandoff: 4,
 };
 
+export function getSeriesColor(index) {
+  return SERIES_COLORS[index % SERIES_COLORS.length];
+}
+
 export function getSeverityColor(severity) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${severity}`);
 }
@@ -35,6 +39,20 @@ export function escapeLabel(text) {
 
 export function createValueAxis(title) {
   return { ...AXIS, title: { text: escapeLabel(title), standoff: 8 } };
+}
+
+// Returns a layout with a y axis per `getTitle(sensor)`, and a function that gives a sensor's axis.
+// The axes after the first are numbered from `secondNumber`.
+export function createUnitAxes(sensors, getTitle, secondNumber = 2) {
+  const titles = [...new Set(sensors.map(getTitle))];
+  const getSuffix = (index) => (index === 0 ? "" : index + secondNumber - 1);
+  const axes = titles.map((title, index) => {
+    const position = { overlaying: "y", side: index % 2 ? "right" : "left", anchor: "free" };
+    const overlay = { ...position, autoshift: true, showgrid: false, tickmode: "auto" };
+    return [`yaxis${getSuffix(index)}`, { ...createValueAxis(title), ...(index > 0 && overlay) }];
+  });
+  const getAxisId = (sensor) => `y${getSuffix(titles.indexOf(getTitle(sensor)))}`;
+  return { layout: Object.fromEntries(axes), getAxisId };
 }
 
 // Stores in the URL the ranges of those axes of `names` that a relayout event changed.

@@ -137,7 +137,7 @@ export function openRuleForm(rule, revision, limits = null) {
       edit,
       () => sendRequest("POST", formatUrl("alarms/rules", { revision }), edited),
     );
-  });
+  }, rule.name);
 }
 
 export function confirmRuleDeletion({ name }, revision) {

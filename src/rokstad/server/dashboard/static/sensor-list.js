@@ -12,6 +12,18 @@ import {
   UNKNOWN,
 } from "./format.js";
 import { createTable, createTimeColumn } from "./table.js";
+import { convertToSeconds } from "./time.js";
+import { getLinkTime } from "./time-plot.js";
+
+// A retirement can be scheduled. Its time is link time, which stops with the gateway, so the
+// browser's clock also counts for a sensor without a current value.
+function isRetired({ retired_at: retiredAt }, latest) {
+  if (retiredAt === null) return false;
+  const end = convertToSeconds(retiredAt);
+  const hasReading = latest.timestamp != null;
+  if (hasReading && end <= getLinkTime({ latest })) return true;
+  return (!hasReading || latest.is_stale) && end <= Date.now() / 1000;
+}
 
 // Adds `latest` and `problem`, the reason that a sensor has no current value, or null.
 export async function loadSensors(selectors) {
@@ -22,7 +34,7 @@ export async function loadSensors(selectors) {
   const readingsById = new Map(readings.map((reading) => [reading.sensor_id, reading]));
 
   function findProblem(sensor, latest) {
-    if (sensor.retired_at !== null) return "Retired";
+    if (isRetired(sensor, latest)) return "Retired";
     if (unavailableLinks.includes(sensor.link)) return "Unavailable";
     if (latest.timestamp == null) return "No data";
     if (latest.value === null) return "No sample";

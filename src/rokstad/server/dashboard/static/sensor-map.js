@@ -77,8 +77,10 @@ export function createSensorMap() {
       : "";
     plot.hidden = members.length === 0;
     if (plot.hidden) return;
-    const current = members.filter((sensor) => sensor.problem === null);
-    const outdated = members.filter((sensor) => sensor.problem !== null);
+    const isKnown = (sensor) =>
+      sensor.problem === null && !(isDrift && sensor.drift_score === null);
+    const current = members.filter(isKnown);
+    const outdated = members.filter((sensor) => !isKnown(sensor));
     const size = members.length > 600 ? 7 : 12;
     const currentTrace = createTrace("Current", current, {
       ...(isDrift ? DRIFT_SCALE : VALUE_SCALE),
@@ -95,7 +97,11 @@ export function createSensorMap() {
     });
     const traces = [
       { ...currentTrace, showlegend: false },
-      createTrace("No current value", outdated, { symbol: "x", size: size - 1, color: "#8794a0" }),
+      createTrace(isDrift ? "Drift unknown" : "No current value", outdated, {
+        symbol: "x",
+        size: size - 1,
+        color: "#8794a0",
+      }),
       // The selected kind must not hide an alarm.
       ...createAlarmTraces(sensors.filter((sensor) => sensor.position !== null), size + 8),
     ];
@@ -109,7 +115,7 @@ export function createSensorMap() {
   }
 
   function showSensors(newSensors, newAlarms) {
-    sensors = newSensors.filter((sensor) => sensor.retired_at === null);
+    sensors = newSensors.filter((sensor) => sensor.problem !== "Retired");
     alarms = newAlarms;
     const kinds = new Set(sensors.map(formatKind));
     for (const option of kindSelect.options) kinds.delete(option.value);

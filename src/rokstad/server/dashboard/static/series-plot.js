@@ -5,7 +5,7 @@ import { createCheckbox } from "./controls.js";
 import { createButton, createPanel } from "./dom.js";
 import { formatKind } from "./format.js";
 import { loadMarkShapes } from "./plot-marks.js";
-import { createValueAxis, SERIES_COLORS } from "./plotting.js";
+import { createUnitAxes, escapeLabel, getSeriesColor } from "./plotting.js";
 import { formatRoute, getParameter } from "./route.js";
 import { loadSeries } from "./series.js";
 import {
@@ -18,7 +18,7 @@ import { createTimePlot, getLinkTime } from "./time-plot.js";
 
 // Returns the range that was sampled after the newest verified reading, or null.
 function getPendingRange(sensor) {
-  if (sensor.retired_at !== null || sensor.latest.timestamp == null) return null;
+  if (sensor.problem === "Retired" || sensor.latest.timestamp == null) return null;
   const now = getLinkTime(sensor);
   return sensor.age > 1 ? [now - sensor.age + 1, now] : null;
 }
@@ -42,22 +42,31 @@ export function createSeriesPlot(id, linkedPlots) {
       loadSeries([sensor, ...others], range),
       loadMarkShapes([id], range),
     ]);
-    const rows = series.getPoints(sensor);
-    const traces = [
-      ...(series.isEveryReading ? [] : [createEnvelopeTrace(rows, SERIES_COLORS[0])]),
-      ...others.map((other, index) =>
-        createLineTrace(other, series.getPoints(other), {
-          color: SERIES_COLORS[index + 1],
-          width: 1,
-        })
-      ),
-      { ...createLineTrace(sensor, rows, { color: SERIES_COLORS[0], width: 1.8 }), legendrank: 1 },
-    ];
+    const ownParts = series.splitByUnit(sensor);
+    const parts = [...ownParts, ...others.flatMap(series.splitByUnit)];
+    // The URL holds the zoom of the expected value's plot under the axes 2 and 3.
+    const { layout: axes, getAxisId } = createUnitAxes(parts, formatKind, 4);
+    const units = new Set(parts.map(({ unit }) => unit));
+    const envelopes = (series.isEveryReading ? [] : ownParts).map((part, index) => ({
+      ...createEnvelopeTrace(series.getPoints(part), getSeriesColor(index)),
+      yaxis: getAxisId(part),
+    }));
+    const [ownLine, ...otherLines] = parts.map((part, index) => {
+      const line = { color: getSeriesColor(index), width: index < ownParts.length ? 1.8 : 1 };
+      return {
+        ...createLineTrace(part, series.getPoints(part), line),
+        ...(units.size > 1 && { name: escapeLabel(`${part.sensor_id} (${part.unit})`) }),
+        yaxis: getAxisId(part),
+      };
+    });
+    const traces = [...envelopes, ...otherLines, { ...ownLine, legendrank: 1 }];
+    // The limits are in the present unit.
+    const limitShapes = units.has(sensor.unit) ? createLimitShapes(limits) : [];
     const layout = {
-      yaxis: createValueAxis(formatKind(sensor)),
+      ...axes,
       shapes: [
-        ...createRangeShapes(rows, getPendingRange(sensor)),
-        ...createLimitShapes(limits),
+        ...createRangeShapes(series.getPoints(sensor), getPendingRange(sensor)),
+        ...limitShapes.map((shape) => ({ ...shape, yref: getAxisId(sensor) })),
         ...marks,
       ],
     };

@@ -3,7 +3,7 @@
 import { countDecimals } from "./format.js";
 import { escapeLabel, getSeverityColor } from "./plotting.js";
 import { LIMIT_LABELS } from "./rule-labels.js";
-import { findRuns } from "./series.js";
+import { findRuns } from "./sampling-gaps.js";
 import { formatInstant } from "./time.js";
 
 const RANGE_STYLES = {

@@ -3,6 +3,7 @@
 import { getResource } from "./api.js";
 import { formatDuration } from "./format.js";
 import { getParameter } from "./route.js";
+import { removeSamplingPauses } from "./sampling-gaps.js";
 import {
   convertFromLocal,
   convertToLocal,
@@ -72,33 +73,18 @@ export function positionRows(rows, grid, [start, end]) {
   });
 }
 
-// Returns the runs of consecutive rows that satisfy `predicate`.
-export function findRuns(rows, predicate) {
-  const runs = [];
-  rows.forEach((row, index) => {
-    if (!predicate(row)) return;
-    if (index === 0 || !predicate(rows[index - 1])) runs.push([]);
-    runs.at(-1).push(row);
-  });
-  return runs;
+// Returns those of a sensor's `installations` that overlap a range, or else the last one.
+export function selectInstallations(installations, [start, end]) {
+  const overlapping = installations.filter((each) =>
+    (each.start === null || convertToSeconds(each.start) < end) &&
+    (each.end === null || convertToSeconds(each.end) > start)
+  );
+  return overlapping.length > 0 ? overlapping : installations.slice(-1);
 }
 
-// The seconds between a slow sensor's samples are no gap. One missed sample leaves nearly two
-// sampling intervals empty, and jitter little more than one.
-function removeSamplingPauses(rows, intervalSeconds) {
-  if (intervalSeconds === 1) return rows;
-  const isEmpty = (row) => row.ok_count + row.undecoded_count + row.lost_count === 0;
-  const pauses = findRuns(rows, isEmpty).filter((run) =>
-    run.at(-1).end - run[0].start < 1.5 * intervalSeconds
-  );
-  const removed = new Set(pauses.flat());
-  return rows.filter((row) => !removed.has(row)).map((row) =>
-    isEmpty(row) ? row : { ...row, no_reading_count: 0 }
-  );
-}
-
-// `getRows(sensor)` returns a sensor's intervals, each with its `start` and `end` in seconds.
-// `getPoints(sensor)` returns them as `positionRows` does.
+// `splitByUnit(sensor)` returns a copy of `sensor` for each unit that it had in the range, newest
+// first. `getRows(sensor)` returns its intervals, each with its `start` and `end` in seconds. Only
+// those wholly in `sensor.unit` have values. `getPoints(sensor)` returns them as `positionRows` does.
 export async function loadSeries(sensors, range, minimumStep = 1) {
   const unit = getParameter("step");
   const isCalendar = unit === "day" || unit === "month";
@@ -107,7 +93,10 @@ export async function loadSeries(sensors, range, minimumStep = 1) {
     sensor: sensors.map((sensor) => sensor.sensor_id),
     ...createGridQuery(grid, range),
   };
-  const { readings } = await getResource("readings", { ...query, format: "json" });
+  const [{ readings }, { installations }] = await Promise.all([
+    getResource("readings", { ...query, format: "json" }),
+    getResource("installations", { sensor: query.sensor }),
+  ]);
   const rows = readings.map((row) => {
     const start = convertToSeconds(row.timestamp);
     return { ...row, start, end: grid.getEdge(start, 1) };
@@ -115,10 +104,31 @@ export async function loadSeries(sensors, range, minimumStep = 1) {
   const isAggregated = isCalendar ||
     (range[1] - range[0]) * sensors.length > MAX_DOWNLOAD_ROW_COUNT;
   const csvRows = isAggregated ? {} : { step: null, column: ["flag", "note"] };
-  const getRows = ({ sensor_id: id, interval_seconds: intervalSeconds }) =>
-    removeSamplingPauses(rows.filter((row) => row.sensor_id === id), intervalSeconds);
+  const listInstallations = ({ sensor_id: id }) =>
+    installations.filter((each) => each.sensor_id === id);
+
+  function splitByUnit(sensor) {
+    const selected = selectInstallations(listInstallations(sensor), range).reverse();
+    return [...new Set(selected.map(({ unit }) => unit))].map((unit) => {
+      const bounds = selected.filter((each) => each.unit === unit).map((each) => each.error_bound);
+      return { ...sensor, unit, error_bound: Math.min(...bounds) };
+    });
+  }
+
+  function getRows(sensor) {
+    const ownInstallations = listInstallations(sensor);
+    const ownRows = rows.filter((row) => row.sensor_id === sensor.sensor_id).map((row) => {
+      const selected = selectInstallations(ownInstallations, [row.start, row.end]);
+      const hasOtherUnit = selected.some(({ unit }) => unit !== sensor.unit);
+      const intervalSeconds = Math.max(...selected.map((each) => each.interval_seconds));
+      return { ...row, intervalSeconds, ...(hasOtherUnit && { min: null, mean: null, max: null }) };
+    });
+    return removeSamplingPauses(ownRows);
+  }
+
   return {
     isEveryReading: query.step === 1,
+    splitByUnit,
     getRows,
     getPoints: (sensor) => positionRows(getRows(sensor), grid, range),
     description: grid.description,

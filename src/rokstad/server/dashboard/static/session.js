@@ -1,30 +1,24 @@
 // Ends the session, or moves it to another node, without an answer from this one.
 //
-// The session cookie is unusable without the key cookie, which scripts can delete. Only one host
-// has the key at a time, so deleting it ends the session for all tabs and nodes.
+// The session cookie is unusable without the key cookie, which scripts can delete. Each host has
+// its own cookies, so a sign-out also visits every other host that answers.
 
-import { getResource, session } from "./api.js";
+import { session } from "./api.js";
+import {
+  DESTINATION_COOKIE,
+  getCookie,
+  KEY_COOKIE,
+  setCookie,
+  SIGN_OUT_COOKIE,
+} from "./cookies.js";
 import { createElement } from "./dom.js";
+import { isNodeRunning } from "./failover.js";
+import { getParameter, setParameters } from "./route.js";
 
-const KEY_COOKIE = "__Host-rokstad_key";
-// Tells other tabs to which node the session has moved. Like the key, all ports of a host share it.
-const DESTINATION_COOKIE = "__Host-rokstad_destination";
 // The time within which the destination is expected to have set its cookies.
 const MOVE_TIMEOUT_MS = 5000;
-const TICKET_RENEWAL_MS = 60000;
 
-let { ticket } = session;
-let ticketTime = Date.now();
-
-function getCookie(name) {
-  return document.cookie.match(`(?:^|; )${name}=([^;]*)`)?.[1] ?? null;
-}
-
-// A `value` of null deletes the cookie.
-function setCookie(name, value) {
-  const expiry = value === null ? "; Max-Age=0" : "";
-  document.cookie = `${name}=${value ?? ""}; Path=/; Secure; SameSite=Strict${expiry}`;
-}
+const loadTime = Date.now();
 
 export function hasSession() {
   return getCookie(KEY_COOKIE) !== null;
@@ -40,39 +34,74 @@ export function getSessionDestination() {
   return Date.now() - time < MOVE_TIMEOUT_MS ? null : url;
 }
 
-export async function renewTicket() {
-  if (Date.now() - ticketTime < TICKET_RENEWAL_MS) return;
-  ({ ticket } = await getResource("session"));
-  ticketTime = Date.now();
+function submitForm(action, values) {
+  const fields = Object.entries({ ...values, ticket: session.ticket }).map(([name, value]) =>
+    createElement("input", { type: "hidden", name, value })
+  );
+  const form = createElement("form", { method: "post", action }, fields);
+  document.body.append(form);
+  form.submit();
+}
+
+// Returns whether the page has moved here from a host that a sign-out could not reach.
+export function hasMissedSignOut() {
+  const sourceLoadTime = getParameter("loaded");
+  setParameters({ loaded: null });
+  return sourceLoadTime !== null && Number(sourceLoadTime) < Number(getCookie(SIGN_OUT_COOKIE));
 }
 
 // Opens the current view on the node at `url`.
 export function moveSession(url) {
-  const values = { ticket, key: getCookie(KEY_COOKIE) ?? "", route: location.hash.slice(1) };
-  const fields = Object.entries(values).map(([name, value]) =>
-    createElement("input", { type: "hidden", name, value })
-  );
-  const form = createElement("form", { method: "post", action: `${url}/sign-in` }, fields);
+  if (hasSession()) setParameters({ loaded: loadTime });
+  const values = { key: getCookie(KEY_COOKIE) ?? "", route: location.hash.slice(1) };
   // Nodes on one host share the key, and other tabs may be loading from the destination with it.
   if (values.key && new URL(url).hostname !== location.hostname) {
     setCookie(DESTINATION_COOKIE, encodeURIComponent(JSON.stringify({ url, time: Date.now() })));
     setCookie(KEY_COOKIE, null);
   }
-  document.body.append(form);
-  form.submit();
+  submitForm(`${url}/sign-in`, values);
+}
+
+function replacePage(title, content = []) {
+  document.title = `${title} · Rokstad`;
+  document.body = createElement("body", {}, [
+    createElement("main", {}, createElement("h1", {}, title), content),
+  ]);
+}
+
+function deleteSessionCookies() {
+  setCookie(DESTINATION_COOKIE, null);
+  setCookie(KEY_COOKIE, null);
 }
 
 // Replaces the page. If this node does not answer, it offers the sign-in pages of `otherNodes`.
 export async function endSession(otherNodes) {
-  setCookie(DESTINATION_COOKIE, null);
-  setCookie(KEY_COOKIE, null);
+  deleteSessionCookies();
   const anchors = [{ name: "this node", url: "" }, ...otherNodes].map(({ name, url }) =>
     createElement("a", { href: `${url}/sign-in` }, `Sign in on ${name}`)
   );
-  document.title = "Signed out · Rokstad";
-  document.body = createElement("body", {}, [
-    createElement("main", {}, createElement("h1", {}, "Signed out"), anchors),
-  ]);
-  const response = await fetch("/healthz", { cache: "no-store" }).catch(() => null);
-  if (response?.ok) location.assign("/sign-in");
+  replacePage("Signed out", anchors);
+  if (await isNodeRunning(location.origin)) location.assign("/sign-in");
+}
+
+// Ends the browser's sessions on this host, and on each host of `otherNodes` that answers.
+export async function endAllSessions(otherNodes) {
+  const time = Date.now();
+  deleteSessionCookies();
+  setCookie(SIGN_OUT_COOKIE, time);
+  replacePage("Signing out…");
+  const getHost = (url) => new URL(url).hostname;
+  const urls = otherNodes.map(({ url }) => url).filter((url) => getHost(url) !== location.hostname);
+  const [isOwnNodeRunning, ...areRunning] = await Promise.all(
+    [location.origin, ...urls].map(isNodeRunning),
+  );
+  const runningUrls = urls.filter((_, index) => areRunning[index]);
+  const [firstUrl, ...remainingUrls] = new Map(runningUrls.map((url) => [getHost(url), url]))
+    .values();
+  if (firstUrl === undefined) return endSession(otherNodes.slice(0, 3));
+  submitForm(`${firstUrl}/sign-out`, {
+    time,
+    remaining_urls: remainingUrls.join(" "),
+    return_url: isOwnNodeRunning ? location.origin : "",
+  });
 }

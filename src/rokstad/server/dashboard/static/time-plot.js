@@ -73,7 +73,14 @@ export function createTimePlot(loadFigure, linkedPlots = []) {
   // The names of the axes that show values, whose zoom needs no request.
   let valueAxes = [];
   let requestNumber = 0;
+  let isLoading = false;
+  let isDownloadDeferred = false;
   linkedPlots.push({ clearValueRanges, drawFigure });
+  // While a figure loads, the link still has the previous figure's query.
+  download.onclick = (event) => {
+    isDownloadDeferred = isLoading;
+    if (isLoading) event.preventDefault();
+  };
 
   function clearValueRanges() {
     setParameters(Object.fromEntries(valueAxes.map((name) => [name, null])));
@@ -111,6 +118,7 @@ export function createTimePlot(loadFigure, linkedPlots = []) {
   }
 
   function showResult(errorText, description) {
+    isDownloadDeferred = false;
     message.textContent = errorText;
     caption.textContent = description;
     plot.hidden = download.hidden = description === "";
@@ -118,6 +126,7 @@ export function createTimePlot(loadFigure, linkedPlots = []) {
 
   async function drawFigure() {
     const number = ++requestNumber;
+    isLoading = true;
     const fixedRange = getFixedRange();
     rangeButton.ariaPressed = fixedRange !== null;
     for (const button of spanButtons) {
@@ -126,12 +135,15 @@ export function createTimePlot(loadFigure, linkedPlots = []) {
     try {
       range = fixedRange ?? getFollowingRange(sensors);
       const figure = await loadFigure(range);
+      if (number !== requestNumber) return;
+      isLoading = false;
+      download.href = formatCsvUrl("readings", figure?.csvQuery);
+      if (isDownloadDeferred) download.click();
       // Plotly adds ".dragcover" during a drag, which a redraw would interrupt.
-      if (number !== requestNumber || document.querySelector(".dragcover")) return;
+      if (document.querySelector(".dragcover")) return;
       showResult("", figure?.description ?? "");
       if (figure === null) return;
-      const { traces, layout, csvQuery } = figure;
-      download.href = formatCsvUrl("readings", csvQuery);
+      const { traces, layout } = figure;
       valueAxes = Object.keys(layout).filter((name) => /^[xy]axis/.test(name));
       const timeLayout = {
         xaxis: { ...createTimeAxis(range, plot.clientWidth), anchor: "free", position: 0 },

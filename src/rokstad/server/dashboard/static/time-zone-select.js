@@ -7,7 +7,7 @@ import { getTimeZone, setTimeZone } from "./time.js";
 const STORAGE_KEY = "time-zone";
 const BROWSER_ZONE = new Intl.DateTimeFormat().resolvedOptions().timeZone;
 
-// Returns a function that applies the zone of the current URL.
+// Returns a function that applies the zone of the current URL, and returns a warning or null.
 export function attachTimeZoneSelect(select, handleChange) {
   select.onchange = () => {
     localStorage.setItem(STORAGE_KEY, select.value);
@@ -16,8 +16,9 @@ export function attachTimeZoneSelect(select, handleChange) {
   };
   return function applyTimeZone() {
     const defaultZone = select.value || localStorage.getItem(STORAGE_KEY) || "UTC";
+    const requestedZone = getParameter("zone") ?? defaultZone;
     try {
-      setTimeZone(getParameter("zone") ?? defaultZone);
+      setTimeZone(requestedZone);
     } catch {
       setTimeZone("UTC");
     }
@@ -27,5 +28,10 @@ export function attachTimeZoneSelect(select, handleChange) {
       ...[...names].map((name) => new Option(name, name, false, name === zone)),
     );
     setParameters({ zone });
+    return zone === requestedZone
+      ? null
+      : `This browser does not know the time zone “${
+        requestedZone.slice(0, 40)
+      }”. All times are in UTC.`;
   };
 }

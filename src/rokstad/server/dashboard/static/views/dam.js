@@ -1,11 +1,28 @@
-import { createAlarmList } from "../alarm-list.js";
+import { countAlarms, createAlarmList } from "../alarm-list.js";
 import { createAnnotationList } from "../annotations.js";
+import { getResource } from "../api.js";
 import { createButton, createCaption, createHeading } from "../dom.js";
 import { formatCount } from "../format.js";
 import { createLinkList } from "../link-list.js";
 import { openReportForm } from "../report-form.js";
 import { createSensorList, loadSensors } from "../sensor-list.js";
 import { createSensorMap } from "../sensor-map.js";
+
+// The largest `limit` of /alarms.
+const MAX_LISTED_COUNT = 20000;
+
+// `list` has only the most urgent alarms of `dam`, and the map needs every active one.
+async function loadAllAlarms(dam, list) {
+  if (list.alarms.length >= countAlarms(list.counts)) return list.alarms;
+  const links = countAlarms(list.counts) > MAX_LISTED_COUNT
+    ? Object.keys(list.link_counts)
+    : [null];
+  const pages = [];
+  for (const link of links) {
+    pages.push(await getResource("alarms", { dam, link, partial: true, limit: MAX_LISTED_COUNT }));
+  }
+  return pages.flatMap((page) => page.alarms);
+}
 
 export function createDamView(dam) {
   const caption = createCaption();
@@ -23,7 +40,7 @@ export function createDamView(dam) {
     async refresh(fleet) {
       const [sensors, alarms] = await Promise.all([
         loadSensors({ dam }),
-        alarmList.loadAlarms({ dam }),
+        alarmList.loadAlarms({ dam }).then((list) => loadAllAlarms(dam, list)),
         notes.loadAnnotations(),
       ]);
       const currentCount = sensors.filter((sensor) => sensor.problem === null).length;

@@ -1,6 +1,6 @@
 import { countAlarms, createAlarmBadges, createAlarmList, SEVERITIES } from "../alarm-list.js";
 import { createBadge, createCaption, createElement, createTile } from "../dom.js";
-import { formatCount } from "../format.js";
+import { formatCount, UNKNOWN } from "../format.js";
 import { createLinkList, isLinkDown } from "../link-list.js";
 import { patchChildren } from "../patch.js";
 import { formatRoute } from "../route.js";
@@ -21,22 +21,36 @@ function createDamCard(dam, { cluster, alarms }) {
   ]);
 }
 
-function createTiles({ cluster: { links, nodes }, alarms: { counts } }, damCount) {
+// While links are unavailable, `count` is only a lower bound.
+function createCountTile(title, count, caption, unavailableCount) {
+  if (unavailableCount === 0) return createTile(title, formatCount(count), caption);
+  const text = count > 0 ? `At least ${formatCount(count)}` : UNKNOWN;
+  return createTile(title, text, `unavailable for ${formatCount(unavailableCount, "link")}`);
+}
+
+function createTiles({ cluster: { links, nodes }, alarms }, damCount) {
+  const { counts, unavailable_links: unavailableLinks } = alarms;
   const sumLinks = (field) => links.reduce((sum, link) => sum + link[field], 0);
   const upCount = links.length - links.filter(isLinkDown).length;
   const reachableCount = nodes.filter((node) => node.is_reachable).length;
   const openText = `of ${formatCount(countAlarms(counts))} open`;
   return [
-    createTile("Unacknowledged alarms", formatCount(counts.unacknowledged ?? 0), openText),
+    createCountTile(
+      "Unacknowledged alarms",
+      counts.unacknowledged ?? 0,
+      openText,
+      unavailableLinks.length,
+    ),
     createTile(
       "Sensors",
       formatCount(sumLinks("sensor_count")),
       `on ${formatCount(damCount, "dam")}`,
     ),
-    createTile(
+    createCountTile(
       "Drifting sensors",
-      formatCount(sumLinks("drifting_count")),
+      sumLinks("drifting_count"),
       "unlike their neighbours",
+      links.filter((link) => !link.is_available).length,
     ),
     createTile("Links up", `${upCount} of ${links.length}`),
     createTile("Nodes reachable", `${reachableCount} of ${nodes.length}`),

@@ -1,0 +1,17 @@
+# N13: a tab stayed signed in after a sign-out on another host
+
+**Found by.** A model that tested the dashboard.
+
+**Symptom.** One tab had moved to another host. *Sign out* in a tab on the first host left it with full rights.
+
+**Cause.** Only the current host's cookies were deleted. The design assumed that one host has a key at a time, which a second sign-in breaks.
+
+**Rejected.** Following only the destination cookie misses separate sign-ins. A `fetch` cannot delete another site's `SameSite=Strict` cookies. A replicated list of ended sessions needs a majority, and cannot link two sign-ins of one browser.
+
+**Fix.** The tab probes the other hosts, and posts a form to `/sign-out` on each that answers, in turn. A ticket and the `Origin` keep other sites from doing so. Each host also stores the browser's time of the sign-out, which ends an older session that moves there later.
+
+**Cost.** One page load per host, after up to 3 s of probing. The tab must stay open for that.
+
+**Still open.** A session on a host that is down during the sign-out is valid again if that host returns before a tab moves. If a host dies between its probe and its visit, the browser shows an error, and later hosts are not visited.
+
+**Tests.** The sign-out tests of `tests/monitoring/test_dashboard_sessions.py`. All three cases of `sign_out_leaves_session.py` exit 0.

@@ -1,0 +1,11 @@
+# N15h: rounding moved shown values beyond their bound
+
+**Found by.** A model that tested the dashboard.
+
+**Cause.** The dashboard and the report rounded to the bound's decimals, but quantization already uses 99.9 % of the bound.
+
+**Fix.** They round by at most the remaining 0.1 %. The peak in an alarm's message still has the old rounding, since the release tests compare that text with three releases' responses. It has an expected failure; `peak_value` is not rounded.
+
+**Cost.** Two or three more decimals: 0.9990 for 1.00.
+
+**Test.** `test_shown_value_is_within_the_error_bound` in `tests/monitoring`. `page_cases.py --case rounding` exits 0.
