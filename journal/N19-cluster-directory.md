@@ -9,3 +9,4 @@
 **Cost.** These commands wait for each other.
 
 **Test.** `tests/control/test_directory_updates.py`.
+The first version of the overlap test paused `cluster init` instead of the command, and passed without the lock.

@@ -32,12 +32,15 @@ def test_overlapping_commands_leave_every_node_in_the_directory(tmp_path, monkey
         if not is_started.is_set():
             is_started.set()
             futures.append(executor.submit(add_node, tmp_path))
-            wait(futures, timeout=8)
+            wait(futures, timeout=2)
         write_nodes(*arguments, **options)
 
-    monkeypatch.setattr(ClusterDirectory, "write_nodes", write_after_second_command)
+    def run_commands():
+        monkeypatch.setattr(ClusterDirectory, "write_nodes", write_after_second_command)
+        assert [add_node(tmp_path), futures[0].result()] == ["node-03", "node-04"]
+
     with ThreadPoolExecutor(1) as executor:
-        run_beside_nodes(tmp_path, lambda: (add_node(tmp_path), futures[0].result()))
+        run_beside_nodes(tmp_path, run_commands)
     assert len(ClusterDirectory(tmp_path).read_nodes()) == 5
 
 
