@@ -12,7 +12,7 @@ from rokstad.errors import DECODE_ERRORS
 from rokstad.replication.messages import GatewayReply, GatewayRequest, Message, NodeMessage
 
 # Version 3 has records of newest readings and of the alarm log.
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 # The first byte of every frame.
 _HEADER = bytes([FORMAT_VERSION])
 # A larger frame is split, unless it has only one message.
