@@ -20,7 +20,7 @@ from rokstad.delivery.selection import Catalog, Selection, get_installed_range, 
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.protocol.records import StateRecord
-from rokstad.storage.summary import HORIZON_KEY, encode_horizon, get_horizon
+from rokstad.storage.summary import HORIZON_KEY, RESTORE_RECORD, encode_horizon, get_horizon
 from tests.support.configurations import build_configuration
 from tests.support.delivery import DeliveryHarness
 
@@ -196,6 +196,27 @@ def test_stream_waits_for_the_middle_device_of_two_repeated_replacements():
         register.redate_installations()
         register.read_stream()
     assert [row[3] for row in register.streamed] == ["ok"] * 5 + ["lost"] * 5 + ["ok"] * 50
+
+
+@pytest.mark.parametrize("first_after_restore", [10, 45], ids=["same_flash", "new_flash"])
+def test_cursor_does_not_return_to_a_replaced_device_after_a_restore(first_after_restore):
+    original, restored = Register(), Register()
+    original.collect_samples(original.chain[0], 0, 0, 10)
+    original.end_installation(10, is_provisional=True)
+    original.collect_samples(original.chain[1], 10, 10, 15, 20)
+    original.read_stream()
+
+    restored._cursor = original._cursor
+    restored.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    restored.collect_samples(restored.chain[0], 0, 0, 40)
+    assert not restored.read_stream()
+    stream = OrderedStream(decode_cursor(restored._cursor), restored.harness.catalog)
+    assert [each.sensor_id for each in stream.build_checkpoint().waiting] == [SENSOR_ID]
+    restored.end_installation(40, is_provisional=True)
+    restored.collect_samples(restored.chain[1], first_after_restore, first_after_restore, 50, 20)
+    assert not restored.read_stream()
+    restored.redate_installations()
+    assert restored.read_stream() == restored.read_query()[15:]
 
 
 def test_gap_before_a_reading_that_was_stored_after_the_end_is_not_lost():

@@ -101,15 +101,6 @@ class LatestReport(_Message):
     age: int
 
 
-class EndReport(_Message):
-    """The end of an installation's stored readings, at the link time `now`."""
-
-    stored_end: int
-    now: int
-    has_backlog: bool
-    first_sample: int | None
-
-
 class GapReport(_Message):
     """An undecoded or lost range of one installation."""
 

@@ -10,14 +10,15 @@ from rokstad.delivery.cursor import LATEST, Cursor, LinkPositions, SensorPositio
 from rokstad.delivery.selection import Catalog, get_installed_range, group_addresses
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError, UnavailableError
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_collectable
 
 
 class StreamPositions:
     """The next second of each selected sensor, at the address of the installation being read.
 
     `seconds` has an array per selected link, with MAX_SECOND at all other addresses. `superseded`
-    has the addresses being read whose sensor has a later selected installation.
+    has the addresses being read whose sensor has a later selected installation. `suspended` has the
+    next second of each sensor that is not read, because a restore has undone its current device.
     """
 
     def __init__(self, cursor: Cursor, catalog: Catalog) -> None:
@@ -39,10 +40,26 @@ class StreamPositions:
             for link in links
         }
         loaded_indices = self._load_cursor(cursor)
+        self.suspended: dict[str, int] = {}
+        suspended_indices = []
+        for link, offset in self._offsets.items():
+            counts = self._completed_counts[offset:][: len(catalog.links[link])]
+            for address in np.flatnonzero(counts).tolist():
+                origin = catalog.links[link][address]
+                chain, second = (
+                    catalog.chains.get(origin.sensor_id, [origin]),
+                    self._get_second(origin),
+                )
+                selected = [each for each in chain if each.address in addresses.get(each.link, ())]
+                if selected and _is_change_undone(chain, selected, int(counts[address]), second):
+                    self.suspended[origin.sensor_id] = second
+                    self._chains.pop(origin.sensor_id, None)
+                    suspended_indices += [self._get_index(each) for each in selected]
         located = [self._locate_installation(cursor, chain) for chain in self._chains.values()]
         is_selected = np.zeros(size, np.bool_)
         for link, link_addresses in addresses.items():
             is_selected[self._offsets[link] :][link_addresses] = True
+        is_selected[suspended_indices] = False
         self._is_selected_origin = is_selected.copy()
         for sensor_id in self._chains:
             self._is_selected_origin[self._get_index(catalog.chains[sensor_id][0])] = True
@@ -177,6 +194,22 @@ def _select_chains(
         for sensor_id, whole_chain in catalog.chains.items()
         if (chain := [each for each in whole_chain if each.address in selected.get(each.link, ())])
     }
+
+
+def _is_change_undone(
+    chain: Sequence[SensorInfo], selected: Sequence[SensorInfo], completed_count: int, second: int
+) -> bool:
+    """Return whether the cursor's installation is missing, or has yet to move back to `second`."""
+    if second == LATEST:
+        return False
+    if completed_count >= len(chain):
+        return True
+    sensor = chain[completed_count]
+    is_provisional = sensor.is_start_provisional and is_collectable(sensor)
+    return is_provisional and any(
+        each in selected and second < get_installed_range(each)[1]
+        for each in chain[:completed_count]
+    )
 
 
 def _convert_address_seconds(chain: Sequence[SensorInfo], seconds: list[int]) -> tuple[int, int]:

@@ -75,8 +75,11 @@ async def choose_start(
         return await _find_earliest_start(
             source.get_series(address), first_sample, pairs, read_symbols
         )
-    # A change restarts the link's collector, so it is made only if it has an effect.
-    has_effect = any(each.is_end_provisional for each in predecessors)
+    # A change restarts the link's collector, so it is made only if a stream may wait for it. After
+    # a restore a cursor may, and a link that was added since then shows no restore.
+    has_effect = series.was_restored or any(
+        each.is_end_provisional or each.link != series.sensor.link for each in predecessors
+    )
     return Redating(valid_from) if has_effect and not series.may_start_earlier() else None
 
 

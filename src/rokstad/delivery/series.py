@@ -65,8 +65,13 @@ class StoredSeries:
         self.first_sample = summary.series_starts.get(sensor.address)
         self._horizon = max(MIN_SECOND, get_horizon(summary))
         # After a restore, the successor may have been sampling since long before this end.
-        may_end_earlier = sensor.is_end_provisional and RESTORE_RECORD.key in summary.states
+        may_end_earlier = sensor.is_end_provisional and self.was_restored
         self._is_given_up = sensor.is_abandoned and not may_end_earlier
+
+    @property
+    def was_restored(self) -> bool:
+        """Whether the link has ever been restored from a backup."""
+        return RESTORE_RECORD.key in self._summary.states
 
     @property
     def has_inherited_samples(self) -> bool:

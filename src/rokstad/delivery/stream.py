@@ -99,6 +99,7 @@ class OrderedStream:
                 position = int(self._positions.seconds[link][address])
                 sensor_id = self.catalog.links[link][address].sensor_id
                 waiting.setdefault(sensor_id, position if position > MIN_SECOND else None)
+        waiting |= self._positions.suspended
         listed = [
             WaitingSensor(sensor_id, convert_optional_second(second))
             for sensor_id, second in islice(waiting.items(), MAX_LISTED_WAITING)

@@ -150,6 +150,8 @@ class InstallationService:
             )
             for link, addresses in request.addresses.items()
             if (served := self._delivery.served.links.get(link))
+            and max(addresses) < len(sensors := served.source.sensors)
+            and request.checksums[link] == calls.compute_inventory_checksum(sensors, addresses)
         }
 
     async def _check_start(self, served: ServedLink, sensor: SensorInfo) -> None:

@@ -30,7 +30,6 @@ _RETRY_DELAY_SECONDS = 0.25
 POLL = Call("delivery/2/poll", messages.PollRequest, dict[str, messages.LinkDelta])
 READ = Call("delivery/2/read", messages.ReadRequest, bytes)
 EXTENTS = Call("delivery/2/extents", messages.SurveyRequest, dict[str, dict[int, Range]])
-ENDS = Call("delivery/2/ends", messages.SurveyRequest, dict[str, dict[int, messages.EndReport]])
 GAPS = Call("delivery/2/gaps", messages.SurveyRequest, dict[str, list[messages.GapReport]])
 LATEST = Call(
     "delivery/2/latest", messages.SurveyRequest, dict[str, dict[int, messages.LatestReport]]

@@ -4,11 +4,8 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Iterable
 
-from msgspec.structs import replace
-
 from rokstad.delivery import reader
 from rokstad.delivery.messages import (
-    EndReport,
     GapReport,
     LatestReport,
     LinkReport,
@@ -50,7 +47,6 @@ class SurveyHandlers:
         self._served = served
         self._workers = workers
         calls.EXTENTS.register_handler(context.transport, self._answer_extents)
-        calls.ENDS.register_handler(context.transport, self._answer_ends)
         calls.GAPS.register_handler(context.transport, self._answer_gaps)
         calls.LATEST.register_handler(context.transport, self._answer_latest)
         calls.SENSORS.register_handler(context.transport, self._answer_sensors)
@@ -65,19 +61,6 @@ class SurveyHandlers:
                 for series in map(served.source.get_series, request.addresses[link])
             }
         return extents
-
-    async def _answer_ends(self, request: SurveyRequest) -> dict[str, dict[int, EndReport]]:
-        """No barrier is needed, since an end that precedes stored readings does not hide them."""
-        reports = {}
-        async for link, served in self._iterate_answerable(replace(request, is_partial=True)):
-            now = served.estimate_second()
-            reports[link] = {
-                each.sensor.address: EndReport(
-                    each.get_stored_end(), now, each.has_backlog(now), each.first_sample
-                )
-                for each in map(served.source.get_series, request.addresses[link])
-            }
-        return reports
 
     async def _answer_gaps(self, request: SurveyRequest) -> dict[str, list[GapReport]]:
         return {
