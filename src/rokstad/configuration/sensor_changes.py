@@ -16,6 +16,7 @@ from rokstad.protocol.inventory import (
     group_by_link,
     is_collectable,
 )
+from rokstad.protocol.spellings import validate_spellings
 from rokstad.storage.coverage import MAX_SECOND
 
 
@@ -23,6 +24,8 @@ def add_sensors(
     configuration: Configuration, sensors: Sequence[SensorInfo], author: Author | None = None
 ) -> Configuration:
     """Install sensors at new addresses. A retired id continues its series where it ended."""
+    existing = [sensor for members in configuration.links.values() for sensor in members]
+    validate_spellings(sensors, existing)
     installations = index_installations(configuration, {sensor.sensor_id for sensor in sensors})
     added = []
     for sensor in sensors:
