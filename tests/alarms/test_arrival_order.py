@@ -35,7 +35,8 @@ def evaluate_in_order(trigger, values):
     occurrences = [
         (seconds, end)
         for seconds, end in [*occurrences, (seconds, None)]
-        if seconds and seconds[-1] - seconds[0] + 1 >= trigger.persistence_seconds
+        if seconds
+        and np.sum(~np.isnan(values[seconds[0] : seconds[-1] + 1])) >= trigger.persistence_seconds
     ]
     if not occurrences:
         return None

@@ -125,3 +125,26 @@ def test_slow_sensors_raise_only_after_a_missed_sample():
     assert harness.get_events() == [("raised", "no_data")]
     run_sensors(7200, 7500, [])
     assert harness.get_events() == [("raised", "no_data"), ("raised", "dead_link")]
+
+
+@pytest.mark.parametrize("outage_seconds", [150, 300])
+def test_repeated_outages_do_not_hide_a_dead_sensor(outage_seconds):
+    harness = MonitorHarness(DEFAULT_RULES, 2)
+    run_link(harness, 0, 100, {0: 1.0, 1: 1.0})
+    for start in range(100, 3000, 350 + outage_seconds):
+        run_link(harness, start, start + 350, {0: 1.0})
+        run_link(harness, start + 350, start + 350 + outage_seconds, {})
+    alarms = [each for each in harness.get_open_alarms() if each.trigger.condition == "no_data"]
+    assert [(each.address, each.started_at) for each in alarms] == [(1, 100)]
+
+
+@pytest.mark.parametrize("values_by_address", [{}, {0: 1.0}])
+def test_link_is_dead_although_no_ownership_lasts_max_age(values_by_address):
+    harness = MonitorHarness(DEFAULT_RULES)
+    run_link(harness, 0, 100, values_by_address)
+    for second in range(100, 400, 2):
+        harness.monitor.check_timeouts(second, now=NOW)
+        if second % 30 == 0:
+            harness.commit_state()
+            harness.fail_over()
+    assert harness.get_events() == [("raised", "dead_link")]

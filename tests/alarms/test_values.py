@@ -246,3 +246,35 @@ def test_invalid_value_does_not_clear_a_limit_alarm():
     harness = MonitorHarness([HIGH])
     harness.add_values(0, [11, -7999])
     assert harness.state.table.active_conditions == {0: {"high", "invalid_value"}}
+
+
+def test_second_crossing_asks_for_the_readings_before_it():
+    harness = MonitorHarness([LIMITS])
+    harness.add_values(0, [0] * 56)
+    harness.add_values(90, [21])
+    assert harness.monitor.find_urgent_starts() == {}
+    harness.add_values(100, [40])
+    assert harness.monitor.find_urgent_starts() == {0: 96}
+    harness.add_values(96, [0] * 4)
+    assert harness.monitor.find_urgent_starts() == {}
+    assert harness.state.table.find_alarm(0, "high_high").occurrence_count == 2
+
+
+def test_backfill_corrects_the_closed_alarm_and_not_the_next_one():
+    harness = MonitorHarness([HIGH])
+    harness.add_values(0, [0, 15])
+    harness.add_values(10, [0])
+    harness.acknowledge_alarms()
+    harness.add_values(11, [13])
+    harness.commit_state()
+    harness.fail_over()
+    harness.add_values(2, [15, 50, 15, 0, 0, 0, 0, 0])
+    actual = [(a.started_at, a.peak.second, a.cleared_at) for a in harness.get_open_alarms()]
+    assert actual == [(1, 3, 5), (11, 11, None)]
+
+
+def test_short_excursion_after_a_gap_is_no_peak_of_the_persistent_alarm_before_it():
+    harness = MonitorHarness([msgspec.structs.replace(HIGH, persistence_seconds=3)])
+    for start, values in (0, [15, 15, 15]), (4, [50, 0]), (3, [0]):
+        harness.add_values(start, values)
+    assert [alarm.peak.second for alarm in harness.get_open_alarms()] == [0]

@@ -47,3 +47,18 @@ def test_rules_that_a_cluster_would_refuse_are_refused_before_the_run(tmp_path):
     with pytest.raises(InvalidInputError, match=r"rules\.csv: no sensor matches rule 'a'"):
         simulate_rules(tmp_path, "name,sensor,high\na,9,1\n")
     assert not (tmp_path / "run").exists()
+
+
+def test_second_crossing_does_not_wait_for_the_next_block(tmp_path):
+    values, seconds = np.zeros((300, 12)), [150 + 5 * index for index in range(12)]
+    for index, second in enumerate(seconds):
+        values[second - 10, index], values[second:, index] = 19, 40
+    write_values(tmp_path, values, ScenarioSettings())
+    (tmp_path / "rules.csv").write_text("name,high_high\nall,18\n")
+    invoke_simulate(tmp_path, tmp_path / "run", "--rules", str(tmp_path / "rules.csv"))
+    delays = [
+        (row["recorded_at"] - row["sampled_at"]).total_seconds()
+        for row in pq.read_table(tmp_path / "run/alarms.parquet").to_pylist()
+        if (row["condition"], row["type"]) == ("high_high", "raised") and row["value"] > 30
+    ]
+    assert len(delays) == len(seconds) and max(delays) <= 10, delays

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.alarms.chunks import ChunkWriter
 from rokstad.alarms.model import Acknowledgement, Alarm
@@ -13,7 +14,7 @@ from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState, encode_page
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import Change, SensorInfo
 from rokstad.protocol.ranges import add_range
 from rokstad.protocol.records import Block, NewestReading
 
@@ -34,6 +35,7 @@ class MonitorHarness:
         self.blocks: list[Block] = []
         self.records: dict[str, bytes] = {}
         self.series_starts: dict[int, int] = {}
+        self.lost: dict[int, list[tuple[int, int]]] = {}
         self.has_archive, self.chunks = True, {}
         self.fail_over()
 
@@ -46,8 +48,24 @@ class MonitorHarness:
             max_age=60,
             series_starts=self.series_starts,
             now=NOW,
+            lost=self.lost,
         )
         self.evaluate_stored_blocks()
+
+    def reinstall_sensor(self, address: int, second: int, action="replaced", **fields) -> int:
+        """Continue a series at a new address, which is returned. That begins a new ownership."""
+        old, new_address = self.sensors[address], len(self.sensors)
+        changes = (Change(action, "kari", 0),)
+        self.sensors.append(
+            replace(old, address=new_address, valid_from=second, changes=changes, **fields)
+        )
+        self.retire_sensor(address, second)
+        return new_address
+
+    def retire_sensor(self, address: int, second: int) -> None:
+        self.sensors[address] = replace(self.sensors[address], valid_until=second)
+        self.commit_state()
+        self.fail_over()
 
     def set_rules(self, rules: Sequence[Rule]) -> None:
         self.rules = rules

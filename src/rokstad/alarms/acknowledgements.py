@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable
 
 from rokstad.alarms.chunks import find_overlaps
 from rokstad.alarms.model import Alarm, AlarmEvent, Condition, LogEntry
-from rokstad.alarms.state import LinkAlarmState, Progress
+from rokstad.alarms.state import LinkAlarmState
 from rokstad.protocol.records import ChunkHeader
 
 
@@ -44,11 +44,11 @@ class AcknowledgementSet:
         """Acknowledge the alarms of `state` whose occurrences were all acknowledged before."""
         for alarm in state.table.get_alarms() if self._alarms else ():
             saved = self._alarms.get((alarm.address, alarm.trigger.condition))
-            if saved and saved.acknowledgement and _is_repeat(alarm, saved, state.progress):
+            if saved and saved.acknowledgement and _is_repeat(alarm, saved, state):
                 state.table.restore_acknowledgement(alarm, saved.acknowledgement)
 
 
-def _is_repeat(alarm: Alarm, saved: Alarm, progress: Progress) -> bool:
+def _is_repeat(alarm: Alarm, saved: Alarm, state: LinkAlarmState) -> bool:
     if not alarm.trigger.is_equivalent(saved.trigger):
         return False
     # Backfill withdraws it for a further occurrence, or for a new peak of a closed alarm.
@@ -59,10 +59,22 @@ def _is_repeat(alarm: Alarm, saved: Alarm, progress: Progress) -> bool:
     first_second = last_second = alarm.last_raise.second
     if alarm.peak.value is not None:
         # Backfill can move the start of an acknowledged excursion before `saved.started_at`.
-        end = alarm.cleared_at or progress.get_ranges(alarm.address, alarm.trigger.condition)[-1][1]
-        last_second = end - 1
+        last_second = (alarm.cleared_at or _find_evaluated_end(alarm, state)) - 1
     is_covered = saved.started_at <= last_second and first_second <= saved.last_raise.second
     return is_covered and not (alarm.is_backfilled and is_extended)
+
+
+def _find_evaluated_end(alarm: Alarm, state: LinkAlarmState) -> int:
+    """Return the second up to which the condition of the active `alarm` is known to hold."""
+    condition, progress, get_key = alarm.trigger.condition, state.progress, state.table.get_key
+    addresses = progress.compared if condition == "rate_of_change" else progress.evaluated
+    ends = (
+        end
+        for address in addresses
+        if get_key(address, condition) == get_key(alarm.address, condition)
+        for _, end in progress.get_ranges(address, condition)[-1:]
+    )
+    return max(ends, default=alarm.last_raise.second + 1)
 
 
 def _rank_alarm(alarm: Alarm) -> tuple[int, int, float, float]:

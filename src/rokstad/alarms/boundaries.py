@@ -35,10 +35,10 @@ class RangeBoundaries(msgspec.Struct, array_like=True):
 
     def insert_range(
         self, ranges: Sequence[Range], start: int, end: int, boundary: Boundary | None
-    ) -> tuple[bool, Sample | None]:
+    ) -> tuple[Boundary | None, Boundary | None]:
         """Record the `boundary` of `[start, end)`, which has just been merged into `ranges`.
 
-        Return whether the condition holds before `start`, and the next decisive reading.
+        Return the boundaries of the nearest decisive readings before and after it.
         """
         index = bisect_right(ranges, start, key=itemgetter(0)) - 1
         merged_start, merged_end = ranges[index]
@@ -48,25 +48,25 @@ class RangeBoundaries(msgspec.Struct, array_like=True):
         merged = Boundary(parts[0].first, parts[-1].is_raised_at_end) if parts else None
         if merged != create_clear_boundary(merged_start):
             self.by_start[merged_start] = merged
-        before = head or self._find_boundary(reversed(ranges[:index]))
-        after = tail or self._find_boundary(ranges[index + 1 :])
-        return bool(before and before.is_raised_at_end), after.first if after else None
+        before = head or self.find_boundary(reversed(ranges[:index]))
+        after = tail or self.find_boundary(ranges[index + 1 :])
+        return before, after
 
     def is_redundant(self, ranges: Sequence[Range], index: int) -> bool:
         """Return whether the single reading `ranges[index]` only repeats the state before it."""
-        if (boundary := self._find_boundary([ranges[index]])) is None:
+        if (boundary := self.find_boundary([ranges[index]])) is None:
             return True
-        before = self._find_boundary(reversed(ranges[:index]))
+        before = self.find_boundary(reversed(ranges[:index]))
         was_raised = bool(before and before.is_raised_at_end)
         if not boundary.is_raised_at_end:
             return not was_raised
         # The last decisive reading keeps backfill from clearing an active alarm.
-        return was_raised and self._find_boundary(ranges[index + 1 :]) is not None
+        return was_raised and self.find_boundary(ranges[index + 1 :]) is not None
 
     def _pop_boundary(self, start: int) -> Boundary | None:
         return self.by_start.pop(start, create_clear_boundary(start))
 
-    def _find_boundary(self, ranges: Iterable[Range]) -> Boundary | None:
+    def find_boundary(self, ranges: Iterable[Range]) -> Boundary | None:
         """Return the boundary of the first of `ranges` that has a decisive reading."""
         boundaries = (self.by_start.get(start, create_clear_boundary(start)) for start, _ in ranges)
         return next(filter(None, boundaries), None)

@@ -112,9 +112,10 @@ class BranchMerge:
 
     def _list_own_alarms(self, key: AlarmKey) -> list[Alarm]:
         """Return the closed alarms of the own branch, and then the table's."""
-        newest = self._state.table.find_alarm(*key)
+        alarms = self._state.table.list_alarms(*key)
+        current = {each.id: each for each in alarms if each.is_open or each is alarms[-1]}
         closed = [each for each in self._own.list_alarms(key) if not each.is_open]
-        return [*(each for each in closed if each.id != newest.id), newest] if newest else closed
+        return [*(each for each in closed if each.id not in current), *current.values()]
 
     def _merge_key(self, key: AlarmKey, shelf_event: AlarmEvent | None) -> list[Alarm]:
         table, replayed = self._state.table, self._replayed.alarms.get(key, {})

@@ -72,9 +72,8 @@ class Branch:
                 logged_ids.add(alarm.id)
                 alarm = replace(alarm, id=alarm_ids.get(alarm.id, alarm.id))
                 state.log.append_event(replace(event, alarm=alarm))
-        for alarm in state.table.get_open_alarms() if alarm_ids else ():
-            if alarm.id in alarm_ids:
-                state.table.restore_alarm(replace(alarm, id=alarm_ids[alarm.id]))
+        if alarm_ids:
+            state.table.rename_alarms(alarm_ids)
 
     def _put_alarm(self, alarm: Alarm) -> None:
         alarms = self.alarms[key := get_alarm_key(alarm)]

@@ -1,6 +1,6 @@
 """Rules that switch off the limit of a broader rule."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from rokstad.alarms.rule_effects import group_sensors
 from rokstad.alarms.rules import LIMIT_LABELS, LimitName, LimitRule, Rule, RuleIndex
+from rokstad.alarms.series import has_ended
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.storage.coverage import MAX_SECOND
 
 
 @dataclass(slots=True)
@@ -22,16 +24,20 @@ class Exemption:
     message: str
 
 
-def list_exemptions(rules: Sequence[Rule], sensors: Iterable[SensorInfo]) -> list[Exemption]:
-    """Return the exemptions of the installed `sensors`, by the name of the rule."""
-    index, counts = RuleIndex(LimitRule, rules), Counter[tuple[str, LimitName, str]]()
-    for group in group_sensors((each for each in sensors if each.valid_until is None), rules):
+def list_exemptions(
+    rules: Sequence[Rule], sensors: Iterable[SensorInfo], second: int = MAX_SECOND
+) -> list[Exemption]:
+    """Return the exemptions of the `sensors` that have not ended by `second`, by rule name."""
+    index = RuleIndex(LimitRule, rules)
+    sensor_ids: dict[tuple[str, LimitName, str], set[str]] = defaultdict(set)
+    for group in group_sensors((each for each in sensors if not has_ended(each, second)), rules):
         matches = list(index.find_matches(group[0]))
         for name in LIMIT_LABELS:
             deciding = [rule for rule in matches if rule.decides_limit(name)]
             broader = next((rule for rule in deciding if rule.get_limit(name) is not None), None)
             if broader and broader is not deciding[0]:
-                counts[deciding[0].name, name, broader.name] += len(group)
+                sensor_ids[deciding[0].name, name, broader.name] |= {s.sensor_id for s in group}
+    counts = {key: len(ids) for key, ids in sensor_ids.items()}
     return [
         Exemption(
             rule,

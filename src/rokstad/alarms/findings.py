@@ -4,14 +4,14 @@ A source reports all that it currently finds, as often as it likes. It keeps no 
 has reported, so neither a repeated report nor a failover raises an alarm twice.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 
 from rokstad.alarms.model import BUILT_IN_RULE, Condition, Trigger
 from rokstad.alarms.rules import Severity
 from rokstad.alarms.state import LinkAlarmState
-from rokstad.alarms.triggers import LinkTriggers
+from rokstad.alarms.triggers import LinkTriggers, list_triggers
 
 # The reported conditions that no rule governs. The drift rules govern the others.
 _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
@@ -44,29 +44,35 @@ def apply_findings(
     findings: Iterable[Finding],
     *,
     now: float,
+    retired_addresses: Collection[int] = (),
 ) -> None:
-    """Raise the new `findings`, and clear `condition` where none of them lasts."""
+    """Raise the new `findings`, and clear `condition` where none of them lasts.
+
+    An alarm of `retired_addresses` is cancelled instead of cleared.
+    """
     table, newest_end = state.table, state.progress.newest_end or 0
     starts = state.progress.finding_starts.setdefault(condition, {})
     ended = {address for address, each in table.active_conditions.items() if condition in each}
     for finding in sorted(findings, key=lambda finding: finding.start):
-        address, start, end = finding.address, finding.start, finding.end
-        if (trigger := _find_trigger(triggers, address, condition)) is None:
+        address = table.get_key(finding.address, condition)[0]
+        start, end = finding.start, finding.end
+        if not (in_force := _list_triggers(triggers, address, condition)):
             continue
         duration = max((newest_end if end is None else end) - start, 0)
         is_new = end is None or start > starts.get(address, start - 1)
-        if is_new and duration >= trigger.persistence_seconds:
-            table.raise_alarm(address, trigger, start, now=now, message=finding.message)
+        if is_new and (due := [each for each in in_force if duration >= each.persistence_seconds]):
+            table.raise_most_severe(address, due, in_force, start, now=now, message=finding.message)
             starts[address] = start
         if end is None:
             ended.discard(address)
         elif start == starts.get(address):
             table.clear_alarm(address, condition, end, now=now)
     for address in sorted(ended):
-        table.clear_alarm(address, condition, newest_end, now=now)
+        is_cancelled = address in retired_addresses and condition not in _BUILT_IN_SEVERITIES
+        table.clear_alarm(address, condition, newest_end, now=now, is_cancelled=is_cancelled)
 
 
-def _find_trigger(triggers: LinkTriggers, address: int, condition: Condition) -> Trigger | None:
+def _list_triggers(triggers: LinkTriggers, address: int, condition: Condition) -> list[Trigger]:
     if condition in _BUILT_IN_SEVERITIES:
-        return Trigger(condition, _BUILT_IN_SEVERITIES[condition], BUILT_IN_RULE)
-    return triggers.get(address, {}).get(condition)
+        return [Trigger(condition, _BUILT_IN_SEVERITIES[condition], BUILT_IN_RULE)]
+    return list_triggers(triggers, address, condition)

@@ -1,16 +1,17 @@
 """Evaluation of the dead-link and no-data rules."""
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Trigger
+from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.series import find_installation
 from rokstad.alarms.state import LinkAlarmState
-from rokstad.alarms.triggers import LinkTriggers, select_triggers
+from rokstad.alarms.triggers import list_triggers, select_triggers
 from rokstad.arrays import FloatArray
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.ranges import find_gaps
 
 # Takes the role of the dead-link rule on a link that still delivers older readings.
@@ -27,12 +28,14 @@ class HealthEvaluator:
     def __init__(self, state: LinkAlarmState, max_age: int) -> None:
         self._progress, self._table = state.progress, state.table
         self._max_age = max_age
-        self._dead_link_trigger: Trigger | None = None
+        # The dams of a shared link can have different rules.
+        self._dead_link_triggers: list[Trigger] = []
         self._no_data_triggers: dict[int, Trigger] = {}
         # A longer pause between the link's blocks is an outage.
         self._max_pause_seconds = 2 * max_age
-        # The first checked second of each clock, by `is_link_time`.
+        # The first and the last checked second of each clock, by `is_link_time`.
         self._first_seconds: dict[bool, int] = {}
+        self._checked_seconds: dict[bool, int] = {}
         self._checked_end = self._progress.newest_end
         # Whether new readings, of any age, have been evaluated since the last check.
         self._has_new_readings = False
@@ -40,23 +43,44 @@ class HealthEvaluator:
         self._delivery_second = self._resumption_second = -math.inf
         self._next_silence_check: int | None = None
 
-    def set_triggers(self, sensors: Sequence[SensorInfo], triggers: LinkTriggers) -> None:
-        """Adopt `triggers`, with timeouts that allow for `max_age` and the sampling intervals."""
-        self._no_data_triggers = {
-            address: self._extend_timeout(trigger, sensors[address].interval_seconds)
-            for address, trigger in select_triggers(triggers, "no_data").items()
+    def apply_update(self, update: RuleUpdate, *, second: int, now: float) -> None:
+        """Adopt the timeouts at link time `second`, extended for `max_age` and the intervals."""
+        self._update = update
+        # By the newest address of each series that is in service.
+        self._intervals = {
+            series[-1].address: current.interval_seconds
+            for series in update.series
+            if (current := find_installation(series, update.second))
         }
-        interval = min((s.interval_seconds for s in sensors if s.valid_until is None), default=1)
-        trigger = triggers[LINK_ADDRESS].get("dead_link")
-        self._dead_link_trigger = self._extend_timeout(trigger, interval) if trigger else None
+        self._no_data_triggers = {
+            address: self._extend_timeout(trigger, self._intervals[address])
+            for address, trigger in select_triggers(update.triggers, "no_data").items()
+        }
+        # A link is not silent before any of its current series begins.
+        self._service_start = min(
+            (get_installed_range(update.series[address][0])[0] for address in self._intervals),
+            default=0,
+        )
+        interval = min(self._intervals.values(), default=1)
+        self._dead_link_triggers = [
+            self._extend_timeout(trigger, interval)
+            for trigger in list_triggers(update.triggers, LINK_ADDRESS, "dead_link")
+        ]
         self._max_pause_seconds = 2 * self._max_age + interval - 1
         self._next_silence_check = None
+        if self._dead_link_triggers:
+            self._revise_alarm(LINK_ADDRESS, self._dead_link_triggers, second, now)
+        for address, trigger in self._no_data_triggers.items():
+            self._revise_alarm(address, [trigger], second, now)
 
     def observe_newest_end(self, end: int) -> None:
         """Record that a block of the link ends at second `end`."""
         previous = self._progress.newest_end
-        if previous is None or end - previous > self._max_pause_seconds:
+        if previous is None:
             self._progress.resumed_at = end
+        elif end - previous > self._max_pause_seconds:
+            was_dead = self._table.is_active(LINK_ADDRESS, "dead_link")
+            self._progress.outages.append((previous, end, was_dead))
         if previous is None or end > previous:
             self._progress.newest_end = end
 
@@ -83,7 +107,8 @@ class HealthEvaluator:
                 progress.return_seconds[address] = seconds[0]
         elif return_second is not None:
             return_second = min([return_second, *seconds[:1]])
-            if find_gaps(progress.evaluated[address], since, return_second):
+            start = max(since, self._update.sensors[address].valid_from or since)
+            if find_gaps(progress.evaluated[address], start, return_second):
                 progress.return_seconds[address] = return_second
             elif return_second - since > timeout:
                 # Otherwise the sensor sampled throughout, and only its radio was silent.
@@ -91,7 +116,9 @@ class HealthEvaluator:
 
     def check_timeouts(self, second: int, *, now: float, is_link_time: bool) -> None:
         """Raise and clear the alarms that depend on the time `second`."""
-        self._check_link(self._first_seconds.setdefault(is_link_time, second), second, now)
+        elapsed = max(second - self._checked_seconds.get(is_link_time, second), 0)
+        self._checked_seconds[is_link_time] = second
+        self._check_link(self._first_seconds.setdefault(is_link_time, second), second, elapsed, now)
         newest_end = self._progress.newest_end
         if newest_end is None or newest_end == self._checked_end:
             return
@@ -103,7 +130,20 @@ class HealthEvaluator:
         timeout = max(_get_timeout(trigger), 2 * self._max_age) + interval_seconds - 1
         return replace(trigger, limit=timeout)
 
-    def _check_link(self, first_second: int, second: int, now: float) -> None:
+    def _revise_alarm(self, address: int, triggers: list[Trigger], second: int, now: float) -> None:
+        """Continue an active alarm under changed `triggers`, or cancel it if none is due."""
+        condition = triggers[0].condition
+        alarm = self._table.find_active_alarm(address, condition)
+        if alarm is None or alarm.trigger in triggers:
+            return
+        since = alarm.last_raise.second
+        silence = max(second - since - 1, _get_timeout(alarm.trigger))
+        if due := [each for each in triggers if _get_timeout(each) <= silence]:
+            self._table.raise_most_severe(address, due, triggers, since, now=now)
+        else:
+            self._table.clear_alarm(address, condition, second, now=now, is_cancelled=True)
+
+    def _check_link(self, first_second: int, second: int, elapsed: int, now: float) -> None:
         """A link is dead if it delivers nothing, and late if it delivers only old readings."""
         # The readings of a new owner's first check come from the store, and can be of any time.
         has_delivered, self._has_new_readings = (
@@ -115,11 +155,18 @@ class HealthEvaluator:
                 self._resumption_second = second
             self._delivery_second = second
         table, late_condition = self._table, _LATE_LINK_TRIGGER.condition
-        if (trigger := self._dead_link_trigger) is None:
+        overdue_seconds, self._progress.overdue_seconds = self._progress.overdue_seconds, 0
+        if not (triggers := self._dead_link_triggers):
             table.clear_alarm(LINK_ADDRESS, late_condition, second, now=now, is_cancelled=True)
             return
-        timeout, newest_end = _get_timeout(trigger), self._progress.newest_end
+        timeout, newest_end = min(map(_get_timeout, triggers)), self._progress.newest_end
         silent_since = first_second if newest_end is None else newest_end
+        if newest_end is None:
+            # Without a reading, the silence is the time for which owners have observed the link.
+            silent_since = min(first_second, second - overdue_seconds - elapsed)
+            if not table.is_active(LINK_ADDRESS, "dead_link"):
+                self._progress.overdue_seconds = overdue_seconds + elapsed
+        silent_since = max(silent_since, self._service_start)
         if second - silent_since <= timeout:
             if newest_end is not None and newest_end != self._checked_end:
                 table.clear_alarm(LINK_ADDRESS, "dead_link", newest_end, now=now)
@@ -133,23 +180,49 @@ class HealthEvaluator:
                 table.raise_alarm(
                     LINK_ADDRESS, _LATE_LINK_TRIGGER, silent_since, now=now, message=message
                 )
-        elif second - first_second > self._max_age:
+        elif (
+            table.is_active(LINK_ADDRESS, "dead_link")
+            or max(second - first_second, overdue_seconds + elapsed) > self._max_age
+        ):
+            due = [each for each in triggers if second - silent_since > _get_timeout(each)]
+            table.raise_most_severe(LINK_ADDRESS, due, triggers, silent_since, now=now)
+        else:
             # The delay lets a new owner decode the packets that the gateway has retained.
-            table.raise_alarm(LINK_ADDRESS, trigger, silent_since, now=now)
+            self._progress.overdue_seconds = overdue_seconds + elapsed
 
     def _check_sensors(self, newest_end: int, now: float) -> None:
         if self._next_silence_check is not None and newest_end <= self._next_silence_check:
             return
         self._next_silence_check = newest_end + self._max_age
-        progress = self._progress
+        progress, oldest_silence = self._progress, newest_end
         for address, trigger in self._no_data_triggers.items():
-            if (since := progress.get_value_end(address)) is None:
-                since = progress.silent_since[address] = newest_end
-            deadline = max(since, progress.resumed_at) + _get_timeout(trigger)
+            reporting_address = self._update.find_reporting_address(address)
+            if (since := progress.get_value_end(reporting_address)) is None:
+                since = progress.silent_since[reporting_address] = newest_end
+            deadline = self._compute_deadline(address, since, _get_timeout(trigger))
             if newest_end > deadline:
                 self._table.raise_alarm(address, trigger, since, now=now)
-            else:
+            elif not self._table.is_active(address, "no_data"):
                 self._next_silence_check = min(self._next_silence_check, deadline)
+                oldest_silence = min(oldest_silence, since)
+        progress.outages = [each for each in progress.outages if each[1] > oldest_silence]
+
+    def _compute_deadline(self, address: int, since: int, timeout: int) -> int:
+        """Return when a silence from `since` raises. Outages restart its timeout at most once.
+
+        A short outage does so only if the sensor was not yet overdue. Later long ones pause it.
+        """
+        deadline, is_restarted = max(since, self._progress.resumed_at) + timeout, False
+        overdue_second = since + 2 * self._max_age + self._intervals[address]
+        for start, end, was_dead in self._progress.outages:
+            if end <= since or deadline < start:
+                continue
+            is_long = was_dead or end - start > timeout
+            if not is_restarted and (is_long or start < overdue_second):
+                deadline, is_restarted = end + timeout, True
+            elif is_long:
+                deadline += end - start
+        return deadline
 
 
 def _get_timeout(trigger: Trigger) -> int:

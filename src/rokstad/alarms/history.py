@@ -21,6 +21,10 @@ class BlockHistory:
         self._sensors = sensors
         self._blocks: dict[int, list[SymbolRecord]] = defaultdict(list)
         self.ranges: dict[int, list[Range]] = defaultdict(list)
+        self.add_blocks(blocks)
+
+    def add_blocks(self, blocks: Iterable[SymbolRecord]) -> None:
+        """Add `blocks`, which may overlap."""
         for block in blocks:
             self._blocks[block.address].append(block)
             add_range(self.ranges[block.address], block.start, block.end)
@@ -43,10 +47,15 @@ class BlockHistory:
         later = self.get_values(address, start, end)
         tolerance = get_pairing_tolerance(self._sensors[address])
         earlier = self.get_values(address, start - window - tolerance, end - window + tolerance)
-        if tolerance:
-            earlier = _select_nearest_values(earlier, tolerance)
-        with np.errstate(invalid="ignore", over="ignore"):
-            return np.abs(later - earlier)
+        return compute_changes(later, earlier, tolerance)
+
+
+def compute_changes(later: FloatArray, earlier: FloatArray, tolerance: int) -> FloatArray:
+    """Return the absolute differences. `earlier` has `tolerance` more values at each end."""
+    if tolerance:
+        earlier = _select_nearest_values(earlier, tolerance)
+    with np.errstate(invalid="ignore", over="ignore"):
+        return np.abs(later - earlier)
 
 
 def get_pairing_tolerance(sensor: SensorInfo) -> int:

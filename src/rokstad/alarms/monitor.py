@@ -1,15 +1,18 @@
 """The alarm state machine of one link. It evaluates each verified second exactly once."""
 
 import math
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
 
 from rokstad.alarms.findings import Finding, apply_findings
+from rokstad.alarms.handovers import SeriesHandovers
 from rokstad.alarms.health import HealthEvaluator
-from rokstad.alarms.history import BlockHistory, get_pairing_tolerance
-from rokstad.alarms.model import Condition
+from rokstad.alarms.history import BlockHistory
+from rokstad.alarms.model import LINK_ADDRESS, Condition
 from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.series import StoredRanges, has_ended
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
@@ -18,15 +21,36 @@ from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import NewestReading, SymbolRecord
 from rokstad.storage.coverage import SensorRange
 
+# For this long, a new owner waits for link time before the wall clock ends an installation.
+_LINK_TIME_TIMEOUT_SECONDS = 5
+# The seconds before a repeated crossing that are fetched at a time. One urgent block holds them.
+_RECOVERY_SECONDS = 4
+
 
 class LinkMonitor:
     """Updates `state` from blocks, findings and link time. `now` is wall-clock time."""
 
     def __init__(
-        self, update: RuleUpdate, *, max_age: int, series_starts: Mapping[int, int], now: float
+        self,
+        update: RuleUpdate,
+        *,
+        max_age: int,
+        series_starts: Mapping[int, int],
+        now: float,
+        covered: Mapping[int, list[Range]] | None = None,
+        lost: Mapping[int, list[Range]] | None = None,
     ) -> None:
+        """`covered` and `lost` are live views of the store's ranges, by address."""
         self._state, self._progress = update.state, update.state.progress
+        self._covered = self._progress.evaluated if covered is None else covered
+        self._lost = {} if lost is None else lost
         self._health = HealthEvaluator(update.state, max_age)
+        # The link time of the last check, and the wall-clock time of the first without one.
+        self._second: int | None = None
+        self._first_wall_second: int | None = None
+        self._max_age = max_age
+        # The newest block of one second, as which a critical crossing arrives, by address.
+        self._alert_seconds: dict[int, int] = {}
         self.apply_update(update, series_starts=series_starts, now=now)
 
     @property
@@ -44,26 +68,43 @@ class LinkMonitor:
         self._sensors, self._triggers = update.sensors, update.triggers
         # The limits whose crossing each sensor reports at once, by address.
         self.critical_indices = compute_critical_indices(self._sensors, self._triggers)
-        update.apply_to_state(series_starts, now=now)
-        self._values = ValueEvaluator(self._sensors, self._triggers, self._state)
-        self._health.set_triggers(self._sensors, self._triggers)
+        second = self._second
+        if second is None:
+            # The newest reading of a dead link is no estimate of its time.
+            is_dead = self._state.table.is_active(LINK_ADDRESS, "dead_link")
+            second = int(now) if is_dead else update.second
+        second = max(second, update.second)
+        update.apply_to_state(series_starts, second=second, now=now)
+        self._update, self._stored = update, StoredRanges(series_starts, self._covered, self._lost)
+        self._values = ValueEvaluator(update, self._stored)
+        self.handovers = SeriesHandovers(update, self._stored, self._values)
+        self._health.apply_update(update, second=second, now=now)
+        bounds = (bound for each in self._sensors for bound in (each.valid_from, each.valid_until))
+        self._change_seconds = sorted({bound for bound in bounds if bound is not None})
+        self._retired_addresses = {
+            each.address for each in self._sensors if has_ended(each, update.second)
+        }
 
     def find_unevaluated_ranges(self, covered: Mapping[int, list[Range]]) -> Iterator[SensorRange]:
         """Yield the `covered` ranges, by address, whose readings or changes are unevaluated."""
         for address, ranges in covered.items():
             pending = subtract_ranges(ranges, self._progress.evaluated.get(address, []))
-            for start, end in self._values.find_uncompared_ranges(address, ranges):
-                add_range(pending, start, end)
+            if pairing := self._values.pairings.get(address):
+                for start, end in pairing.find_uncompared_ranges(covered):
+                    add_range(pending, start, end)
             for start, end in pending:
                 yield address, start, end
 
     def find_urgent_starts(self) -> dict[int, int]:
-        """Return, by address, the second from which readings would decide a persistence time."""
-        starts: dict[int, int] = {}
-        for address, by_condition in self._progress.runs.items():
+        """Return, by address, the second from which readings would decide an occurrence."""
+        starts = self._find_recovery_starts()
+        for newest_address, by_condition in self._progress.runs.items():
             for condition, runs in by_condition.items():
-                ranges = self._progress.get_ranges(address, condition)
-                is_pending = runs and runs[-1].samples and runs[-1].end == ranges[-1][1]
+                if not (runs and runs[-1].samples):
+                    continue
+                address = self._update.find_reporting_address(newest_address)
+                ranges = self._update.get_ranges(address, condition)
+                is_pending = ranges and runs[-1].end == ranges[-1][1]
                 if is_pending and not self._state.table.is_active(address, condition):
                     trigger = self._triggers[address][condition]
                     start = runs[-1].end - trigger.persistence_seconds - trigger.window_seconds
@@ -73,14 +114,10 @@ class LinkMonitor:
     def find_history_ranges(self, blocks: Iterable[SymbolRecord]) -> Iterator[SensorRange]:
         """Yield the stored ranges with which rate-of-change rules compare `blocks`."""
         for block in blocks if self._values.rate_triggers else ():
-            trigger = self._values.rate_triggers.get(block.address)
-            if trigger and (evaluated := self._progress.evaluated.get(block.address)):
-                tolerance = get_pairing_tolerance(self._sensors[block.address])
-                for offset in (-trigger.window_seconds, trigger.window_seconds):
-                    start = max(block.start + offset - tolerance, evaluated[0][0])
-                    end = min(block.end + offset + tolerance, evaluated[-1][1])
-                    if start < end:
-                        yield block.address, start, end
+            for sensor in self._update.series[block.address]:
+                pairing = self._values.pairings.get(sensor.address)
+                if pairing and sensor.address >= block.address:
+                    yield from pairing.find_history_ranges(block)
 
     def evaluate_blocks(
         self,
@@ -93,6 +130,7 @@ class LinkMonitor:
 
         `history_blocks` must cover the stored part of `find_history_ranges(blocks)`.
         """
+        self._values.join_runs(now=now)
         if not blocks:
             return
         blocks = sorted(blocks, key=attrgetter("end"))
@@ -104,10 +142,12 @@ class LinkMonitor:
         )
         offsets = list(accumulate(lengths[:-1], initial=0))
         abnormal_addresses = self._values.find_abnormal_addresses(blocks, values, offsets)
-        progress, active_conditions = self._progress, self._state.table.active_conditions
+        progress, table = self._progress, self._state.table
         for block, offset in zip(blocks, offsets, strict=True):
             address, origin = block.address, block.start - offset
             self._health.observe_newest_end(block.end)
+            if block.end - block.start == 1 and type(block) is not NewestReading:
+                self._alert_seconds[address] = block.start
             evaluated = progress.evaluated.setdefault(address, [])
             previous_end = evaluated[-1][1] if evaluated else block.start
             for start, end in _add_new_ranges(evaluated, block.start, block.end):
@@ -118,7 +158,7 @@ class LinkMonitor:
                 if (
                     address in progress.silent_since
                     or address in progress.return_seconds
-                    or "no_data" in active_conditions.get(address, ())
+                    or table.is_active(address, "no_data")
                 ):
                     self._health.observe_values(address, start, part, now=now)
                 if address in abnormal_addresses:
@@ -128,21 +168,54 @@ class LinkMonitor:
             for address in sorted(rate_triggers.keys() & history.ranges.keys()):
                 self._values.evaluate_changes(address, history, now=now)
         for block in blocks:
-            if type(block) is NewestReading:
+            if type(block) is NewestReading and self._values.is_independent(block.address):
                 progress.replace_newest_reading(block.address, block.second)
+        self._update_service(max(blocks[-1].end, self._update.second), now)
 
     def apply_findings(
         self, condition: Condition, findings: Iterable[Finding], *, now: float
     ) -> None:
         """Make the alarms of `condition` equal to `findings`, which are all that the link has."""
-        apply_findings(self._state, self._triggers, condition, findings, now=now)
+        apply_findings(
+            self._state,
+            self._triggers,
+            condition,
+            findings,
+            now=now,
+            retired_addresses=self._retired_addresses,
+        )
 
     def check_timeouts(self, second: int, *, now: float, is_link_time: bool = True) -> None:
-        """Raise and clear the dead-link and no-data alarms.
+        """Begin and end scheduled installations, and raise and clear the alarms of silence.
 
         `second` is link time, or wall-clock time until the gateway has connected.
         """
+        if not is_link_time and self._first_wall_second is None:
+            self._first_wall_second = second
+        if is_link_time or second - (self._first_wall_second or 0) >= _LINK_TIME_TIMEOUT_SECONDS:
+            self._second = max(second, self._progress.newest_end or second)
+            self._update_service(self._second, now)
         self._health.check_timeouts(second, now=now, is_link_time=is_link_time)
+
+    def _find_recovery_starts(self) -> dict[int, int]:
+        """Return from when readings can separate each new crossing from an active occurrence."""
+        starts = {}
+        for address, second in self._alert_seconds.items():
+            gaps = find_gaps(self._progress.evaluated[address], second - self._max_age, second)
+            for condition in ("low_low", "high_high"):
+                alarm = self._state.table.find_active_alarm(address, condition)
+                if alarm and gaps and alarm.last_raise.second < gaps[-1][0]:
+                    starts[address] = max(gaps[-1][0], gaps[-1][1] - _RECOVERY_SECONDS)
+        self._alert_seconds = {address: self._alert_seconds[address] for address in starts}
+        return starts
+
+    def _update_service(self, second: int, now: float) -> None:
+        """Apply the rules again if other installations are in service at link time `second`."""
+        changes = self._change_seconds
+        if bisect_right(changes, second) != bisect_right(changes, self._update.second):
+            self._progress.service_second = second
+            update = RuleUpdate(self._state, self._sensors, self._update.rules)
+            self.apply_update(update, series_starts=self._stored.series_starts, now=now)
 
 
 def _add_new_ranges(ranges: list[Range], start: int, end: int) -> Iterator[Range]:

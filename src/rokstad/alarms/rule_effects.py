@@ -7,10 +7,12 @@ from itertools import pairwise
 
 from rokstad.alarms.model import Condition, Trigger
 from rokstad.alarms.rules import LIMIT_LABELS, Rule, Severity, find_matched_scopes
+from rokstad.alarms.series import has_ended
 from rokstad.alarms.triggers import TriggerResolver, Triggers
 from rokstad.codec.quantizer import compute_step
 from rokstad.errors import InvalidFieldError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.storage.coverage import MAX_SECOND
 
 # The sensors that a change names.
 _MAX_NAMED_SENSORS = 20
@@ -61,33 +63,36 @@ def create_limit_view(trigger: Trigger) -> LimitView:
     )
 
 
-def group_sensors(sensors: Iterable[SensorInfo], rules: Iterable[Rule]) -> list[list[SensorInfo]]:
-    """Return groups of `sensors` that are equal for `rules`, and all installed or all retired."""
+def group_sensors(
+    sensors: Iterable[SensorInfo], rules: Iterable[Rule], second: int = MAX_SECOND
+) -> list[list[SensorInfo]]:
+    """Return groups of `sensors` that are equal for `rules`, and in having ended by `second`."""
     named_ids = {rule.sensor for rule in rules}
     groups: dict[object, list[SensorInfo]] = defaultdict(list)
     for each in sensors:
         scope = each.sensor_id in named_ids and each.sensor_id, each.kind, each.link, each.dam
-        groups[scope, each.error_bound, each.interval_seconds, each.valid_until is None].append(
-            each
-        )
+        groups[scope, each.error_bound, each.interval_seconds, has_ended(each, second)].append(each)
     return list(groups.values())
 
 
 def check_rule_change(
-    old_rules: Sequence[Rule], new_rules: Sequence[Rule], sensors: Iterable[SensorInfo]
+    old_rules: Sequence[Rule],
+    new_rules: Sequence[Rule],
+    sensors: Iterable[SensorInfo],
+    second: int = MAX_SECOND,
 ) -> list[LimitChange]:
-    """Return the changes for the installed `sensors`, losses first.
+    """Return the changes for the `sensors` that have not ended by `second`, losses first.
 
     Raise `InvalidFieldError` for a fault that `new_rules` have and `old_rules` do not.
     """
-    groups = group_sensors(sensors, [*old_rules, *new_rules])
+    groups = group_sensors(sensors, [*old_rules, *new_rules], second)
     changed_rules = set(old_rules) ^ set(new_rules)
     _validate_selectors([rule for rule in new_rules if rule in changed_rules], groups)
     old_resolver, new_resolver = TriggerResolver(old_rules), TriggerResolver(new_rules)
     changes: dict[tuple[Condition, LimitView | None, LimitView | None], list[str]] = defaultdict(
         list
     )
-    for group in (group for group in groups if group[0].valid_until is None):
+    for group in (group for group in groups if not has_ended(group[0], second)):
         sensor = group[0]
         if old_resolver.find_effective_rules(sensor) == new_resolver.find_effective_rules(sensor):
             continue
@@ -103,6 +108,7 @@ def check_rule_change(
             )
             if before != after:
                 changes[condition, before, after] += [each.sensor_id for each in group]
+    changes = {key: list(dict.fromkeys(ids)) for key, ids in changes.items()}
     result = [
         LimitChange(*key, len(ids), ids[:_MAX_NAMED_SENSORS], _describe_change(*key, len(ids)))
         for key, ids in changes.items()

@@ -6,13 +6,21 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from rokstad.alarms.boundaries import Boundary, RangeBoundaries
 from rokstad.alarms.excursions import Excursion, classify_values, find_boundary
 from rokstad.alarms.history import BlockHistory, get_pairing_tolerance
-from rokstad.alarms.model import BUILT_IN_RULE, Alarm, Condition, Sample, Trigger
+from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Condition, Sample, Trigger
+from rokstad.alarms.persistence import Run
 from rokstad.alarms.rules import Rule
+from rokstad.alarms.series import find_installation, has_ended, index_series
 from rokstad.alarms.state import ComparedRanges, LinkAlarmState
-from rokstad.alarms.triggers import list_value_triggers, resolve_link_triggers, select_triggers
+from rokstad.alarms.triggers import (
+    list_triggers,
+    list_value_triggers,
+    resolve_link_triggers,
+    select_triggers,
+)
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range, add_ranges
 from rokstad.protocol.records import SymbolRecord
-from rokstad.storage.coverage import SensorRange
+from rokstad.storage.coverage import MIN_SECOND, SensorRange
 
 # (address, condition)
 _Key = tuple[int, Condition]
@@ -28,9 +36,13 @@ class RuleUpdate:
     def __init__(
         self, state: LinkAlarmState, sensors: Sequence[SensorInfo], rules: Sequence[Rule]
     ) -> None:
-        self.state, self.sensors = state, tuple(sensors)
-        self.triggers = resolve_link_triggers(self.sensors, rules)
+        self.state, self.sensors, self.rules = state, tuple(sensors), rules
         self._progress, self._table = state.progress, state.table
+        self.series = index_series(self.sensors)
+        seconds = state.progress.service_second, state.progress.newest_end
+        # The link time that decides which installations are in service.
+        self.second = max((each for each in seconds if each is not None), default=MIN_SECOND)
+        self.triggers = resolve_link_triggers(self.sensors, rules, self.second)
         self._history = BlockHistory((), self.sensors)
         self._value_triggers: dict[_Key, Trigger] = {
             (address, trigger.condition): trigger
@@ -48,7 +60,54 @@ class RuleUpdate:
             address: end - 1
             for address, _ in self._new_triggers
             if (end := state.progress.get_value_end(address)) is not None
+            and address == self.find_reporting_address(address)
         }
+
+    def find_reporting_address(self, address: int) -> int:
+        """Return the address that has the newest value of the series of `address`."""
+        evaluated, series = self._progress.evaluated, self.series[address]
+        addresses = [each.address for each in series if evaluated.get(each.address)]
+        for each in reversed(addresses):
+            if self._progress.get_value_end(each) != evaluated[each][0][0]:
+                return each
+        return addresses[0] if addresses else series[0].address
+
+    def find_end(self, address: int, condition: Condition) -> Sample | None:
+        """Return the second from which no reading can clear `condition`, if that has passed."""
+        series = self.series[address]
+        if series[-1].address in self.state.waiting_addresses:
+            return None
+        current = find_installation(series, self.second)
+        if not has_ended(self.sensors[address], self.second) or (
+            current and self._is_compared(current.address, condition)
+        ):
+            return None
+        ends = (
+            each.valid_until or 0
+            for each in series
+            if has_ended(each, self.second) and self._is_compared(each.address, condition)
+        )
+        return Sample(max(ends, default=self.second))
+
+    def get_ranges(self, address: int, condition: Condition) -> list[Range]:
+        """Return the evaluated ranges of an installation, if `condition` applies to it."""
+        is_compared = self._is_compared(address, condition)
+        return self._progress.get_ranges(address, condition) if is_compared else []
+
+    def merge_ranges(self, address: int, condition: Condition) -> list[Range]:
+        """Return the union of `get_ranges` over the series of `address`."""
+        ranges: list[Range] = []
+        for sensor in self.series[address]:
+            add_ranges(ranges, self.get_ranges(sensor.address, condition))
+        return ranges
+
+    def has_persistence(self, address: int, condition: Condition) -> bool:
+        """Return whether `condition` needs several readings in the series of `address`."""
+        return any(
+            trigger.persistence_seconds > each.interval_seconds
+            for each in self.series[address]
+            if (trigger := self._value_triggers.get((each.address, condition)))
+        )
 
     def find_newest_ranges(self) -> Iterator[SensorRange]:
         """Yield the ranges of the readings with which the new thresholds are compared."""
@@ -67,25 +126,56 @@ class RuleUpdate:
         """Return those of `alarms` that are active, and that the update cancels."""
         return [alarm for alarm in alarms if alarm.is_active and not self._is_supported(alarm)]
 
-    def apply_to_state(self, series_starts: Mapping[int, int], *, now: float) -> None:
-        """Cancel, continue and raise alarms. `series_starts` has the known first timestamps."""
-        progress, table = self._progress, self._table
+    def apply_to_state(self, series_starts: Mapping[int, int], *, second: int, now: float) -> None:
+        """Cancel, continue and raise alarms at link time `second`.
+
+        `series_starts` has the known first timestamps.
+        """
+        table, self.state.series_starts = self._table, series_starts
+        table.set_series(self.series)
         for alarm in self.find_ending_alarms(table.get_alarms()):
-            second = max(alarm.last_raise.second + 1, progress.newest_end or 0)
-            table.clear_alarm(*_get_key(alarm), second, now=now, is_cancelled=True)
-        for alarm in table.get_alarms():
-            if alarm.is_active and (trigger := self._value_triggers.get(_get_key(alarm))):
-                table.change_trigger(alarm, trigger, now=now)
+            end = max(alarm.last_raise.second + 1, self._find_cancellation_second(alarm, second))
+            table.clear_alarm(*_get_key(alarm), end, now=now, is_cancelled=True)
         self._reset_progress()
+        for alarm in table.get_alarms():
+            if alarm.is_active and alarm.peak.value is not None:
+                self._continue_alarm(alarm, now)
         for (address, _), trigger in self._new_triggers.items():
             self._start_threshold(address, trigger, series_starts.get(address, -math.inf), now)
 
+    def _is_compared(self, address: int, condition: Condition) -> bool:
+        return condition == "invalid_value" or (address, condition) in self._value_triggers
+
+    def _find_cancellation_second(self, alarm: Alarm, second: int) -> int:
+        """Return `second`, or the end of the alarm's series if that is earlier."""
+        end = None if alarm.address == LINK_ADDRESS else self.series[alarm.address][-1].valid_until
+        return second if end is None else min(second, end)
+
+    def _continue_alarm(self, alarm: Alarm, now: float) -> None:
+        """Give an active alarm its new trigger. Its persistence time does not start again."""
+        address, condition = self.find_reporting_address(alarm.address), alarm.trigger.condition
+        if trigger := self._value_triggers.get((address, condition)):
+            self._table.change_trigger(alarm, trigger, now=now)
+        ranges = self.merge_ranges(address, condition)
+        if ranges and self.has_persistence(address, condition):
+            runs = self._progress.runs[self.series[address][-1].address][condition]
+            if not any(run.is_raised and run.end > alarm.last_raise.second for run in runs):
+                first = alarm.last_raise
+                start, end = max(first.second, ranges[-1][0]), ranges[-1][1]
+                runs[:] = [run for run in runs if run.end <= start]
+                runs.append(Run(min(start, end), end, (first, first, first), is_raised=True))
+
     def _is_supported(self, alarm: Alarm) -> bool:
-        address, condition = key = _get_key(alarm)
-        if alarm.peak.value is not None and self.sensors[address].valid_until is not None:
+        address, condition = _get_key(alarm)
+        if alarm.peak.value is None:
+            address = address if address == LINK_ADDRESS else self.series[address][-1].address
+            is_built_in = alarm.trigger.rule == BUILT_IN_RULE
+            return is_built_in or bool(list_triggers(self.triggers, address, condition))
+        address = self.find_reporting_address(address)
+        if self.find_end(address, condition) or not self._is_compared(address, condition):
             return False
-        if (trigger := self._new_triggers.get(key)) is None:
-            return alarm.trigger.rule == BUILT_IN_RULE or condition in self.triggers[address]
+        if (trigger := self._new_triggers.get((address, condition))) is None:
+            return True
         assert alarm.peak.value is not None
         newest = self._compare_newest_reading(address, trigger)
         has_reached = trigger.compute_level(alarm.peak.value) >= trigger.raise_level
@@ -101,9 +191,6 @@ class RuleUpdate:
             values = self._history.get_values(address, second, second + 1)
         return find_boundary(classify_values(trigger, second, values))
 
-    def _needs_several_readings(self, address: int, trigger: Trigger) -> bool:
-        return trigger.persistence_seconds > self.sensors[address].interval_seconds
-
     def _reset_progress(self) -> None:
         """Drop what belongs to former thresholds. A new window skips the evaluated seconds."""
         progress = self._progress
@@ -117,9 +204,14 @@ class RuleUpdate:
         previous_runs, progress.runs, progress.threshold_addresses = progress.runs, {}, {}
         for (address, condition), trigger in self._value_triggers.items():
             progress.threshold_addresses.setdefault(trigger.threshold, []).append(address)
-            if (address, condition) in unchanged and self._needs_several_readings(address, trigger):
-                runs = previous_runs.get(address, {}).get(condition, [])
-                progress.runs.setdefault(address, {})[condition] = runs
+            if self.has_persistence(address, condition):
+                series = self.series[address]
+                is_kept = any((each.address, condition) in unchanged for each in series)
+                progress.runs.setdefault(series[-1].address, {})[condition] = [
+                    run
+                    for each in (series if is_kept else ())
+                    for run in previous_runs.get(each.address, {}).get(condition, ())
+                ]
         previous, progress.compared = progress.compared, {}
         for address, trigger in select_triggers(self.triggers, "rate_of_change").items():
             compared = previous.get(address)
@@ -133,11 +225,13 @@ class RuleUpdate:
     ) -> None:
         """Apply the newest reading. The other evaluated ones end no backfilled excursion."""
         ranges = self._progress.get_ranges(address, trigger.condition)
+        if len(self.series[address]) > 1:
+            series_start = -math.inf
         by_start: dict[int, Boundary | None] = {
             start: None
             for start, _ in ranges
             # No backfill can precede the series' first range, so that one needs no entry.
-            if start > series_start + trigger.window_seconds
+            if start > series_start
         }
         second = self._newest_seconds.get(address, -math.inf)
         for start, end in ranges:
@@ -159,8 +253,8 @@ class RuleUpdate:
             return Boundary(Sample(second, alarm.last_raise.value), True)
         boundary = self._compare_newest_reading(address, trigger)
         if boundary and boundary.is_raised_at_end:
-            is_retired = self.sensors[address].valid_until is not None
-            if is_retired or self._needs_several_readings(address, trigger):
+            key = address, trigger.condition
+            if self.find_end(*key) or self.has_persistence(*key):
                 return None
             excursion = Excursion(boundary.first, boundary.first)
             self._table.apply_newest_excursions(address, trigger, [excursion], now=now)

@@ -15,6 +15,7 @@ from rokstad.alarms.chunks import KnownChunks
 from rokstad.alarms.event_ids import RecurringCauses
 from rokstad.alarms.event_log import EventLog, select_own_pages
 from rokstad.alarms.model import Alarm, Condition, LogEntry, Threshold
+from rokstad.alarms.moves import Predecessor
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
@@ -41,7 +42,7 @@ class Progress(msgspec.Struct, array_like=True):
     drift_revisions: dict[int, Revision] = {}
     # For a sensor whose newest seconds have no value: the second since which it has had none.
     silent_since: dict[int, int] = {}
-    # The end of the link's newest block, and that end when the link last resumed after an outage.
+    # The end of the link's newest block, and the second from which no-data timeouts count.
     newest_end: int | None = None
     resumed_at: int = 0
     # The addresses for which each threshold is in force, so that a new owner detects a change.
@@ -50,12 +51,18 @@ class Progress(msgspec.Struct, array_like=True):
     finding_starts: dict[Condition, dict[int, int]] = {}
     # The id of the last action that was taken from the configuration's queue.
     action_id: str = ""
-    # For conditions with a persistence time: the runs that further readings can extend.
+    # For conditions with a persistence time: the extensible runs, by a series' newest address.
     runs: dict[int, dict[Condition, list[Run]]] = {}
     # The first known value after the silence of a no-data alarm, until none can precede it.
     return_seconds: dict[int, int] = {}
     # The second of the last `NewestReading` that was evaluated.
     newest_seconds: dict[int, int] = {}
+    # The link time that decides which installations are in service.
+    service_second: int | None = None
+    # The pauses between the link's blocks that can delay a no-data alarm: (start, end, was_dead).
+    outages: list[tuple[int, int, bool]] = []
+    # For how long owners have observed that the link is overdue, without raising `dead_link`.
+    overdue_seconds: int = 0
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""
@@ -140,6 +147,11 @@ class LinkAlarmState:
         )
         if checkpoint.version < 4:
             self.chunks.legacy_sequence = self.log.next_sequence
+        # The first timestamp of each address for which it is known. It is not encoded.
+        self.series_starts: Mapping[int, int] = {}
+        # See `LinkMoves`. They follow from the configuration, and are not encoded either.
+        self.predecessors: dict[int, Predecessor] = {}
+        self.waiting_addresses: frozenset[int] = frozenset()
         self.table = AlarmTable(link, checkpoint.alarms, self.log)
 
     def encode_checkpoint(self) -> bytes:
@@ -170,7 +182,10 @@ class LinkAlarmState:
     def _can_late_block_extend(self, alarm: Alarm) -> bool:
         if alarm.peak.value is None:
             return False
-        has_gaps = len(self.progress.evaluated.get(alarm.address, ())) > 1
+        ranges = self.progress.evaluated.get(alarm.address, ())
+        has_gaps = len(ranges) > 1 or any(
+            self.series_starts.get(alarm.address, start) < start for start, _ in ranges
+        )
         compared = self.progress.compared.get(alarm.address)
         return (
             has_gaps

@@ -1,6 +1,7 @@
 """The life cycle of a link's alarms: raise, clear, acknowledge, shelve."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import pairwise
 from typing import Literal
 
 from msgspec.structs import replace
@@ -21,13 +22,20 @@ from rokstad.alarms.model import (
     derive_id,
 )
 from rokstad.alarms.rules import SEVERITY_RANKS
+from rokstad.alarms.series import Series
+from rokstad.protocol.ranges import Range, find_gaps
 
 # The comments that an alarm shows besides that of its acknowledgement. The log has all.
 _MAX_COMMENT_COUNT = 5
+# The conditions that concern one installation's device, and not its series.
+_DEVICE_CONDITIONS = ("backlog_wait", "duplicate_device")
+
+# (newest address of a series, condition)
+_Key = tuple[int, Condition]
 
 
 class AlarmTable:
-    """The newest alarm of each address and condition.
+    """The alarms of each series and condition. Any address of a series denotes that series.
 
     Every transition is appended to `log` with the wall-clock time `now`.
     """
@@ -35,33 +43,78 @@ class AlarmTable:
     def __init__(self, link: str, alarms: Iterable[Alarm], log: EventLog) -> None:
         self._link = link
         self._log = log
-        self._alarms: dict[tuple[int, Condition], Alarm] = {}
-        self.active_conditions: dict[int, set[Condition]] = {}
-        for alarm in alarms:
-            self._put_alarm(alarm)
+        # For each address of a series with several installations: its newest address.
+        self._newest_addresses: dict[int, int] = {}
+        self._index_alarms(alarms)
+
+    def set_series(self, series_by_address: Sequence[Series]) -> None:
+        """Let the installations of each series share their alarms."""
+        self._newest_addresses = {
+            address: series[-1].address
+            for address, series in enumerate(series_by_address)
+            if len(series) > 1
+        }
+        self._index_alarms(self.get_alarms())
+
+    def get_key(self, address: int, condition: Condition) -> _Key:
+        """Return the address under which `active_conditions` has `condition`, and `condition`."""
+        if condition in _DEVICE_CONDITIONS:
+            return address, condition
+        return self._newest_addresses.get(address, address), condition
 
     def get_alarms(self) -> list[Alarm]:
         """Return the open alarms, and the closed ones that backfill may still extend."""
-        return list(self._alarms.values())
+        return [alarm for alarms in self._alarms.values() for alarm in alarms]
 
     def get_open_alarms(self) -> list[Alarm]:
         """Return the alarms that are active or unacknowledged."""
-        return [alarm for alarm in self._alarms.values() if alarm.is_open]
+        return [alarm for alarm in self.get_alarms() if alarm.is_open]
+
+    def list_alarms(self, address: int, condition: Condition) -> list[Alarm]:
+        """Return the table's own list of the alarms of `address` and `condition`, oldest first."""
+        return self._alarms.get(self.get_key(address, condition), [])
 
     def find_alarm(self, address: int, condition: Condition) -> Alarm | None:
         """Return the newest alarm of `address` and `condition`, unless it was forgotten."""
-        return self._alarms.get((address, condition))
+        alarms = self.list_alarms(address, condition)
+        return alarms[-1] if alarms else None
+
+    def find_active_alarm(self, address: int, condition: Condition) -> Alarm | None:
+        """Return the alarm of `address` if `condition` holds at its newest reading."""
+        alarm = self.find_alarm(address, condition)
+        return alarm if alarm and alarm.is_active else None
 
     def is_active(self, address: int, condition: Condition) -> bool:
         """Return whether `condition` holds at the newest reading of `address`."""
-        return condition in self.active_conditions.get(address, ())
+        return self.find_active_alarm(address, condition) is not None
+
+    def raise_most_severe(
+        self,
+        address: int,
+        due: Sequence[Trigger],
+        in_force: Sequence[Trigger],
+        second: int,
+        *,
+        now: float,
+        message: str = "",
+    ) -> None:
+        """Raise or escalate a condition whose triggers `due`, among those `in_force`, hold."""
+        trigger = select_most_severe(due)
+        alarm = self.find_alarm(address, trigger.condition)
+        if alarm and alarm.is_open and alarm.trigger in in_force:
+            trigger = select_most_severe([alarm.trigger, trigger])
+            if alarm.is_active and _is_escalation(alarm, trigger):
+                self._escalate_alarm(alarm, trigger, alarm.last_raise, now)
+        elif alarm and alarm.is_active:
+            self.change_trigger(alarm, trigger, now=now)
+        self.raise_alarm(address, trigger, second, now=now, message=message)
 
     def raise_alarm(
         self, address: int, trigger: Trigger, second: int, *, now: float, message: str = ""
     ) -> None:
         """Activate a condition that has no value. If it is active, only update its `message`."""
-        if self.is_active(address, trigger.condition):
-            self._put_alarm(replace(self._alarms[address, trigger.condition], message=message))
+        if alarm := self.find_active_alarm(address, trigger.condition):
+            self._put_alarm(replace(alarm, message=message))
         else:
             excursion = Excursion(Sample(second), Sample(second))
             self._activate_alarm(address, trigger, [excursion], now, message)
@@ -76,8 +129,7 @@ class AlarmTable:
         is_cancelled: bool = False,
     ) -> None:
         """Deactivate a condition, if it is active, at `second` but not before it was raised."""
-        if self.is_active(address, condition):
-            alarm = self._alarms[address, condition]
+        if alarm := self.find_active_alarm(address, condition):
             second = max(second, alarm.last_raise.second)
             alarm = replace(alarm, cleared_at=second, is_cancelled=is_cancelled)
             self._record_event(
@@ -91,8 +143,8 @@ class AlarmTable:
 
     def change_trigger(self, alarm: Alarm, trigger: Trigger, *, now: float) -> None:
         """Continue the active `alarm` under `trigger`, with its start, peak and acknowledgement."""
-        changed = replace(alarm, trigger=trigger)
-        if alarm.trigger.is_equivalent(trigger):
+        changed = _inherit_urgency(alarm, replace(alarm, trigger=trigger))
+        if alarm.trigger.is_equivalent(changed.trigger):
             self._put_alarm(changed)
         else:
             self._record_event("limit_changed", changed, None, now)
@@ -110,7 +162,7 @@ class AlarmTable:
             return  # A repeated request, or another node's report of the same period.
         for event in events:
             alarm = replace(_continue_alarm(previous, event.alarm), id=ended.id)
-            self._put_alarm(alarm)
+            self.restore_alarm(alarm)
             self._log.append_event(replace(event, alarm=alarm, is_silent=True))
 
     def apply_newest_excursions(
@@ -118,14 +170,16 @@ class AlarmTable:
     ) -> None:
         """Apply excursions that no decisive reading follows, with at most four events."""
         condition = trigger.condition
-        if self.is_active(address, condition):
+        if alarm := self.find_active_alarm(address, condition):
             continuation, *excursions = excursions
-            alarm = self._alarms[address, condition]
-            peak = trigger.select_peak(alarm.peak, continuation.peak)
-            self._put_alarm(replace(alarm, peak=peak))
-            if continuation.peak.value is not None and _is_escalation(alarm, trigger):
-                escalation = Excursion(continuation.peak, continuation.peak)
-                self._activate_alarm(address, trigger, [escalation], now)
+            alarm = replace(alarm, peak=trigger.select_peak(alarm.peak, continuation.peak))
+            if continuation.peak.value is None:
+                self._put_alarm(alarm)
+            elif _is_escalation(alarm, trigger):
+                self._escalate_alarm(alarm, trigger, continuation.peak, now)
+            else:
+                # The next installation of a series can have another trigger.
+                self.change_trigger(alarm, trigger, now=now)
             if continuation.end is not None:
                 self.clear_alarm(address, condition, continuation.end, now=now)
         if excursions:
@@ -141,26 +195,41 @@ class AlarmTable:
         *,
         is_continued: bool,
         following: Sample,
+        is_series_end: bool = False,
         now: float,
     ) -> None:
         """Apply excursions that precede the decisive reading `following`, as if in time order.
 
         `is_continued` says that the condition held before them. A further occurrence raises the
         alarm again and withdraws its acknowledgement, which covered only what was known.
+        `is_series_end` says that `following` is no reading, so it cancels instead of clearing.
         """
+        is_cancelled = is_series_end and excursions[-1].end is None
         excursions = join_following_reading(excursions, following)
         is_known = is_continued or following.value is not None
         added = self._create_alarm(address, trigger, excursions)
-        added = replace(added, occurrence_count=len(excursions) - is_known, is_backfilled=True)
-        previous = self._alarms.get((address, trigger.condition))
-        if previous is None or not (is_known or previous.is_open_at(added.started_at)):
+        added = replace(
+            added,
+            occurrence_count=len(excursions) - is_known,
+            is_backfilled=True,
+            is_cancelled=is_cancelled,
+        )
+        alarms = self.list_alarms(address, trigger.condition)
+        if is_known:
+            second = added.started_at if is_continued else following.second
+            candidates = [each for each in reversed(alarms) if each.started_at <= second] or alarms
+        else:
+            candidates = [each for each in alarms[:-1] if added.started_at < (each.cleared_at or 0)]
+            candidates += [each for each in alarms[-1:] if each.is_open_at(added.started_at)]
+        if (previous := next(iter(candidates), None)) is None:
             self._record_event("raised", added, excursions[0].first, now)
             return
         alarm = _merge_occurrences(previous, added)
         if len(excursions) > is_continued and previous.last_raise.second <= following.second:
             alarm = replace(alarm, last_raise=added.last_raise)
         if previous.cleared_at is not None and previous.cleared_at <= following.second:
-            alarm = replace(alarm, cleared_at=added.cleared_at, is_cancelled=False)
+            is_cancelled |= previous.is_cancelled and added.cleared_at == previous.cleared_at
+            alarm = replace(alarm, cleared_at=added.cleared_at, is_cancelled=is_cancelled)
         # A closed alarm is no longer displayed, so its new peak would go unnoticed.
         has_hidden_peak = not alarm.is_open and alarm.peak.value != previous.peak.value
         if added.occurrence_count or has_hidden_peak or _is_escalation(previous, trigger):
@@ -175,7 +244,7 @@ class AlarmTable:
     def index_known_alarms(self) -> dict[str, Alarm]:
         """Return the current alarms and those of the recent events, by id."""
         logged = {event.alarm.id: event.alarm for event in self._log.get_committed_events()}
-        return logged | {alarm.id: alarm for alarm in self._alarms.values()}
+        return logged | {alarm.id: alarm for alarm in self.get_alarms()}
 
     def acknowledge_alarms(
         self,
@@ -206,8 +275,27 @@ class AlarmTable:
             )
 
     def restore_alarm(self, alarm: Alarm) -> None:
-        """Make `alarm` the newest of its address and condition, without an event."""
+        """Make `alarm` the newest of its address and condition, without an event.
+
+        It replaces the newest alarm, and all that are open.
+        """
+        alarms = self.list_alarms(alarm.address, alarm.trigger.condition)
+        alarms[:] = [
+            each
+            for each in alarms[:-1]
+            if not each.is_open and each.id != alarm.id and each.started_at < alarm.started_at
+        ]
         self._put_alarm(alarm)
+
+    def rename_alarms(self, new_ids: Mapping[str, str]) -> None:
+        """Give open alarms the ids that `new_ids` has for theirs, without an event."""
+        self._index_alarms(
+            [
+                replace(alarm, id=new_ids.get(alarm.id, alarm.id)) if alarm.is_open else alarm
+                for alarm in self.get_alarms()
+                if alarm.id in new_ids or alarm.id not in new_ids.values() or alarm.is_active
+            ]
+        )
 
     def shelve_alarms(
         self, alarm_ids: Collection[str], shelf: Shelf
@@ -232,10 +320,53 @@ class AlarmTable:
                 self._record_event("unshelved", replace(alarm, shelf=None), None, now)
 
     def remove_closed_alarms(self, is_retained: Callable[[Alarm], bool]) -> None:
-        """Forget the closed alarms for which `is_retained` is false."""
-        self._alarms = {
-            key: alarm for key, alarm in self._alarms.items() if alarm.is_open or is_retained(alarm)
-        }
+        """Forget the closed alarms for which `is_retained` is false.
+
+        Those of readings stay if another installation's backlog can extend them.
+        """
+        self._index_alarms(
+            [
+                alarm
+                for alarms in self._alarms.values()
+                for alarm in alarms
+                if alarm.is_open
+                or is_retained(alarm)
+                # Otherwise an earlier alarm would become the newest, and get the next occurrence.
+                or (alarm is alarms[-1] and any(each.is_open for each in alarms))
+                or (alarm.address in self._newest_addresses and alarm.peak.value is not None)
+            ]
+        )
+
+    def remove_complete_alarms(
+        self, address: int, condition: Condition, evaluated: Sequence[Range]
+    ) -> None:
+        """Forget each closed alarm between two others that no gap of `evaluated` can extend."""
+        alarms = self.list_alarms(address, condition)
+        alarms[1:-1] = [
+            alarm
+            for previous, alarm in pairwise(alarms[:-1])
+            if alarm.is_open
+            or find_gaps(evaluated, previous.last_raise.second, alarm.cleared_at or 0)
+        ]
+
+    def _index_alarms(self, alarms: Iterable[Alarm]) -> None:
+        # Each list is in time order, and only its last alarm can be active.
+        self._alarms: dict[_Key, list[Alarm]] = {}
+        self.active_conditions: dict[int, set[Condition]] = {}
+        for alarm in alarms:
+            address, condition = key = self.get_key(alarm.address, alarm.trigger.condition)
+            self._alarms.setdefault(key, []).append(alarm)
+            if alarm.is_active:
+                self.active_conditions.setdefault(address, set()).add(condition)
+        for each in self._alarms.values():
+            each.sort(key=lambda alarm: (alarm.is_active, alarm.last_raise.second))
+
+    def _escalate_alarm(self, alarm: Alarm, trigger: Trigger, sample: Sample, now: float) -> None:
+        """Raise the current occurrence of the active `alarm` again, under a more severe trigger."""
+        alarm = replace(
+            alarm, trigger=trigger, is_backfilled=False, acknowledgement=None, shelf=None
+        )
+        self._record_event("raised", alarm, sample, now)
 
     def _acknowledge_alarm(
         self, alarm: Alarm, response: Acknowledgement, shown_count: int | None
@@ -317,15 +448,16 @@ class AlarmTable:
         response: Acknowledgement | None = None,
     ) -> None:
         event = AlarmEvent(0, event_type, now, alarm, sample, response)
-        newest = self.find_alarm(alarm.address, alarm.trigger.condition)
+        alarms = self.list_alarms(alarm.address, alarm.trigger.condition)
+        current = next((each for each in alarms if each.id == alarm.id), None)
         # Only the shelf that has ended tells two expiries apart.
-        context = () if sample or response else (newest and newest.shelf,)
+        context = () if sample or response else (current and current.shelf,)
         event_id = self._log.create_event_id(derive_id(self._link, *event.cause, *context))
         if event_type == "raised":
             alarm_id = alarm.id or derive_id(self._link, event_id)
             alarm = replace(alarm, id=alarm_id, raise_wall_time=now)
         # An operator can respond to an alarm that is only in the log.
-        if response is None or (newest and newest.id == alarm.id):
+        if response is None or current:
             self._put_alarm(alarm)
         is_silent = alarm.shelf is not None and response is None
         self._log.append_event(
@@ -333,14 +465,20 @@ class AlarmTable:
         )
 
     def _put_alarm(self, alarm: Alarm) -> None:
-        address, condition = alarm.address, alarm.trigger.condition
-        self._alarms[address, condition] = alarm
-        if alarm.is_active:
+        address, condition = key = self.get_key(alarm.address, alarm.trigger.condition)
+        alarms = self._alarms.setdefault(key, [])
+        alarms[:] = ({each.id: each for each in alarms} | {alarm.id: alarm}).values()
+        if alarms[-1].is_active:
             self.active_conditions.setdefault(address, set()).add(condition)
-        elif self.is_active(address, condition):
+        elif condition in self.active_conditions.get(address, ()):
             self.active_conditions[address].remove(condition)
             if not self.active_conditions[address]:
                 del self.active_conditions[address]
+
+
+def select_most_severe(triggers: Iterable[Trigger]) -> Trigger:
+    """Return the first of the most severe `triggers`."""
+    return max(triggers, key=lambda trigger: SEVERITY_RANKS[trigger.severity])
 
 
 def _is_repeated_request(
@@ -360,7 +498,9 @@ def _continue_alarm(previous: Alarm | None, alarm: Alarm) -> Alarm:
     if previous is None or not previous.is_open:
         return alarm
     alarm = _inherit_urgency(previous, _merge_occurrences(alarm, previous))
-    return replace(alarm, id=previous.id, later_comments=previous.later_comments)
+    return replace(
+        alarm, id=previous.id, address=previous.address, later_comments=previous.later_comments
+    )
 
 
 def _inherit_urgency(previous: Alarm, alarm: Alarm) -> Alarm:

@@ -10,7 +10,6 @@ import numpy as np
 from rokstad.alarms.model import LINK_ADDRESS, Condition, Trigger
 from rokstad.alarms.rules import (
     LIMIT_LABELS,
-    SEVERITY_RANKS,
     DeadLinkRule,
     DriftRule,
     LimitName,
@@ -21,9 +20,11 @@ from rokstad.alarms.rules import (
     RuleIndex,
     Severity,
 )
+from rokstad.alarms.series import find_installation, index_series
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, quantize_values, reconstruct_values
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Limits
+from rokstad.storage.coverage import MIN_SECOND
 
 # The conditions that compare values with a limit.
 VALUE_CONDITIONS: tuple[Condition, ...] = (
@@ -37,7 +38,7 @@ VALUE_CONDITIONS: tuple[Condition, ...] = (
 _HYSTERESIS_BOUNDS = 4
 
 Triggers = Mapping[Condition, Trigger]
-# Keyed by address, including `LINK_ADDRESS`.
+# Keyed by address.
 LinkTriggers = Mapping[int, Triggers]
 
 
@@ -79,22 +80,35 @@ class TriggerResolver:
         return self._triggers[key]
 
 
-def resolve_link_triggers(sensors: Sequence[SensorInfo], rules: Sequence[Rule]) -> LinkTriggers:
-    """Return the triggers of one link. A retired sensor keeps those that its backlog can raise."""
-    resolver, triggers = TriggerResolver(rules), {}
-    for sensor in sensors:
-        resolved = triggers[sensor.address] = resolver.get_triggers(sensor)
-        if sensor.valid_until is not None:
-            triggers[sensor.address] = {
-                each.condition: each for each in list_value_triggers(resolved)
-            }
-    link_triggers: dict[Condition, Trigger] = {}
-    if timeouts := select_triggers(triggers, "dead_link").values():
-        link_triggers["dead_link"] = min(timeouts, key=lambda trigger: trigger.limit or 0)
-    if drifts := select_triggers(triggers, "drift").values():
-        trigger = max(drifts, key=lambda trigger: SEVERITY_RANKS[trigger.severity])
-        link_triggers["link_change"] = msgspec.structs.replace(trigger, condition="link_change")
-    return triggers | {LINK_ADDRESS: link_triggers}
+def resolve_link_triggers(
+    sensors: Sequence[SensorInfo], rules: Sequence[Rule], second: int = MIN_SECOND
+) -> LinkTriggers:
+    """Return the triggers of one link at link time `second`.
+
+    Each installation has those of its readings. The newest address of a series also has its drift
+    trigger, and the timeouts of the installation that is in service.
+    """
+    resolver, triggers = TriggerResolver(rules), dict[int, Triggers]()
+    for sensor, series in zip(sensors, index_series(sensors), strict=True):
+        selected = list_value_triggers(resolver.get_triggers(sensor))
+        if sensor is series[-1]:
+            current = find_installation(series, second)
+            selected += [
+                trigger
+                for condition, trigger in resolver.get_triggers(current or sensor).items()
+                if condition == "drift" or (current and condition not in VALUE_CONDITIONS)
+            ]
+        triggers[sensor.address] = {each.condition: each for each in selected}
+    return triggers
+
+
+def list_triggers(triggers: LinkTriggers, address: int, condition: Condition) -> list[Trigger]:
+    """Return the triggers of `condition`. `LINK_ADDRESS` has those of all its sensors' rules."""
+    if address != LINK_ADDRESS:
+        return [trigger] if (trigger := triggers.get(address, {}).get(condition)) else []
+    selected = select_triggers(triggers, "drift" if condition == "link_change" else condition)
+    distinct = dict.fromkeys(selected.values())
+    return [msgspec.structs.replace(each, condition=condition) for each in distinct]
 
 
 def select_triggers(triggers: LinkTriggers, condition: Condition) -> dict[int, Trigger]:

@@ -2,24 +2,29 @@
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 
-from rokstad.alarms.boundaries import RangeBoundaries
+from rokstad.alarms.boundaries import Boundary, RangeBoundaries
 from rokstad.alarms.excursions import Signal, classify_values, find_boundary, find_excursions
 from rokstad.alarms.history import BlockHistory
-from rokstad.alarms.model import BUILT_IN_RULE, Sample, Trigger
+from rokstad.alarms.model import BUILT_IN_RULE, Condition, Sample, Trigger
+from rokstad.alarms.moves import OpenRun
+from rokstad.alarms.pairing import SeriesPairing
 from rokstad.alarms.persistence import (
     Persistence,
     Run,
     correct_following_reading,
     extend_excursions,
 )
-from rokstad.alarms.state import LinkAlarmState
-from rokstad.alarms.triggers import LinkTriggers, list_value_triggers, select_triggers
+from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.series import StoredRanges, find_installation
+from rokstad.alarms.triggers import list_value_triggers, select_triggers
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_range, subtract_ranges
+from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps
 from rokstad.protocol.records import SymbolRecord
 from rokstad.protocol.validity import get_validity
 
@@ -27,12 +32,16 @@ from rokstad.protocol.validity import get_validity
 class ValueEvaluator:
     """Compares the readings of one link with their triggers. `now` is wall-clock time."""
 
-    def __init__(
-        self, sensors: Sequence[SensorInfo], triggers: LinkTriggers, state: LinkAlarmState
-    ) -> None:
-        self._sensors = sensors
-        self._progress, self._table = state.progress, state.table
+    def __init__(self, update: RuleUpdate, stored: StoredRanges) -> None:
+        sensors, triggers = update.sensors, update.triggers
+        self._update, self._stored = update, stored
+        self._sensors, self._series = sensors, update.series
+        self._progress, self._table = update.state.progress, update.state.table
         self.rate_triggers = select_triggers(triggers, "rate_of_change")
+        self.pairings = {
+            address: SeriesPairing(sensors[address], self._series[address], update.state, stored)
+            for address in self.rate_triggers
+        }
         self.limits = {
             address: limits
             for address, each in triggers.items()
@@ -54,25 +63,39 @@ class ValueEvaluator:
         addresses = set()
         for block, minimum, maximum in zip(blocks, minima, maxima, strict=True):
             lower, upper = self._normal_ranges[block.address]
-            if not lower < minimum <= maximum < upper or block.address in self._progress.boundaries:
+            if not lower < minimum <= maximum < upper or any(
+                each.address in self._progress.boundaries
+                or each.address in self._table.active_conditions
+                for each in self._series[block.address]
+            ):
                 addresses.add(block.address)
         return addresses
 
-    def find_uncompared_ranges(self, address: int, available: Sequence[Range]) -> list[Range]:
-        """Return the later seconds of the unevaluated pairs that have both readings `available`."""
-        if (compared := self._progress.compared.get(address)) is None:
-            return []
-        window = compared.window_seconds
-        uncompared = subtract_ranges(available, compared.ranges)
-        shifted = [(start + window, end + window) for start, end in available]
-        return subtract_ranges(uncompared, subtract_ranges(uncompared, shifted))
+    def is_independent(self, address: int) -> bool:
+        """Return whether no other installation affects the conditions of `address`."""
+        *earlier, newest = self._series[address]
+        return newest.address == address and not any(
+            boundary and boundary.is_raised_at_end
+            for each in earlier
+            for boundaries in self._progress.boundaries.get(each.address, {}).values()
+            for boundary in boundaries.by_start.values()
+        )
 
     def evaluate_readings(
         self, address: int, start: int, values: FloatArray, *, now: float
     ) -> None:
         """Check the validity and the limits of `values`, which have just become evaluated."""
         is_invalid = get_validity(self._sensors[address]).find_invalid(values)
-        if is_invalid.any() or "invalid_value" in self._progress.boundaries.get(address, ()):
+        # A range without a boundary is taken to clear the condition in its first second.
+        if (
+            is_invalid.any()
+            or math.isnan(values[0])
+            or self._table.is_active(address, "invalid_value")
+            or any(
+                "invalid_value" in self._progress.boundaries.get(each.address, ())
+                for each in self._series[address]
+            )
+        ):
             self._evaluate_validity(address, start, values, is_invalid, now)
             values = np.where(is_invalid, np.nan, values)
         for trigger in self.limits.get(address, ()):
@@ -81,10 +104,45 @@ class ValueEvaluator:
     def evaluate_changes(self, address: int, history: BlockHistory, *, now: float) -> None:
         """Evaluate the new pairs of `history`. A change has the time of its later reading."""
         trigger = self.rate_triggers[address]
-        for start, end in self.find_uncompared_ranges(address, history.ranges[address]):
-            changes = history.compute_changes(address, start, end, trigger.window_seconds)
-            add_range(self._progress.compared[address].ranges, start, end)
+        for start, changes in self.pairings[address].compare_readings(history):
             self._apply_signal(address, trigger, classify_values(trigger, start, changes), now)
+
+    def continue_runs(
+        self, address: int, second: int, runs: Sequence[OpenRun], *, now: float
+    ) -> None:
+        """Evaluate `second`, which has no reading, as the end of the `runs` of another link."""
+        by_threshold = {each.trigger.threshold: each for each in runs}
+        validity = Trigger("invalid_value", "warning", BUILT_IN_RULE)
+        if invalid := by_threshold.get(validity.threshold):
+            validity = invalid.trigger
+        signal = Signal(second, np.full(1, np.nan), np.zeros(1, bool), np.zeros(1, bool))
+        self._progress.evaluated.setdefault(address, [])
+        for trigger in (validity, *list_value_triggers(self._update.triggers[address])):
+            add_range(self._progress.get_ranges(address, trigger.condition), second, second + 1)
+            each = by_threshold.get(trigger.threshold)
+            run = replace(each.run, start=second, end=second) if each else None
+            self._apply_signal(address, trigger, signal, now, run)
+
+    def join_runs(self, *, now: float) -> None:
+        """Join the runs around each gap for which it has become known that no block will arrive."""
+        for newest_address, by_condition in self._progress.runs.items():
+            for runs in by_condition.values():
+                for earlier, later in pairwise(list(runs)):
+                    second = earlier.end
+                    if find_gaps(self._find_empty_ranges(newest_address), second, later.start):
+                        continue
+                    if (
+                        sensor := find_installation(self._series[newest_address], second)
+                    ) and find_gaps(
+                        self._progress.evaluated.get(sensor.address, ()), second, second + 1
+                    ):
+                        self.continue_runs(sensor.address, second, (), now=now)
+
+    def _find_empty_ranges(self, address: int) -> list[Range]:
+        ranges: list[Range] = []
+        for sensor in self._series[address]:
+            add_ranges(ranges, self._stored.find_empty_ranges(sensor))
+        return ranges
 
     def _evaluate_validity(
         self, address: int, start: int, values: FloatArray, is_invalid: BoolArray, now: float
@@ -101,32 +159,62 @@ class ValueEvaluator:
         )
 
     def _apply_persistence(
-        self, address: int, trigger: Trigger, signal: Signal, ranges: Sequence[Range]
+        self, address: int, trigger: Trigger, signal: Signal, preceding: Run | None
     ) -> tuple[Signal, list[Run]]:
-        # A reading stands for one sampling interval.
-        min_span = trigger.persistence_seconds - self._sensors[address].interval_seconds
-        if min_span <= 0:
+        if not self._update.has_persistence(address, trigger.condition):
+            if preceding and preceding.is_raised:
+                return Persistence(trigger, 1, ()).filter_signal(signal, [preceding], ())
             return signal, []
-        runs = self._progress.runs.setdefault(address, {}).setdefault(trigger.condition, [])
-        return Persistence(trigger, min_span).filter_signal(signal, runs, ranges)
+        series, empty_ranges = self._series[address], self._find_empty_ranges(address)
+        by_condition = self._progress.runs.setdefault(series[-1].address, {})
+        persistence = Persistence(trigger, self._sensors[address].interval_seconds, empty_ranges)
+        runs = by_condition.setdefault(trigger.condition, [])
+        runs += [preceding] if preceding else []
+        return persistence.filter_signal(
+            signal, runs, self._update.merge_ranges(address, trigger.condition)
+        )
 
-    def _apply_signal(self, address: int, trigger: Trigger, signal: Signal, now: float) -> None:
+    def _find_adjacent_boundary(
+        self, address: int, condition: Condition, step: int
+    ) -> Boundary | None:
+        """Return the nearest boundary of the later installations, or earlier if `step` is -1."""
+        for sensor in self._series[address][::step]:
+            if (sensor.address - address) * step > 0:
+                ranges = self._update.get_ranges(sensor.address, condition)
+                boundaries = self._progress.boundaries.get(sensor.address, {}).get(condition)
+                if boundary := (boundaries or RangeBoundaries()).find_boundary(ranges[::step]):
+                    return boundary
+        return None
+
+    def _apply_signal(
+        self,
+        address: int,
+        trigger: Trigger,
+        signal: Signal,
+        now: float,
+        preceding: Run | None = None,
+    ) -> None:
         """Apply `signal`, whose range has just been added to the progress."""
-        ranges = self._progress.get_ranges(address, trigger.condition)
-        signal, runs = self._apply_persistence(address, trigger, signal, ranges)
+        condition = trigger.condition
+        ranges = self._progress.get_ranges(address, condition)
+        signal, runs = self._apply_persistence(address, trigger, signal, preceding)
         boundary, end = find_boundary(signal), signal.start + signal.values.size
         by_condition = self._progress.boundaries.pop(address, {})
         boundaries = by_condition.pop(trigger.condition, None) or RangeBoundaries()
-        is_active, following = boundaries.insert_range(ranges, signal.start, end, boundary)
+        before, after = boundaries.insert_range(ranges, signal.start, end, boundary)
         if boundaries.by_start:
             by_condition[trigger.condition] = boundaries
         if by_condition:
             self._progress.boundaries[address] = by_condition
         if boundary is None:
             return
-        if following is None and self._sensors[address].valid_until is not None:
-            # No later reading could clear an active alarm of a retired sensor.
-            following = Sample(ranges[-1][1])
+        before = before or self._find_adjacent_boundary(address, condition, -1)
+        after = after or self._find_adjacent_boundary(address, condition, 1)
+        is_active = bool(before and before.is_raised_at_end)
+        following = after.first if after else self._update.find_end(address, condition)
+        if following and following.second < end:
+            # A device can have delivered seconds after the end of its installation.
+            following = Sample(end, following.value)
         if following is None:
             is_active = self._table.is_active(address, trigger.condition)
         excursions = find_excursions(trigger, signal, is_active=is_active)
@@ -137,8 +225,17 @@ class ValueEvaluator:
             self._table.apply_newest_excursions(address, trigger, excursions, now=now)
         elif excursions:
             self._table.apply_late_excursions(
-                address, trigger, excursions, is_continued=is_active, following=following, now=now
+                address,
+                trigger,
+                excursions,
+                is_continued=is_active,
+                following=following,
+                is_series_end=after is None,
+                now=now,
             )
+        if len(excursions) > is_active:
+            evaluated = self._update.merge_ranges(address, condition)
+            self._table.remove_complete_alarms(address, condition, evaluated)
 
 
 def _compute_normal_range(sensor: SensorInfo, limits: Sequence[Trigger]) -> tuple[float, float]:

@@ -162,11 +162,16 @@ class RequestFinder:
                 ready_second = min(block.end, block.start + self.grid.block_length)
                 yield self._create_block_request(row, block, ready_second)
         series = row.series
-        if (request := self.find_block_request(row, series.valid_from)) and request.block:
+        if request := self.find_block_request(row, series.valid_from):
             yield request
-            first = self.urgent_starts.get(row.address, -UNBOUNDED)
-            if first >= request.block.end and (urgent := self.find_block_request(row, first)):
-                yield urgent
+        # Urgent seconds do not wait until the block before them is due.
+        first = self.urgent_starts.get(row.address)
+        if (
+            first is not None
+            and not (request and request.block and first < request.block.end)
+            and (urgent := self.find_block_request(row, first))
+        ):
+            yield urgent
         # Samples from before the installation have their own request, so that they delay no stream.
         if series.start is not None and series.start < series.valid_from:
             request = self.find_block_request(row, series.start)

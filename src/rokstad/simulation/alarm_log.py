@@ -35,7 +35,13 @@ class LocalAlarms:
         self._local, self._sensors = local, config.sensors
         self._state = LinkAlarmState(config.link, {})
         update = RuleUpdate(self._state, config.sensors, rules)
-        self._monitor = LinkMonitor(update, max_age=config.max_age, series_starts={}, now=0)
+        self._monitor = LinkMonitor(
+            update,
+            max_age=config.max_age,
+            series_starts=local.summary.series_starts,
+            now=0,
+            lost=local.summary.lost,
+        )
         local.collector.set_limits(self._monitor.critical_indices)
 
     def add_records(

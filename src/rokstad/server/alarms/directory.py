@@ -8,6 +8,7 @@ import msgspec
 from rokstad.alarms.listing import merge_alarm_lists
 from rokstad.alarms.log_query import LogPart, LogQuery, merge_log_parts, parse_log_cursor
 from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, ShelfOutcome, get_id_prefix
+from rokstad.alarms.moves import Handover, HandoverRequest
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.selection import Selection
@@ -65,7 +66,13 @@ class RecordOutage(msgspec.Struct, tag=4):
     events: list[AlarmEvent]
 
 
-Operation = ListAlarms | LogQuery | AcknowledgeAlarms | ShelveAlarms | RecordOutage
+class ExportSeries(msgspec.Struct, tag=5):
+    """The result is a list with the `Handover` of each series that has left the link."""
+
+    requests: list[HandoverRequest]
+
+
+Operation = ListAlarms | LogQuery | AcknowledgeAlarms | ShelveAlarms | RecordOutage | ExportSeries
 
 
 class Request(msgspec.Struct):
@@ -147,6 +154,12 @@ class AlarmDirectory:
     async def record_outage(self, link: str, events: list[AlarmEvent]) -> None:
         """Add `events`, which the channels have been sent, to the log of `link`."""
         await self._query_owners([link], RecordOutage(events), Response[None], False)
+
+    async def fetch_handovers(self, link: str, requests: list[HandoverRequest]) -> list[Handover]:
+        """Return the answers of the owner of `link` to those `requests` that it can answer."""
+        operation = ExportSeries(requests)
+        parts, _ = await self._query_owners([link], operation, Response[list[Handover]], False)
+        return [handover for part in parts for handover in part]
 
     def _find_links(self, alarm_ids: set[str]) -> list[str]:
         prefixes = {alarm_id.partition("-")[0] for alarm_id in alarm_ids}

@@ -144,10 +144,15 @@ class BranchMerger:
         # It checks no timeouts, so `max_age` has no effect.
         monitor = LinkMonitor(update, max_age=1, series_starts={}, now=time.time())
         for alarm, (first, last) in items:
-            for start, end in list(self._state.progress.evaluated.get(alarm.address, ())):
+            ranges = [
+                (sensor.address, *each)
+                for sensor in update.series[alarm.address]
+                for each in self._state.progress.evaluated.get(sensor.address, ())
+            ]
+            for address, start, end in ranges:
                 start, end = max(start, first - alarm.trigger.window_seconds), min(end, last)
                 for second in range(start, end, _REPLAY_SECONDS):
-                    part = alarm.address, second, min(second + _REPLAY_SECONDS, end)
+                    part = address, second, min(second + _REPLAY_SECONDS, end)
                     blocks = await self._feed.read_blocks([part])
                     history = await self._feed.read_blocks(monitor.find_history_ranges(blocks))
                     monitor.evaluate_blocks(blocks, history, now=time.time())

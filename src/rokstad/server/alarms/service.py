@@ -19,6 +19,7 @@ from rokstad.processes import run_concurrently
 from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.directory import (
     AcknowledgeAlarms,
+    ExportSeries,
     ListAlarms,
     RecordOutage,
     Request,
@@ -130,6 +131,12 @@ class AlarmService:
             checks = await asyncio.gather(*map(self._has_whole_log, workers.values()))
             workers = dict(compress(workers.items(), checks))
             result = await self._query_log(workers, operation)
+        elif isinstance(operation, ExportSeries):
+            result = [
+                handover
+                for worker in workers.values()
+                for handover in await worker.export_series(operation.requests)
+            ]
         elif isinstance(operation, RecordOutage):
             for worker in workers.values():
                 # A watcher and its successor can both end one outage.

@@ -83,7 +83,9 @@ class AlarmSettingsHandle(DocumentHandle[AlarmSettings]):
             old_rules = settings.upgrade_rules(configuration.links)
             authorize(old_rules)
             new_rules = edit.apply_to(old_rules)
-            check_rule_change(old_rules, new_rules, iterate_sensors(configuration.links))
+            check_rule_change(
+                old_rules, new_rules, iterate_sensors(configuration.links), int(time.time())
+            )
             edited = self._store_value(configuration, replace(settings, rules=new_rules, version=2))
             return record_actions(edited, list_rule_actions(old_rules, new_rules, user, now=now))
 

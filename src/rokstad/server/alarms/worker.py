@@ -17,6 +17,7 @@ from rokstad.alarms.model import (
     LogEntry,
 )
 from rokstad.alarms.monitor import LinkMonitor
+from rokstad.alarms.moves import Handover, HandoverRequest
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule, find_matched_scopes
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
@@ -25,12 +26,14 @@ from rokstad.alarms.views import create_event_view
 from rokstad.configuration.actions import get_queued_actions, list_later_actions
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.rates import Limits
 from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.commits import StateCommitter
 from rokstad.server.alarms.log_reader import LogReader
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.merger import BranchMerger
+from rokstad.server.alarms.moves import HandoverFetcher
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
@@ -40,6 +43,11 @@ from rokstad.server.link_evaluation import DEFAULT_WAKEUP_COUNT, LinkEvaluator
 
 # Returns all current findings of a condition on a link, or None while they are unknown.
 ConditionSource = Callable[[OwnedLink], Iterable[Finding] | None]
+
+# The period in which the observed silence of an overdue link is committed.
+_OVERDUE_COMMIT_SECONDS = 10
+# An answer has no further handover once it has this many seconds of readings.
+_MAX_HANDOVER_SECONDS = 200_000
 
 _logger = structlog.get_logger()
 
@@ -77,6 +85,24 @@ class LinkWorker(LinkEvaluator):
             blocks = await self.feed.read_blocks(update.find_newest_ranges())
             update.set_newest_blocks([*blocks, *self.owned.summary.newest.values()])
         return update
+
+    async def export_series(self, requests: Iterable[HandoverRequest]) -> list[Handover]:
+        """Return the state and the last readings of series that have moved to another link."""
+        handovers, second_count = list[Handover](), 0
+        for request in requests:
+            if self._monitor is None or second_count >= _MAX_HANDOVER_SECONDS:
+                break
+            if handover := self._monitor.handovers.export_series(request):
+                ranges = [(request.address, *each) for each in handover.ranges]
+                handover.blocks, read = await self.feed.read_blocks(ranges), list[Range]()
+                for block in handover.blocks:
+                    add_range(read, block.start, block.end)
+                # This node's store can lack blocks until repair has copied them.
+                unread = subtract_ranges(self.owned.summary.covered.get(request.address, ()), read)
+                handover.ranges = subtract_ranges(handover.ranges, unread)
+                second_count += sum(end - start for start, end in read)
+                handovers.append(handover)
+        return handovers
 
     def list_recent_entries(self) -> list[LogEntry]:
         """Return the committed entries and queued actions that are in no chunk yet."""
@@ -117,6 +143,7 @@ class LinkWorker(LinkEvaluator):
         self._update_channels()
         self._monitor, self._acknowledgements = None, AcknowledgementSet()
         self._merger = BranchMerger(self._context.store, self.owned, self.feed, self.state)
+        self._fetcher = HandoverFetcher(self._context, self._link, self.state, group)
 
     def _discard_state(self) -> None:
         super()._discard_state()
@@ -142,7 +169,12 @@ class LinkWorker(LinkEvaluator):
         # Stored blocks that are still unevaluated would look like silence.
         if is_caught_up:
             second, has_time = self._resources.get_second(owned), owned.second is not None
+            period_count = self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS
             monitor.check_timeouts(second, now=time.time(), is_link_time=has_time)
+            if self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS > period_count:
+                # Silent gateways take turns, and each turn ends the ownership.
+                self.committer.request_commit()
+            feed.is_behind |= self._fetcher.poll_handovers(monitor.handovers)
         if owned.collector:
             owned.collector.set_urgent_starts(monitor.find_urgent_starts())
         for condition, get_findings in self._resources.sources.items():
@@ -170,7 +202,7 @@ class LinkWorker(LinkEvaluator):
     async def _update_monitor(self) -> LinkMonitor:
         """Return the monitor, with the current inventory and rules."""
         inputs, monitor = (self._get_sensors(), self._resources.settings.get_rules()), self._monitor
-        if monitor and inputs == self._inputs:
+        if not self._fetcher.update_moves() and monitor and inputs == self._inputs:
             return monitor
         update, starts = await self.prepare_update(inputs[1]), self.owned.summary.series_starts
         with self._merger.omit_repeats():
@@ -179,7 +211,12 @@ class LinkWorker(LinkEvaluator):
             else:
                 max_age = self._context.configuration.max_age
                 monitor = LinkMonitor(
-                    update, max_age=max_age, series_starts=starts, now=time.time()
+                    update,
+                    max_age=max_age,
+                    series_starts=starts,
+                    now=time.time(),
+                    covered=self.owned.summary.covered,
+                    lost=self.owned.summary.lost,
                 )
         is_change, self._monitor, self._inputs = self._monitor is not None, monitor, inputs
         self.feed.wakeup_count = 1 if monitor.has_value_rules else DEFAULT_WAKEUP_COUNT

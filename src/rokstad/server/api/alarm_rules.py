@@ -1,5 +1,6 @@
 """The routes of the alarm rules."""
 
+import time
 from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Annotated
@@ -12,6 +13,7 @@ from rokstad.alarms.exemptions import list_exemptions
 from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
 from rokstad.alarms.rule_effects import LimitView, check_rule_change, create_limit_view
 from rokstad.alarms.rules import Rule
+from rokstad.alarms.series import find_installation
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.inventory import SensorInfo
@@ -68,17 +70,20 @@ def create_rule_router(
         )
         if sensor is not None:
             selection = scope.restrict_selection(Selection((sensor,)))
-            newest = (await delivery.get_catalog()).select_installations(selection)[-1]
-            resolver, sensors = TriggerResolver(all_rules), iter([newest])
-            rules, triggers = resolver.find_effective_rules(newest), resolver.get_triggers(newest)
+            installations = (await delivery.get_catalog()).select_installations(selection)
+            current = find_installation(installations, int(time.time())) or installations[-1]
+            resolver, sensors = TriggerResolver(all_rules), iter([current])
+            rules, triggers = resolver.find_effective_rules(current), resolver.get_triggers(current)
             body["limits"] = {
                 name: create_limit_view(triggers[name])
                 if name in triggers
                 else LimitView(None, rule.name)
-                for name, rule in resolver.find_limit_origins(newest).items()
+                for name, rule in resolver.find_limit_origins(current).items()
             }
         body["revisions"] = {rule.name: rule.revision for rule in rules}
-        body["switched_off"] = await run_function(list_exemptions, all_rules, sensors)
+        body["switched_off"] = await run_function(
+            list_exemptions, all_rules, sensors, int(time.time())
+        )
         return encode_json_response({"rules": rules} | body)
 
     @router.post("", openapi_extra=_RULE_BODY.openapi)
@@ -86,7 +91,7 @@ def create_rule_router(
         caller: Operator, scope: CallerScope, request: Request, revision: _Revision = None
     ) -> Response:
         """Create a rule, or replace the rule of the same name."""
-        rule = await _RULE_BODY.read_value(request)
+        rule = scope.restrict_rule(await _RULE_BODY.read_value(request))
         revisions = {} if revision is None else {rule.name: revision}
         await commit_edit(RuleEdit(put=[rule], revisions=revisions), caller.name, scope)
         return encode_json_response(rule)
@@ -94,7 +99,7 @@ def create_rule_router(
     @router.patch("", openapi_extra=_RULE_LIST_BODY.openapi)
     async def set_rules(caller: Operator, scope: CallerScope, request: Request) -> Response:
         """Create or replace several rules, all or none."""
-        rules = await _RULE_LIST_BODY.read_value(request)
+        rules = list(map(scope.restrict_rule, await _RULE_LIST_BODY.read_value(request)))
         await commit_edit(RuleEdit(put=rules), caller.name, scope)
         return encode_json_response({"rules": rules})
 
@@ -103,10 +108,11 @@ def create_rule_router(
         """Validate an edit without saving it. List the limits that change and alarms that end."""
         old_rules = settings.get_rules()
         edit = await _EDIT_BODY.read_value(request)
+        edit = msgspec.structs.replace(edit, put=list(map(scope.restrict_rule, edit.put)))
         _authorize_edit(scope, edit, old_rules)
         rules = edit.apply_to(old_rules)
         changes = await run_function(
-            check_rule_change, old_rules, rules, iterate_visible_sensors(scope)
+            check_rule_change, old_rules, rules, iterate_visible_sensors(scope), int(time.time())
         )
         operation = ListAlarms(Selection(dams=scope.dams), _MAX_PREVIEWED_ALARMS, ended_by=rules)
         ending = await ScopedAlarms(context, settings, scope).list_alarms(

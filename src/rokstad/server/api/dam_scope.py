@@ -66,6 +66,12 @@ class DamScope:
         visible = self.filter_selectors({(rule.scope, MAX_SECOND) for rule in rules})
         return [rule for rule in rules if (rule.scope, MAX_SECOND) in visible]
 
+    def restrict_rule(self, rule: Rule) -> Rule:
+        """Return a rule that can match no other dam, also after its sensor's id has moved there."""
+        if not self.dams or rule.dam is not None or not self.includes_sensor(rule.sensor or ""):
+            return rule
+        return replace(rule, dam=self._find_installations(Selection((rule.sensor or "",)))[-1].dam)
+
     def filter_selectors(self, pairs: set[tuple[Scope, int]]) -> set[tuple[Scope, int]]:
         """Return the `pairs` of selectors and Unix second that then matched a sensor in the scope.
 

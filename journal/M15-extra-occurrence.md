@@ -1,0 +1,13 @@
+# M15: A fault run counted 450 occurrences for 449
+
+**Found by** the full fault run with seed 7302, once. **The cause is not known.**
+
+`tests/alarms/test_reference_evaluator.py` compares the monitor with an independent pass in time order. It varies the order of blocks, missing and invalid samples, newest readings, slow sensors, device changes, acknowledgements and failovers. Restricted to the fault run's kind of rule, a plain limit, it found no difference in 4,000 seeds on the code before this round's changes to evaluation. So the order of arrival alone is an unlikely cause.
+
+Two candidates remain, neither confirmed. A newest reading is evaluated, and its block is later lost, so that the checker's query lacks it. Or a rollback separates the checkpoint from the stored readings.
+
+The unrestricted test found other faults, which are fixed:
+
+- A short excursion after a gap became the peak of the persistent alarm before it.
+- After two replacements with no value between them, the new offset correction applied twice.
+- Closed alarms were forgotten too early (see M8).

@@ -1,0 +1,75 @@
+"""The series of a link: consecutive installations of a sensor that share their alarm state."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from rokstad.delivery.selection import get_installed_range
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range, add_range, find_gaps
+from rokstad.storage.coverage import clip_ranges
+
+# Installations in time order.
+Series = Sequence[SensorInfo]
+
+
+class StoredRanges(NamedTuple):
+    """Live views, by address, of a link's first timestamps, readings and lost seconds."""
+
+    series_starts: Mapping[int, int]
+    covered: Mapping[int, list[Range]]
+    lost: Mapping[int, list[Range]]
+
+    def find_empty_ranges(self, sensor: SensorInfo) -> list[Range]:
+        """Return the seconds of an installation for which no block will arrive."""
+        start, end = get_installed_range(sensor)
+        ranges = list(self.lost.get(sensor.address, ()))
+        first = end if sensor.is_abandoned else self.series_starts.get(sensor.address, start)
+        add_range(ranges, start, first)
+        covered = self.covered.get(sensor.address, ())
+        return [
+            gap for each in clip_ranges(ranges, start, end) for gap in find_gaps(covered, *each)
+        ]
+
+
+def index_series(sensors: Sequence[SensorInfo]) -> list[Series]:
+    """Return the series of each address of a link."""
+    newest: dict[str, list[SensorInfo]] = {}
+    by_address: list[Series] = []
+    for sensor in sensors:
+        series = newest.get(sensor.sensor_id)
+        if series is None or not is_successor(series[-1], sensor):
+            series = newest[sensor.sensor_id] = []
+        series.append(sensor)
+        by_address.append(series)
+    return by_address
+
+
+def is_successor(earlier: SensorInfo, later: SensorInfo) -> bool:
+    """Return whether `later` continues the measurement of `earlier` without a retirement."""
+    if later.valid_from is None or later.valid_from != earlier.valid_until:
+        return False
+    was_retired = any(
+        change.action == "added" and change.recorded_at >= later.valid_from
+        for change in later.changes
+    )
+    return not was_retired and (earlier.dam, earlier.unit) == (later.dam, later.unit)
+
+
+def has_same_offset(earlier: SensorInfo, later: SensorInfo) -> bool:
+    """Return whether the successor `later` is the same instrument at the same position."""
+    is_same_device = any(change.action in ("reconfigured", "moved") for change in later.changes)
+    return is_same_device and earlier.position == later.position
+
+
+def find_installation(series: Series, second: int) -> SensorInfo | None:
+    """Return the installation that is in service at link time `second`."""
+    for sensor in series:
+        has_begun = sensor.valid_from is None or sensor.valid_from <= second
+        if has_begun and not has_ended(sensor, second):
+            return sensor
+    return None
+
+
+def has_ended(sensor: SensorInfo, second: int) -> bool:
+    """Return whether an installation has ended by link time `second`."""
+    return sensor.valid_until is not None and sensor.valid_until <= second

@@ -1,0 +1,124 @@
+"""Alarms across replacements, reconfigurations and retirements, now or scheduled."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from rokstad.alarms.findings import Finding
+from rokstad.alarms.rule_effects import check_rule_change
+from rokstad.alarms.rules import DEFAULT_RULES, LimitRule, RateOfChangeRule
+from rokstad.errors import InvalidFieldError
+from tests.alarms.test_health import run_link
+from tests.support.alarms import NOW, MonitorHarness, create_sensors
+
+HIGH = LimitRule(name="high", high=10, hysteresis=2)
+RATE = RateOfChangeRule(name="rate", max_change=5, window_seconds=100)
+
+
+def list_periods(harness):
+    return [(each.started_at, each.cleared_at) for each in harness.get_open_alarms()]
+
+
+def test_sensor_stays_in_service_until_its_scheduled_retirement():
+    harness = MonitorHarness([*DEFAULT_RULES, HIGH], 3)
+    for address in (0, 1):
+        harness.retire_sensor(address, 1000)
+    run_link(harness, 0, 950, {0: 20, 2: 0})
+    assert harness.state.table.active_conditions == {0: {"high"}, 1: {"no_data"}}
+    run_link(harness, 950, 2000, {2: 0})
+    harness.add_values(950, [20] * 50)
+    ends = [(each.cleared_at, each.is_cancelled) for each in harness.get_open_alarms()]
+    assert ends == [(1000, True)] * 2
+
+
+@pytest.mark.parametrize("second", [100, 1000], ids=["now", "scheduled"])
+def test_acknowledged_alarms_continue_across_a_replacement(second):
+    harness = MonitorHarness([*DEFAULT_RULES, HIGH])
+    run_link(harness, 0, 100, {0: 20})
+    harness.monitor.apply_findings("drift", [Finding(0, 50, "")], now=NOW)
+    harness.acknowledge_alarms()
+    events = harness.get_events()
+    harness.reinstall_sensor(0, second)
+    harness.monitor.apply_findings("drift", [Finding(1, 50, "")], now=NOW)
+    run_link(harness, 100, second, {0: 20})
+    run_link(harness, second, 2000, {1: 9})
+    assert harness.get_events() == events
+    harness.add_values(2000, [0], 1)
+    assert harness.get_events() == [*events, ("cleared", "high")]
+
+
+def test_no_data_alarm_lasts_until_the_replacing_device_delivers():
+    harness = MonitorHarness(DEFAULT_RULES, 2)
+    run_link(harness, 0, 100, {0: 0, 1: 0})
+    run_link(harness, 100, 800, {0: 0})
+    harness.reinstall_sensor(1, 800)
+    run_link(harness, 800, 1500, {0: 0, 2: math.nan})
+    run_link(harness, 1500, 2500, {0: 0, 2: 0})
+    assert list_periods(harness) == [(100, 1500)]
+
+
+def test_persistence_spans_the_seconds_that_neither_device_has():
+    harness = MonitorHarness([replace(HIGH, persistence_seconds=100)])
+    harness.add_values(0, [20] * 60)
+    harness.reinstall_sensor(0, 80)
+    harness.lost[0], harness.series_starts[1] = [(60, 80)], 200
+    harness.add_values(200, [20] * 39, 1)
+    assert list_periods(harness) == []
+    harness.add_values(239, [20], 1)
+    assert list_periods(harness) == [(0, None)]
+
+
+def test_runs_join_once_the_seconds_between_them_are_lost():
+    harness = MonitorHarness([replace(HIGH, persistence_seconds=100)])
+    harness.add_values(0, [20] * 60)
+    harness.add_values(80, [20] * 40 + [0])
+    assert list_periods(harness) == []
+    harness.lost[0] = [(60, 80)]
+    harness.evaluate_stored_blocks()
+    assert list_periods(harness) == [(0, 120)]
+
+
+@pytest.mark.parametrize("persistence_seconds", [0, 20])
+def test_successor_is_evaluated_in_seconds_that_the_old_device_also_has(persistence_seconds):
+    harness = MonitorHarness([replace(HIGH, persistence_seconds=persistence_seconds)])
+    harness.add_values(0, [0] * 10 + [math.nan] * 90)
+    harness.reinstall_sensor(0, 50)
+    harness.add_values(50, [20] * 30 + [0], 1)
+    assert list_periods(harness) == [(50, 80)]
+
+
+@pytest.mark.parametrize(("slope", "is_raised"), [(0, False), (0.06, True)])
+def test_rate_window_spans_a_replacement_without_its_offset(slope, is_raised):
+    harness, values = MonitorHarness([RATE]), slope * np.clip(np.arange(300), 100, 200)
+    harness.add_values(0, values[:150])
+    harness.reinstall_sensor(0, 150)
+    harness.add_values(150, values[150:] - 7, 1)
+    assert bool(list_periods(harness)) == is_raised
+
+
+def test_offset_is_removed_once_after_a_device_without_values():
+    harness = MonitorHarness([RATE])
+    harness.add_values(0, [0] * 150)
+    harness.add_values(150, [math.nan] * 10, harness.reinstall_sensor(0, 150))
+    harness.add_values(160, [7] * 150, harness.reinstall_sensor(1, 160))
+    assert list_periods(harness) == []
+
+
+@pytest.mark.parametrize("is_retirement", [False, True])
+def test_alarms_of_a_dead_link_are_cancelled_at_the_time_of_the_change(is_retirement):
+    harness = MonitorHarness([*DEFAULT_RULES, HIGH])
+    run_link(harness, 0, 100, {0: 20})
+    run_link(harness, 100, 1000, {})
+    harness.retire_sensor(0, 1000) if is_retirement else harness.set_rules([])
+    harness.monitor.check_timeouts(1000, now=NOW)
+    assert list_periods(harness) == [(0, 1000), (100, 1000)]
+
+
+def test_rule_change_is_validated_for_a_sensor_whose_retirement_is_scheduled():
+    rule = RateOfChangeRule(name="fine", max_change=0.01, window_seconds=1)
+    sensors = create_sensors(1, valid_until=100)
+    assert check_rule_change([], [rule], sensors, 100) == []
+    with pytest.raises(InvalidFieldError):
+        check_rule_change([], [rule], sensors, 99)

@@ -1,0 +1,80 @@
+"""Active alarms whose severity or trigger changes."""
+
+import pytest
+from msgspec.structs import replace
+
+from rokstad.alarms.findings import Finding
+from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Shelf
+from rokstad.alarms.rules import DeadLinkRule, DriftRule, LimitRule, NoDataRule, RateOfChangeRule
+from tests.alarms.test_health import run_link
+from tests.support.alarms import NOW, MonitorHarness
+
+
+def create_shared_link(rules):
+    harness = MonitorHarness([], 2)
+    harness.sensors[1] = replace(harness.sensors[1], dam="other")
+    harness.set_rules(rules)
+    return harness
+
+
+@pytest.mark.parametrize("timeout_seconds", [120, 300, 5000])
+def test_one_dam_cannot_weaken_the_dead_link_alarm_of_another(timeout_seconds):
+    weak = DeadLinkRule(name="a", dam="dam", severity="advisory", timeout_seconds=timeout_seconds)
+    harness = create_shared_link([weak, DeadLinkRule(name="b", timeout_seconds=300)])
+    run_link(harness, 0, 100, {0: 0})
+    run_link(harness, 100, 400, {})
+    harness.acknowledge_alarms()
+    run_link(harness, 400, 450, {})
+    (alarm,) = harness.get_open_alarms()
+    assert (alarm.trigger.rule, alarm.acknowledgement, alarm.occurrence_count) == ("b", None, 1)
+
+
+def test_one_dam_cannot_delay_the_link_change_alarm_of_another():
+    slow = DriftRule(name="a", dam="dam", severity="critical", persistence_seconds=5000)
+    harness = create_shared_link([slow, DriftRule(name="b")])
+    harness.monitor.apply_findings("link_change", [Finding(LINK_ADDRESS, 0, "")], now=NOW)
+    assert [each.trigger.rule for each in harness.get_open_alarms()] == ["b"]
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        NoDataRule(name="r", sensor="s1"),
+        DeadLinkRule(name="r", severity="warning"),
+        DriftRule(name="r"),
+        RateOfChangeRule(name="r", max_change=5, window_seconds=100),
+    ],
+)
+def test_rule_that_becomes_critical_is_notified_despite_a_shelf(rule):
+    harness = MonitorHarness([rule], 2)
+    run_link(harness, 0, 800, {0: 0})
+    run_link(harness, 800, 850, {0: 10})
+    run_link(harness, 850, 1200, {})
+    harness.monitor.apply_findings("drift", [Finding(0, 800, "")], now=NOW)
+    (alarm,) = harness.get_open_alarms()
+    harness.state.table.shelve_alarms([alarm.id], Shelf(Acknowledgement("kari", NOW), NOW + 60))
+    harness.set_rules([replace(rule, severity="critical")])
+    harness.monitor.apply_findings("drift", [Finding(0, 800, "")], now=NOW)
+    assert [each for each, _ in harness.get_events()] == ["raised", "shelved", "limit_changed"]
+    event = harness.state.log.get_committed_events()[-1]
+    assert (event.alarm.trigger.severity, event.is_silent) == ("critical", False)
+
+
+@pytest.mark.parametrize("fields", [{"high": 12}, {"persistence_seconds": 0}])
+def test_active_alarm_keeps_its_later_peak_after_a_change_of_its_rule(fields):
+    rule = LimitRule(name="r", high=13, persistence_seconds=30)
+    harness = MonitorHarness([replace(rule, **fields)])
+    harness.add_values(0, [15] * 40)
+    harness.set_rules([rule])
+    harness.add_values(40, [15, 50])
+    harness.add_values(42, [0])
+    (alarm,) = harness.get_open_alarms()
+    assert (alarm.started_at, alarm.peak.second, alarm.cleared_at) == (0, 41, 42)
+
+
+def test_invalid_value_that_becomes_critical_is_one_occurrence():
+    harness = MonitorHarness([LimitRule(name="r", high_high=18)], valid_min=-100, valid_max=100)
+    harness.add_values(0, [-500])
+    harness.add_values(1, [500])
+    (alarm,) = harness.get_open_alarms()
+    assert (alarm.trigger.severity, alarm.occurrence_count) == ("critical", 1)
