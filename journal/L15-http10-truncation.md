@@ -13,8 +13,9 @@ failure.
 clients ignore a missing one, so the socket also has a linger time of 0, which resets the
 connection. That is set before the response, so the kernel also applies it if the node is killed.
 
-**Cost.** An HTTP/1.0 consumer that has not read a complete body when the TLS shutdown times out
-sees a reset too.
+**Regression.** The first fix left the linger time at 0 after a complete response. A model that
+tested it read at 20 KiB/s, and lost over half of the rows when the TLS shutdown timed out. The
+option is now cleared before the last part of the body (`tests/server/test_http_protocol.py`).
 
 **Tests.** `test_only_a_complete_response_ends_an_http_1_0_connection_normally` failed before. In one trial,
 curl exited 56 after the node was killed. The script exits 0.

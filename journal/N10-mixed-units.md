@@ -19,3 +19,5 @@ interval that spans the change. *Expected value* shows only the present unit.
 
 **Tests.** Both tests of `tests/delivery/test_changed_unit.py` failed before. So did
 `test_old_readings_are_plotted_in_their_own_unit`. The finder's `page_cases.py --case unit` exits 0.
+
+**Regression.** A model that tested the fix scheduled a successor with another unit for the next day, and `latest` was null at once. The unit is now that of the last installation that has begun in link time.

@@ -30,3 +30,8 @@ def test_interval_with_values_in_two_units_has_no_statistics():
 def test_latest_has_no_reading_in_an_earlier_unit():
     body = build_latest_list(SENSORS, {"x": {0: LatestReport(14, 2.0, 0)}}, 60, AnnotationIndex())
     assert body.readings[0].value is None
+
+
+def test_latest_has_the_present_unit_until_a_scheduled_change():
+    body = build_latest_list(SENSORS, {"x": {0: LatestReport(5, 2.0, 3)}}, 60, AnnotationIndex())
+    assert body.readings[0].value == 2.0

@@ -73,8 +73,13 @@ def build_latest_list(
             newest.pop(sensor.sensor_id, None)
         elif sensor.address in reports[sensor.link]:
             newest[sensor.sensor_id] = sensor
-    # A reading has no unit, so consumers take that of the sensor's last installation.
-    units = {sensor.sensor_id: sensor.unit for sensor in sensors}
+    # A reading has no unit, so consumers take that of the last installation that has begun.
+    units = {sensor.sensor_id: sensor.unit for sensor in newest.values()}
+    for sensor in sensors:
+        if sensor.valid_from is not None and (source := newest.get(sensor.sensor_id)):
+            report = reports[source.link][source.address]
+            if sensor is source or sensor.valid_from <= report.second + report.age + 1:
+                units[sensor.sensor_id] = sensor.unit
     reporting = [sensor for sensor in newest.values() if sensor.unit == units[sensor.sensor_id]]
     values = np.array([reports[sensor.link][sensor.address].value for sensor in reporting])
     invalid_mask = find_invalid_values(values, reporting, [1] * len(reporting))

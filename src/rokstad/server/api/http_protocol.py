@@ -12,8 +12,6 @@ from rokstad.server.api import limits
 
 # The TLS layer pauses a response above this size. A stalled consumer fills its default of 512 KiB.
 _TLS_WRITE_BUFFER_BYTES = 64 << 10
-# The value of SO_LINGER with which closing a socket resets its connection.
-_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
 class HttpProtocol(H11Protocol):
@@ -75,14 +73,28 @@ class HttpProtocol(H11Protocol):
 
     async def _run_application(self, scope: Any, receive: Any, send: Any) -> None:
         """An HTTP/1.0 body can end with its connection, so only a reset shows its failure."""
+
+        async def send_message(message: Any) -> None:
+            is_last = message["type"] == "http.response.body" and not message.get("more_body")
+            if is_last:
+                await self.flow.drain()
+                self._set_reset_on_close(is_enabled=False)
+            await send(message)
+
         has_no_chunks = scope["http_version"] < "1.1"
-        if has_no_chunks and not self.transport.is_closing():
+        if has_no_chunks:
             # Set in advance, so that it also applies if the process is killed.
-            connection = self.transport.get_extra_info("socket")
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            self._set_reset_on_close(is_enabled=True)
         try:
-            await self.config.loaded_app(scope, receive, send)
+            await self.config.loaded_app(scope, receive, send_message if has_no_chunks else send)
         finally:
             if has_no_chunks and self.cycle.response_started and not self.cycle.response_complete:
                 # Unlike `close`, it sends no TLS close_notify, which marks a complete body.
                 self.transport.abort()
+
+    def _set_reset_on_close(self, *, is_enabled: bool) -> None:
+        """A linger time of 0 resets the connection, and discards what the kernel has not sent."""
+        if not self.transport.is_closing():
+            connection = self.transport.get_extra_info("socket")
+            linger = struct.pack("ii", is_enabled, 0)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)

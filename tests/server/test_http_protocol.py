@@ -1,0 +1,41 @@
+"""What the kernel does with an HTTP/1.0 response that its consumer has not yet read."""
+
+import asyncio
+import socket
+
+import uvicorn
+from uvicorn.server import ServerState
+
+from rokstad.server.api.http_protocol import HttpProtocol
+
+# It fits the sender's kernel buffer, but not the receiver's.
+BODY = b"x" * 10_000
+
+
+def test_complete_response_reaches_a_consumer_that_reads_after_the_close():
+    async def send_body(_scope, _receive, send):
+        await send({"type": "http.response.start", "status": 200, "headers": []})
+        await send({"type": "http.response.body", "body": BODY})
+
+    async def serve_request():
+        closed, loop = asyncio.Event(), asyncio.get_running_loop()
+        config = uvicorn.Config(send_body, log_config=None)
+
+        class ObservedProtocol(HttpProtocol):
+            def connection_lost(self, exc):
+                super().connection_lost(exc)
+                closed.set()
+
+        server = await loop.create_server(
+            lambda: ObservedProtocol(config, ServerState(), {}), "127.0.0.1", 0
+        )
+        async with server, asyncio.timeout(60):
+            client.connect(server.sockets[0].getsockname())
+            client.sendall(b"GET / HTTP/1.0\r\n\r\n")
+            await closed.wait()
+
+    with socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+        client.settimeout(60)
+        asyncio.run(serve_request())
+        assert client.makefile("rb").read().endswith(BODY)
