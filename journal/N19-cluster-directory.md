@@ -10,3 +10,5 @@
 
 **Test.** `tests/control/test_directory_updates.py`.
 The first version of the overlap test paused `cluster init` instead of the command, and passed without the lock.
+
+A model that tested the fix ran another `add-nodes` before the repetition. That wrote the unfinished node's address, so a node now also needs a certificate to count as written.

@@ -52,7 +52,9 @@ def test_repeated_command_completes_an_interrupted_one(tmp_path, monkeypatch):
         with monkeypatch.context() as patch, pytest.raises(InterruptedError):
             patch.setattr(ClusterDirectory, "write_nodes", interrupt_command)
             add_node(tmp_path)
-        assert [add_node(tmp_path), add_node(tmp_path)] == ["node-03", "node-04"]
+        with Administrator(tmp_path, timeout_seconds=60) as administrator:
+            assert len(administrator.add_nodes(2)) == 2
+        assert [add_node(tmp_path), add_node(tmp_path)] == ["node-03", "node-06"]
 
     run_beside_nodes(tmp_path, run_commands)
     assert (tmp_path / "node-03/identity.pem").exists()

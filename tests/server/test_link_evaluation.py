@@ -92,7 +92,11 @@ def test_both_branches_of_a_rollback_are_logged_and_the_first_acknowledgement_st
             alarm = await wait_for_alarm(node, lambda each: each.acknowledged_by == "kari")
             assert [each.user for each in alarm.later_comments] == ["ola"]
             page = await node.directory.list_events([LINK], LogQuery(Selection()), is_partial=False)
-            assert [each.user or each.type for each in page.events] == ["ola", "kari", "raised"]
+            entries = [each.user or each.type for each in page.events]
+            assert entries[-3:] == ["ola", "kari", "raised"]
+            # The merge may already have told the receivers which acknowledgement stands.
+            later = [(each.type, each.alarm.acknowledged_by) for each in page.events[:-3]]
+            assert later in ([], [("corrected", "kari")])
 
     asyncio.run(run_test())
 

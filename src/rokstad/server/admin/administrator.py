@@ -70,11 +70,12 @@ class Administrator:
         all_hosts = list_hosts(node_count, hosts)
         with self._directory.hold_lock():
             configuration = self.fetch_configuration()
-            written = {node.name for node in self._directory.read_nodes()}
+            written = self._directory.list_written_nodes()
             nodes = [
                 node
                 for node in configuration.nodes.values()
-                if node.state == "joining" and node.name not in written
+                if node.state == "joining"
+                and (node.name not in written or (predecessor and node.predecessor == predecessor))
             ]
             if [(node.host, node.predecessor) for node in nodes] != [
                 (host, predecessor) for host in all_hosts

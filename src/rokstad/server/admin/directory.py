@@ -164,6 +164,10 @@ class ClusterDirectory:
     def read_nodes(self) -> list[NodeInfo]:
         return list(read_addresses(self.path / PeerKind.ADMIN).values())
 
+    def list_written_nodes(self) -> set[str]:
+        """Return the nodes that have both a certificate and an address."""
+        return self._issued.list_nodes().intersection(node.name for node in self.read_nodes())
+
     def list_serial_numbers(self, name: str) -> tuple[str, ...]:
         """Return those of all known certificates of a node."""
         self._record_current_identity(name)
