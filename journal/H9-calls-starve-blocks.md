@@ -9,3 +9,4 @@
 **Cost.** On an overloaded link, calls get 5% in all, so a returning sensor is found later.
 
 **Test.** `tests/collector/test_absent_sensors.py`. All three cases left readings uncollected before.
+`calls_starve_blocks.py` passes.

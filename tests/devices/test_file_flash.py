@@ -137,3 +137,15 @@ def test_a_wrapped_version_1_ring_keeps_its_backlog_and_first_second(path):
     with open_flash(path, OWNER, RNG) as flash:
         assert (flash.bounds, flash.get_oldest_second()) == ((5000, 7000), 6400)
         assert flash.read_block(6399, 7000).tolist() == [OVERWRITTEN, *range(6400, 7000)]
+
+
+def test_file_of_layout_version_2_keeps_its_series_and_gets_the_current_label(path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("rokstad.devices.file_flash.FORMAT_VERSION", 2)
+        with open_flash(path, OWNER, RNG) as flash:
+            flash.append_symbols(0, np.arange(3))
+    for _ in range(2):
+        with open_flash(path, OWNER, RNG) as reopened:
+            assert reopened.series_id == flash.series_id
+            assert reopened.read_block(0, 3).tolist() == [0, 1, 2]
+    assert path.read_bytes().count(b"RKfl\x03") == 2

@@ -51,7 +51,7 @@ def test_the_core_needs_no_heap_and_at_most_4_kib_of_ram(tmp_path):
 
 
 def test_a_cluster_collects_from_the_c_sensor_through_a_real_gateway(tmp_path):
-    run_compiler(tmp_path, *FIRMWARE.glob("posix/*.c"), "-lm", "-o", "sensor")
+    run_compiler(tmp_path, *FIRMWARE.glob("posix/*.c"), "-lm", "-pthread", "-o", "sensor")
     values = [*np.random.default_rng(1).normal(size=20).cumsum(), 1e300]
     sensors = assign_addresses([SensorInfo("c", "dam", "link", "seepage", error_bound=0.01)])
     with start_cluster(tmp_path / "cluster", sensors, max_age=6) as cluster:

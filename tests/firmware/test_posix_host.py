@@ -1,14 +1,21 @@
-"""The C sensor's POSIX host, with a gateway that never answers."""
+"""The C sensor's POSIX host, with a gateway that sends no beacons."""
 
 import shutil
 import socket
 import subprocess
 import time
+from contextlib import suppress
 
 import numpy as np
 import pytest
 
 from rokstad.codec.quantizer import MISSING, OVERWRITTEN
+from rokstad.devices.datagram import (
+    TimeReply,
+    decode_datagram,
+    derive_datagram_key,
+    encode_datagram,
+)
 from rokstad.devices.device_files import write_device_files
 from rokstad.devices.file_flash import FileDevice
 from rokstad.protocol.inventory import SensorInfo
@@ -19,6 +26,7 @@ from tests.support.cluster import wait_until
 from tests.support.firmware import FIRMWARE, run_compiler
 
 SENSORS = (SensorInfo("a", "d", "l", "k", address=0),)
+CONFIG = LinkConfig("l", SENSORS, bytes(32), budget=RADIO_PROFILES["fsk"])
 SUSPEND_SECONDS = 100
 # Once the file `resumed` exists, the clocks read as Linux's do after a suspend.
 CLOCK_SOURCE = f"""
@@ -35,8 +43,9 @@ int __wrap_clock_gettime(clockid_t clock_id, struct timespec *now) {{
 
 @pytest.fixture(scope="module")
 def start_sensor(tmp_path_factory):
-    def start_process(flash_path):
-        command = [directory / "sensor", path, flash_path, *map(str, gateway.getsockname())]
+    def start_process(flash_path, gateway_socket=None):
+        address = (gateway_socket or gateway).getsockname()
+        command = [directory / "sensor", path, flash_path, *map(str, address)]
         return subprocess.Popen(
             command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0, cwd=flash_path.parent
         )
@@ -44,9 +53,8 @@ def start_sensor(tmp_path_factory):
     directory = tmp_path_factory.mktemp("posix")
     (directory / "suspend.c").write_text(CLOCK_SOURCE)
     sources = *FIRMWARE.glob("posix/*.c"), "suspend.c"
-    run_compiler(directory, *sources, "-Wl,--wrap=clock_gettime", "-lm", "-o", "sensor")
-    config = LinkConfig("l", SENSORS, bytes(32), budget=RADIO_PROFILES["fsk"])
-    (path,) = write_device_files(config, directory)
+    run_compiler(directory, *sources, "-Wl,--wrap=clock_gettime", "-lm", "-pthread", "-o", "sensor")
+    (path,) = write_device_files(CONFIG, directory)
     with socket.socket(type=socket.SOCK_DGRAM) as gateway:
         gateway.bind(("127.0.0.1", 0))
         yield start_process
@@ -112,3 +120,54 @@ def test_samples_after_a_suspend_keep_their_distance_from_earlier_ones(start_sen
         finally:
             process.kill()
     assert later_seconds[0] - earlier_seconds[0] >= SUSPEND_SECONDS - 1
+
+
+@pytest.fixture
+def gateway_socket():
+    with socket.socket(type=socket.SOCK_DGRAM) as gateway_socket:
+        gateway_socket.bind(("127.0.0.1", 0))
+        gateway_socket.settimeout(30)
+        yield gateway_socket
+
+
+def answer_subscriptions(gateway_socket, count, offset_seconds):
+    """Reply with the monotonic time plus `offset_seconds`, or not at all if that is None."""
+    key = derive_datagram_key(CONFIG.derive_beacon_key())
+    for _ in range(count):
+        data, address = gateway_socket.recvfrom(1024)
+        if offset_seconds is not None:
+            link_us = round((time.monotonic() + offset_seconds) * 1e6)
+            reply = TimeReply(decode_datagram(data, key).nonce, link_us, link_us)
+            gateway_socket.sendto(encode_datagram(reply, key), address)
+
+
+def test_pause_in_an_outage_makes_its_samples_lost_and_a_future_flash_exits(
+    start_sensor, gateway_socket, tmp_path
+):
+    def read_current_symbols(offset_seconds):
+        answer_subscriptions(gateway_socket, 1, offset_seconds)
+        with shutil.copy(path, tmp_path / "copy").open("r+b") as file:
+            flash = Flash(FileDevice(file))
+            if flash.bounds and flash.bounds.next_second > time.monotonic() + offset_seconds - 5:
+                return flash.read_block(*flash.bounds).tolist()
+        return None
+
+    def has_exited():
+        with suppress(TimeoutError):
+            answer_subscriptions(gateway_socket, 1, 0)
+        return process.poll() is not None
+
+    with start_sensor(path := tmp_path / "flash", gateway_socket) as process:
+        try:
+            wait_until(lambda: read_current_symbols(1000), 60)
+            answer_subscriptions(gateway_socket, 1, None)
+            for _ in range(3):
+                process.stdin.write(b"0\n")
+                answer_subscriptions(gateway_socket, 1, None)
+            symbols = wait_until(lambda: read_current_symbols(1020), 60)
+            assert 0 not in symbols and symbols.count(OVERWRITTEN) >= 24
+            gateway_socket.settimeout(1)
+            wait_until(has_exited, 30)
+            assert process.returncode == 1 and b"after link time" in process.stderr.read()
+        finally:
+            process.kill()

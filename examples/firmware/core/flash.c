@@ -10,8 +10,10 @@
 #define CELL_BYTES 8
 /* The cells under one checksum. */
 #define GROUP_CELLS 16
-/* The cells of a sector, and the longest gap of link time that is stored as MISSING cells. */
+/* The cells of a sector, and the longest gap that is stored as MISSING cells. */
 #define SECTOR_CELLS 496
+/* A run record whose `gap_start` is below this has no link time. */
+#define MIN_SECOND (INT64_MIN / 2)
 
 static uint32_t locate_sector(uint32_t index) {
     return (RING_SECTOR + index / SECTOR_CELLS % (FLASH_SECTOR_COUNT - RING_SECTOR)) * SECTOR_BYTES;
@@ -99,6 +101,44 @@ static void complete_write(Flash *flash) {
     }
 }
 
+static Run decode_run(const uint8_t *record) {
+    return (Run){(int64_t)load_little_endian(record, 8), (int64_t)load_little_endian(record + 8, 8),
+                 (uint32_t)load_little_endian(record + 16, 4),
+                 (uint32_t)load_little_endian(record + 20, 4)};
+}
+
+static bool read_run_record(const Flash *flash, uint32_t slot, Run *run) {
+    uint8_t record[24];
+    uint32_t sequence;
+    if (!read_record(&flash->run_journal, slot, record, &sequence)) return false;
+    *run = decode_run(record);
+    return true;
+}
+
+static void append_run(Flash *flash, Run run) {
+    uint8_t record[24], *field = record;
+    field = store_little_endian(field, (uint64_t)run.gap_start, 8);
+    field = store_little_endian(field, (uint64_t)run.start, 8);
+    field = store_little_endian(field, run.first_index, 4);
+    store_little_endian(field, run.cell_count, 4);
+    append_record(&flash->run_journal, record);
+}
+
+/* Removes the cells before `end_index` from the open run. */
+static void skip_cells(Flash *flash, uint32_t end_index) {
+    if (end_index <= flash->first_index) return;
+    flash->start += end_index - flash->first_index;
+    flash->first_index = end_index;
+}
+
+static void commit_stamped_run(Flash *flash, Run run) {
+    skip_cells(flash, run.first_index + run.cell_count);
+    if (flash->first_second == NO_SECOND) flash->first_second = run.start - flash->abandoned_count;
+    flash->previous_end = run.start + run.cell_count;
+    flash->abandoned_count = 0;
+    commit_head(flash);
+}
+
 size_t mount_flash(Flash *flash, uint32_t new_series_id, uint8_t *settings) {
     uint8_t record[MAX_RECORD_BYTES];
     *flash = (Flash){
@@ -110,9 +150,15 @@ size_t mount_flash(Flash *flash, uint32_t new_series_id, uint8_t *settings) {
         .first_second = NO_SECOND,
         .previous_end = NO_SECOND,
     };
-    recover_record(&flash->run_journal, record);
     if (recover_record(&flash->head_journal, record)) load_head(flash, record);
     complete_write(flash);
+    if (recover_record(&flash->run_journal, record) && flash->clock_id != LINK_CLOCK_ID) {
+        /* A power loss may have interrupted `stamp_samples_before`. */
+        Run run = decode_run(record);
+        if (run.gap_start >= MIN_SECOND && run.start + run.cell_count > flash->previous_end) {
+            commit_stamped_run(flash, run);
+        }
+    }
     if (!recover_record(&flash->settings_journal, record)) {
         write_settings(flash, settings, 0);
         return 0;
@@ -130,15 +176,64 @@ void write_settings(Flash *flash, const uint8_t *settings, size_t size) {
     append_record(&flash->settings_journal, record);
 }
 
-static Run get_open_run(const Flash *flash) {
+/* The run that follows the newest closed one in link time. */
+static Run create_run(const Flash *flash, int64_t start, uint32_t first_index, uint32_t count) {
     bool has_gap = flash->previous_end != NO_SECOND && !flash->abandoned_count;
-    return (Run){has_gap ? flash->previous_end : flash->start, flash->start, flash->first_index,
-                 flash->next_index - flash->first_index};
+    return (Run){has_gap ? flash->previous_end : start, start, first_index, count};
 }
 
-/* The second after the open run, on that run's clock. */
-static int64_t get_open_end(const Flash *flash) {
+Run get_open_run(const Flash *flash) {
+    uint32_t count = flash->next_index - flash->first_index;
+    return create_run(flash, flash->start, flash->first_index, count);
+}
+
+int64_t get_open_end(const Flash *flash) {
     return flash->start + (flash->next_index - flash->first_index);
+}
+
+/* The `gap_start` of a closed run of a local clock. */
+static int64_t encode_clock(uint64_t clock_id) {
+    return NO_SECOND + 1 + (int64_t)(clock_id % (UINT64_C(1) << 61));
+}
+
+/* The index after the cells that are stamped or given up. */
+static uint32_t find_unstamped_index(const Flash *flash) {
+    int64_t index = 0;
+    for (uint32_t slot = 0; slot < count_slots(&flash->run_journal); slot++) {
+        Run run;
+        if (!read_run_record(flash, slot, &run)) continue;
+        if (run.gap_start >= MIN_SECOND || run.gap_start == NO_SECOND) {
+            index = select_max(index, run.first_index + run.cell_count);
+        }
+    }
+    return (uint32_t)index;
+}
+
+/* The first unstamped run from the cell `index`, without its seconds from `end`. */
+static Run find_unstamped_run(const Flash *flash, uint32_t index, int64_t end) {
+    Run first = get_open_run(flash), run;
+    for (uint32_t slot = 0; slot < count_slots(&flash->run_journal); slot++) {
+        if (index < first.first_index && read_run_record(flash, slot, &run) &&
+            run.gap_start == encode_clock(flash->clock_id) && run.cell_count &&
+            index < run.first_index + run.cell_count && run.first_index < first.first_index) {
+            first = run;
+        }
+    }
+    int64_t skipped_count = select_max((int64_t)index - first.first_index, 0);
+    int64_t count = select_min(first.cell_count, end - first.start) - skipped_count;
+    return (Run){0, first.start + skipped_count, first.first_index + (uint32_t)skipped_count,
+                 (uint32_t)select_max(count, 0)};
+}
+
+/* Adds the unstamped cells before `end` to `abandoned_count`. Returns their end index, or 0. */
+static uint32_t count_abandoned_cells(Flash *flash, int64_t end) {
+    uint32_t end_index = 0;
+    Run run = find_unstamped_run(flash, find_unstamped_index(flash), end);
+    for (; run.cell_count; run = find_unstamped_run(flash, end_index, end)) {
+        flash->abandoned_count += run.cell_count;
+        end_index = run.first_index + run.cell_count;
+    }
+    return end_index;
 }
 
 /* Commits the open run, whose `start` is link time, without the seconds of earlier runs. */
@@ -155,15 +250,13 @@ static void commit_link_run(Flash *flash) {
 
 static void open_run(Flash *flash, uint64_t clock_id, int64_t start) {
     Run run = get_open_run(flash);
-    if (flash->clock_id != LINK_CLOCK_ID) {
-        flash->abandoned_count += run.cell_count;
+    if (flash->clock_id != LINK_CLOCK_ID && flash->clock_id == clock_id) {
+        run.gap_start = encode_clock(clock_id);
+        append_run(flash, run);
+    } else if (flash->clock_id != LINK_CLOCK_ID) {
+        count_abandoned_cells(flash, get_open_end(flash));
     } else if (flash->first_second != NO_SECOND) {
-        uint8_t record[24], *field = record;
-        field = store_little_endian(field, (uint64_t)run.gap_start, 8);
-        field = store_little_endian(field, (uint64_t)run.start, 8);
-        field = store_little_endian(field, run.first_index, 4);
-        store_little_endian(field, run.cell_count, 4);
-        append_record(&flash->run_journal, record);
+        append_run(flash, run);
         flash->previous_end = get_open_end(flash);
         flash->abandoned_count = 0;
     }
@@ -178,8 +271,7 @@ static void open_run(Flash *flash, uint64_t clock_id, int64_t start) {
 }
 
 void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol) {
-    int32_t max_gap_seconds = clock_id == LINK_CLOCK_ID ? SECTOR_CELLS : CAPACITY;
-    if (clock_id != flash->clock_id || second > get_open_end(flash) + max_gap_seconds) {
+    if (clock_id != flash->clock_id || second > get_open_end(flash) + SECTOR_CELLS) {
         open_run(flash, clock_id, second);
     }
     while (get_open_end(flash) <= second) {
@@ -191,11 +283,54 @@ void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symb
 
 void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second) {
     if (flash->clock_id == clock_id) {
+        stamp_samples_before(flash, flash->start, link_second - local_second);
         flash->start += link_second - local_second;
         commit_link_run(flash);
     } else if (flash->clock_id != LINK_CLOCK_ID) {
         open_run(flash, LINK_CLOCK_ID, link_second);
     }
+}
+
+void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds) {
+    if (flash->clock_id == LINK_CLOCK_ID) return;
+    for (uint32_t index = find_unstamped_index(flash);;) {
+        Run run = find_unstamped_run(flash, index, end);
+        if (run.start <= end && run.first_index > index) abandon_downtime(flash);
+        if (!run.cell_count) return;
+        index = run.first_index + run.cell_count;
+        int64_t start = select_max(run.start + shift_seconds, flash->previous_end);
+        int64_t count = select_max(run.start + shift_seconds + run.cell_count - start, 0);
+        run = create_run(flash, start, index - (uint32_t)count, (uint32_t)count);
+        append_run(flash, run);
+        commit_stamped_run(flash, run);
+    }
+}
+
+void abandon_samples(Flash *flash, int64_t end) {
+    uint32_t end_index = flash->clock_id == LINK_CLOCK_ID ? 0 : count_abandoned_cells(flash, end);
+    if (!end_index) return;
+    skip_cells(flash, end_index);
+    commit_head(flash);
+    append_run(flash, (Run){NO_SECOND, 0, end_index, 0});
+}
+
+void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds) {
+    Run run = get_open_run(flash);
+    int64_t count = select_max(start + shift_seconds - run.start, 0);
+    run.cell_count = (uint32_t)select_min(count, run.cell_count);
+    append_run(flash, run);
+    flash->clock_id = clock_id;
+    flash->previous_end = run.start + run.cell_count;
+    flash->start = flash->previous_end - shift_seconds;
+    flash->first_index += run.cell_count;
+    flash->abandoned_count = 0;
+    commit_head(flash);
+}
+
+void abandon_downtime(Flash *flash) {
+    if (flash->abandoned_count) return;
+    flash->abandoned_count = 1;
+    commit_head(flash);
 }
 
 int64_t get_next_second(const Flash *flash) {
@@ -204,18 +339,11 @@ int64_t get_next_second(const Flash *flash) {
 
 /* Reads the closed run in `slot`, or the open run for -1. Returns false if there is none. */
 static bool read_run(const Flash *flash, int32_t slot, Run *run) {
-    uint8_t record[24];
-    uint32_t sequence;
     if (slot < 0) {
         *run = get_open_run(flash);
         return flash->clock_id == LINK_CLOCK_ID;
     }
-    if (!read_record(&flash->run_journal, (uint32_t)slot, record, &sequence)) return false;
-    run->gap_start = (int64_t)load_little_endian(record, 8);
-    run->start = (int64_t)load_little_endian(record + 8, 8);
-    run->first_index = (uint32_t)load_little_endian(record + 16, 4);
-    run->cell_count = (uint32_t)load_little_endian(record + 20, 4);
-    return true;
+    return read_run_record(flash, (uint32_t)slot, run) && run->gap_start >= MIN_SECOND;
 }
 
 /* The oldest second of `run` that the ring holds, or INT64_MAX if it holds none. */
@@ -256,7 +384,7 @@ static bool find_run(Flash *flash, int64_t second, Run *run) {
     if (read_run(flash, -1, run) && covers_second(flash, run, second)) return true;
     for (int32_t slot = 0; !covers_second(flash, &flash->cached_run, second); slot++) {
         if (slot == (int32_t)count_slots(&flash->run_journal)) return false;
-        read_run(flash, slot, &flash->cached_run);
+        if (read_run(flash, slot, run)) flash->cached_run = *run;
     }
     *run = flash->cached_run;
     return true;

@@ -51,6 +51,18 @@ void write_settings(Flash *flash, const uint8_t *settings, size_t size);
 void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol);
 /* Gives link time to the newest samples. The seconds denote the time of the next sample. */
 void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second);
+/* Gives the unstamped samples before `end` their local second plus `shift_seconds`. */
+void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds);
+/* Makes all seconds OVERWRITTEN in which the unstamped samples before `end` may have been taken. */
+void abandon_samples(Flash *flash, int64_t end);
+/* Moves the open run's samples from the second `start` of `clock_id` back to that clock. */
+void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds);
+/* Makes the gap before the open run OVERWRITTEN, not MISSING. */
+void abandon_downtime(Flash *flash);
+
+Run get_open_run(const Flash *flash);
+/* The second after the open run, on that run's clock. */
+int64_t get_open_end(const Flash *flash);
 
 /* The second after the newest sample that has link time, or NO_SECOND. */
 int64_t get_next_second(const Flash *flash);

@@ -25,6 +25,18 @@ void record_sample(Sensor *sensor, uint64_t clock_id, int64_t second, double val
     if (is_new) detect_crossing(&sensor->crossing, &sensor->settings.rate, second, symbol);
 }
 
+void doubt_downtime(Sensor *sensor) {
+    sensor->boot_index = sensor->flash.next_index;
+    sensor->is_downtime_doubted = true;
+}
+
+bool is_withheld(const Sensor *sensor, int64_t start, int64_t end) {
+    Run run = get_open_run(&sensor->flash);
+    return sensor->is_downtime_doubted && sensor->flash.clock_id == LINK_CLOCK_ID &&
+           run.first_index >= sensor->boot_index &&
+           select_max(start, run.gap_start) < select_min(end, run.start);
+}
+
 static void renew_lease(Sensor *sensor) {
     const Beacon *beacon = &sensor->beacon;
     int64_t duration = 80 * sensor->own->block_length / beacon->session.address_count;
@@ -32,13 +44,16 @@ static void renew_lease(Sensor *sensor) {
     sensor->lease_end = beacon->second + 1 + select_min(select_max(duration, 16), 120);
 }
 
-static bool has_own_introduction(const Provisioning *own, const Beacon *beacon) {
+/* Returns whether `beacon` asks `own` for an introduction, or for a block with `second`. */
+static bool has_own_request(const Provisioning *own, const Beacon *beacon, int64_t second) {
     GrantReader reader;
     const Grant *grant = &reader.grant;
     Cursors cursors = {{0}};
     for (start_grants(&reader, own, beacon); read_grant(&reader);) {
         if (allocate_slot(own, beacon, &cursors, grant).start_us == NO_SLOT) continue;
-        if (grant->terms.kind == GRANT_INTRODUCTION && grant->address == own->address) return true;
+        if (grant->address != own->address || !has_block(&grant->terms)) continue;
+        if (grant->terms.kind == GRANT_INTRODUCTION) return true;
+        if (grant->start <= second && second < grant->end) return true;
     }
     return false;
 }
@@ -86,6 +101,14 @@ static bool apply_acknowledgement(Sensor *sensor, int64_t until) {
            sensor->beacon.second >= settings->stored_second + STORE_INTERVAL_SECONDS;
 }
 
+static void verify_downtime(Sensor *sensor, int64_t until) {
+    sensor->is_downtime_doubted = is_withheld(sensor, NO_SECOND, INT64_MAX);
+    if (!sensor->is_downtime_doubted) return;
+    int64_t start = get_open_run(&sensor->flash).gap_start;
+    if (until > start) abandon_downtime(&sensor->flash);
+    if (has_own_request(sensor->own, &sensor->beacon, start)) sensor->is_downtime_doubted = false;
+}
+
 static void start_session(Sensor *sensor) {
     Settings *settings = &sensor->settings;
     settings->session = sensor->beacon.session;
@@ -101,9 +124,10 @@ static void apply_beacon(Sensor *sensor) {
     uint8_t previous[SETTINGS_BYTES], current[SETTINGS_BYTES];
     pack_settings(settings, previous);
     if (!are_equal_sessions(&settings->session, &beacon->session)) start_session(sensor);
-    if (has_own_introduction(sensor->own, beacon)) settings->admission = ADMISSION_UNKNOWN;
+    if (has_own_request(sensor->own, beacon, NO_SECOND)) settings->admission = ADMISSION_UNKNOWN;
     apply_announcements(sensor, true);
     int64_t until = apply_announcements(sensor, false);
+    verify_downtime(sensor, until);
     if (beacon->renews_lease && settings->admission == ADMISSION_ADMITTED) renew_lease(sensor);
     pack_settings(settings, current);
     if (apply_acknowledgement(sensor, until) || memcmp(previous, current, SETTINGS_BYTES)) {

@@ -19,6 +19,9 @@ typedef struct {
     /* The seconds in which the standing grant is valid. */
     int64_t lease_start, lease_end;
     int32_t biases[4];
+    /* The flash's `next_index` at the boot, while `is_downtime_doubted`. */
+    uint32_t boot_index;
+    bool is_downtime_doubted;
     uint16_t boot_id;
     uint8_t downlink[MAX_PACKET_BYTES], uplink[MAX_PACKET_BYTES];
 } Sensor;
@@ -28,6 +31,10 @@ void transmit_packet(int64_t local_us, const uint8_t *packet, int32_t size);
 
 /* Both ids are random. `new_series_id` is not 0, and is used only if the flash is erased. */
 void boot_sensor(Sensor *sensor, const Provisioning *own, uint32_t new_series_id, uint16_t boot_id);
+/* Withholds the downtime before this boot until the collector shows whether the flash is an older
+ * snapshot. Only a platform whose flash can be restored calls this. */
+void doubt_downtime(Sensor *sensor);
+bool is_withheld(const Sensor *sensor, int64_t start, int64_t end);
 /* Stores the sample of `second` on the clock `clock_id`. NaN means no sample. */
 void record_sample(Sensor *sensor, uint64_t clock_id, int64_t second, double value);
 /* Handles a downlink packet that ended at `local_us`, and returns whether it was accepted. */

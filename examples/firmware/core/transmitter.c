@@ -59,6 +59,7 @@ static void answer_grant(Sensor *sensor, const Grant *grant, Slot slot) {
     const Provisioning *own = sensor->own;
     const Terms *terms = &grant->terms;
     const Rate *rate = &sensor->settings.rate;
+    if (has_block(terms) && is_withheld(sensor, grant->start, grant->end)) return;
     if (is_first_packet(terms) && substitute_alert(sensor, grant->second, slot)) return;
     Status status = {&sensor->flash, &sensor->beacon, rate, sensor->boot_id, is_displaced(sensor)};
     BitWriter packet = start_packet(sensor, slot);
@@ -104,6 +105,7 @@ static void send_standing_packet(Sensor *sensor, int64_t second) {
     const Rate *rate = &sensor->settings.rate;
     Slot slot = find_standing_slot(own, &rate->standing, second);
     if (!is_usable(slot) || slot.size < get_min_size(rate->coding.tag_bits)) return;
+    if (is_withheld(sensor, second + 1 - own->block_length, second + 1)) return;
     if (substitute_alert(sensor, second, slot)) return;
     Block block = {&sensor->flash, second + 1 - own->block_length, own->block_length, true};
     if (block.start >= get_next_second(&sensor->flash)) return;

@@ -7,37 +7,101 @@
 #include "provisioning_file.h"
 #include "sample_input.h"
 #include "udp_radio.h"
+#include "unverified_samples.h"
 
 /* The period of the main loop. */
 #define POLL_INTERVAL_MS 20
+/* A sample's input ends this long after it, so a slightly fast clock stamps no line 1 s late. */
+#define INPUT_MARGIN_US 100000
+/* After this long without a datagram, an oscillator may have drifted by that margin. */
+#define MAX_SILENCE_US (500 * MICROSECONDS)
+/* A subscription that is later than this shows a stall. */
+#define MIN_STALL_US 300000
+/* An oscillator that is 200 ppm fast gains less than this in a 72-hour outage. */
+#define MAX_REPEATED_SECONDS 60
 
 typedef struct {
     uint64_t clock_id;
-    /* The monotonic time of the next sample, and its second on the clock `clock_id`. */
-    int64_t sample_us, local_second;
+    /* The next sample's second on the monotonic clock, and the end of the last stall. */
+    int64_t local_second, stall_end;
+    /* The link time minus monotonic time that puts the samples on whole seconds of link time. */
+    int64_t offset_us;
     /* The second of link time before which packets have been transmitted. */
     int64_t transmitted_until;
-    bool has_input;
+    bool has_input, is_synchronized;
 } Timer;
 
-static void take_sample(Sensor *sensor, Timer *timer, uint64_t clock_id, int64_t second) {
-    double value;
-    bool is_overdue = read_monotonic_us() - timer->sample_us > MAX_INPUT_DELAY_US;
-    timer->has_input = timer->has_input && read_sample(is_overdue, &value);
-    /* The flash reads skipped seconds as MISSING, so a long suspend overwrites nothing. */
-    if (timer->has_input && !(is_overdue && isnan(value))) {
-        record_sample(sensor, clock_id, second, value);
-    }
-    timer->sample_us += MICROSECONDS;
-    timer->local_second++;
+static int64_t get_link_second(const Timer *timer) {
+    return timer->local_second + compute_shift(timer->offset_us);
 }
 
-static void advance_link_time(Sensor *sensor, Timer *timer, int64_t now_us, int64_t offset_us) {
-    int64_t link_us = now_us + offset_us;
-    int64_t second = divide_floor(timer->sample_us + offset_us + MICROSECONDS / 2, MICROSECONDS);
-    stamp_samples(&sensor->flash, timer->clock_id, timer->local_second, second);
-    timer->sample_us = second * MICROSECONDS - offset_us;
-    for (; timer->sample_us <= now_us; second++) take_sample(sensor, timer, LINK_CLOCK_ID, second);
+static int64_t get_sample_time(const Timer *timer) {
+    return get_link_second(timer) * MICROSECONDS - timer->offset_us;
+}
+
+/* Stamping a sample later rounds its time, so its input is then centred on that time. */
+static int64_t get_input_end(const Timer *timer, const RadioClock *clock) {
+    int64_t sample_us = get_sample_time(timer);
+    bool is_exact = timer->is_synchronized && sample_us - clock->contact_us < MAX_SILENCE_US;
+    return sample_us + (is_exact ? INPUT_MARGIN_US : MICROSECONDS / 2);
+}
+
+/* The local second of the first sample after the monotonic time `now_us`. */
+static int64_t find_next_second(const Timer *timer, int64_t now_us) {
+    return timer->local_second + divide_floor(now_us - get_sample_time(timer), MICROSECONDS) + 1;
+}
+
+static void take_sample(Sensor *sensor, Timer *timer, const RadioClock *clock) {
+    double value;
+    int64_t second = timer->local_second, until_us = get_input_end(timer, clock);
+    timer->has_input = timer->has_input && read_sample(get_sample_time(timer), until_us, &value);
+    if (!timer->has_input) return;
+    if (!(clock->is_confirmed && clock->has_reply)) {
+        if (timer->is_synchronized) {
+            int64_t start = select_min(second, find_next_second(timer, clock->voted_us));
+            add_unverified_sample(timer->clock_id, start, timer->offset_us);
+        }
+        if (second >= timer->stall_end && clock->sent_us - until_us > MIN_STALL_US) {
+            timer->stall_end = find_next_second(timer, clock->sent_us);
+            record_stall(second, timer->stall_end);
+        }
+    }
+    /* The flash reads skipped seconds as MISSING, so a long suspend overwrites nothing. */
+    if (isnan(value) && read_monotonic_us() - until_us >= MICROSECONDS) return;
+    if (timer->is_synchronized) {
+        record_sample(sensor, LINK_CLOCK_ID, get_link_second(timer), value);
+    } else {
+        record_sample(sensor, timer->clock_id, second, value);
+    }
+}
+
+static void follow_clock(Flash *flash, Timer *timer, const RadioClock *clock) {
+    bool was_synchronized = timer->is_synchronized;
+    int64_t contradicted_second = find_next_second(timer, clock->contradicted_us);
+    timer->is_synchronized = clock->is_confirmed;
+    if (!clock->is_confirmed) {
+        if (clock->is_contradicted) record_contradiction(contradicted_second, clock);
+        unstamp_unverified_samples(flash);
+        return;
+    }
+    int64_t link_second = compute_shift(get_sample_time(timer) + clock->offset_us);
+    if (!was_synchronized) {
+        if (get_next_second(flash) > link_second + MAX_REPEATED_SECONDS) {
+            errx(1, "the flash holds timestamps up to %lld s after link time; if the nodes' clocks "
+                    "are right, replace the sensor, provision again and use a new flash file",
+                 (long long)(get_next_second(flash) - link_second));
+        }
+        resolve_samples(flash, contradicted_second, clock);
+        stamp_samples(flash, timer->clock_id, timer->local_second, link_second);
+    }
+    if (clock->has_reply) clear_clock_mark();
+    timer->offset_us = clock->offset_us;
+    timer->local_second = link_second - compute_shift(clock->offset_us);
+}
+
+static void transmit_due_packets(Sensor *sensor, Timer *timer) {
+    int64_t second = get_link_second(timer);
+    int64_t link_us = select_min(read_monotonic_us() + timer->offset_us, second * MICROSECONDS);
     /* A second's packets leave at its start or after its beacon, with their times on air. */
     int64_t beacon_second = sensor->beacon.second;
     bool is_new_second = timer->transmitted_until != second;
@@ -54,7 +118,7 @@ static void advance_link_time(Sensor *sensor, Timer *timer, int64_t now_us, int6
 
 static bool is_acknowledged(const Sensor *sensor) {
     return sensor->flash.clock_id == LINK_CLOCK_ID &&
-           sensor->settings.acknowledged_until == get_next_second(&sensor->flash);
+           sensor->settings.acknowledged_until >= get_next_second(&sensor->flash);
 }
 
 /* Gives up the series id and the admission of the original, which may still be running. */
@@ -86,23 +150,33 @@ int main(int argument_count, char **arguments) {
     open_radio(&own, arguments[3], arguments[4]);
     uint32_t new_series_id = (uint32_t)(draw_random_bits() % UINT32_MAX + 1);
     boot_sensor(&sensor, &own, new_series_id, (uint16_t)draw_random_bits());
+    Timer timer = {.clock_id = derive_clock_id(), .has_input = true};
+    timer.local_second = read_monotonic_us() / MICROSECONDS + 1;
+    /* A copy continues no clock. */
+    uint64_t resumed_id = was_replaced ? draw_random_bits() | 1 : timer.clock_id;
+    timer.offset_us = resume_clock_mark(&sensor.flash, resumed_id, timer.local_second);
+    doubt_downtime(&sensor);
     /* A sample of a clock that never gets link time makes the surrounding gap OVERWRITTEN. */
     if (was_replaced && sensor.flash.next_index) {
-        append_symbol(&sensor.flash, draw_random_bits() | 1, 0, MISSING);
+        abandon_samples(&sensor.flash, get_open_end(&sensor.flash));
+        append_symbol(&sensor.flash, resumed_id, 0, MISSING);
     }
     sensor.flash.inherited_count = read_inherited_count();
     if (was_replaced) fork_copy(&sensor.flash, &sensor.settings);
     start_write_marks();
-    Timer timer = {draw_random_bits() | 1, read_monotonic_us(), 0, 0, true};
+    start_input();
+    const RadioClock *clock = get_radio_clock();
     while (timer.has_input || !is_acknowledged(&sensor)) {
-        poll_input();
-        int64_t offset_us, now_us = read_monotonic_us();
-        if (get_link_offset(&offset_us)) {
-            advance_link_time(&sensor, &timer, now_us, offset_us);
+        /* A sample is stored once the next round trip has checked the clock, or timed out. */
+        while (get_input_end(&timer, clock) <= clock->sent_us &&
+               (clock->has_reply || read_monotonic_us() - clock->sent_us >= MAX_ROUND_TRIP_US)) {
+            take_sample(&sensor, &timer, clock);
+            timer.local_second++;
+            follow_clock(&sensor.flash, &timer, clock);
         }
-        while (timer.sample_us <= now_us) {
-            take_sample(&sensor, &timer, timer.clock_id, timer.local_second);
-        }
+        if (timer.is_synchronized) transmit_due_packets(&sensor, &timer);
+        int64_t due_us = get_input_end(&timer, clock);
+        if (clock->sent_us < due_us && due_us <= read_monotonic_us()) send_subscription();
         poll_radio(POLL_INTERVAL_MS);
     }
     return 0;

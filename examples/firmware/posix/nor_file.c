@@ -77,7 +77,11 @@ void write_inherited_count(uint32_t inherited_count) {
     uint8_t mark[8];
     store_little_endian(mark, inherited_count, 4);
     store_little_endian(mark + 4, update_crc(0, mark, 4) & CHECKSUM_MASK, 4);
-    write_bytes(FORK_MARK_ADDRESS, mark, sizeof mark);
+    overwrite_nor(FORK_MARK_ADDRESS, mark, sizeof mark);
+}
+
+void overwrite_nor(uint32_t address, const uint8_t *bytes, size_t size) {
+    write_bytes(address, bytes, size);
     sync_file();
 }
 
@@ -89,8 +93,7 @@ void program_nor(uint32_t address, const uint8_t *bytes, size_t size) {
     uint8_t stored[SECTOR_BYTES];
     read_nor(address, stored, size);
     for (size_t index = 0; index < size; index++) stored[index] &= bytes[index];
-    write_bytes(address, stored, size);
-    sync_file();
+    overwrite_nor(address, stored, size);
 }
 
 void erase_nor(uint32_t address) {

@@ -2,6 +2,7 @@
 #define ROKSTAD_NOR_FILE_H
 
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 
 /* Creates or opens the file behind the functions of nor.h, and locks it. Returns whether another
@@ -12,5 +13,7 @@ void start_write_marks(void);
 /* The count in the fork mark, or 0 if that has no valid checksum. */
 uint32_t read_inherited_count(void);
 void write_inherited_count(uint32_t inherited_count);
+/* Replaces bytes durably, which no chip can. */
+void overwrite_nor(uint32_t address, const uint8_t *bytes, size_t size);
 
 #endif

@@ -3,6 +3,7 @@
 #include <err.h>
 #include <math.h>
 #include <poll.h>
+#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -12,11 +13,24 @@
 
 /* More lines than a pipe holds come from a recording. */
 #define MAX_POLL_LINES 65536
+/* The interval between polls of live input. */
+#define INPUT_POLL_INTERVAL_US 50000
+/* After a longer interval between polls, the age of the waiting lines is too uncertain. */
+#define MAX_INPUT_DELAY_US 400000
+/* The arrivals that can wait for a stalled flash: those of 54 minutes or more. */
+#define MAX_ARRIVALS 65536
 
-static struct {
-    bool has_ended, has_value;
+/* The newest line of a poll, with the time of the poll before. */
+typedef struct {
+    int64_t time_us;
     double value;
-    int64_t poll_us, first_line_us, last_line_us, line_count;
+} Arrival;
+
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static struct {
+    bool has_ended;
+    int64_t poll_us, first_line_us, last_line_us, line_count, first_arrival, next_arrival;
+    Arrival arrivals[MAX_ARRIVALS];
 } input;
 
 static bool is_recording(void) {
@@ -45,28 +59,57 @@ static bool read_line(double *value) {
     return false;
 }
 
-void poll_input(void) {
-    if (input.has_ended || is_recording()) return;
+static void poll_input(void) {
+    if (input.has_ended) return;
+    double value = NAN;
     int64_t previous_us = input.poll_us, count = 0;
     input.poll_us = read_monotonic_us();
-    while (count <= MAX_POLL_LINES && read_line(&input.value)) count++;
+    while (count <= MAX_POLL_LINES && read_line(&value)) count++;
     if (count) {
         if (!input.line_count) input.first_line_us = input.poll_us;
         input.line_count += count;
         input.last_line_us = input.poll_us;
-        input.has_value = true;
     }
-    if (read_monotonic_us() - previous_us > MAX_INPUT_DELAY_US) input.has_value = false;
+    bool has_room = input.next_arrival - input.first_arrival < MAX_ARRIVALS;
+    if (count && has_room && read_monotonic_us() - previous_us <= MAX_INPUT_DELAY_US) {
+        input.arrivals[input.next_arrival++ % MAX_ARRIVALS] = (Arrival){previous_us, value};
+    }
     bool is_burst = input.line_count && input.last_line_us - input.first_line_us < MICROSECONDS;
     if (count > MAX_POLL_LINES || (input.has_ended && is_burst)) {
         errx(2, "standard input: a pipe is sampled live; replay a recording with `< FILE`");
     }
 }
 
-bool read_sample(bool is_overdue, double *value) {
+static void *run_input_thread(void *argument) {
+    for (bool has_ended = false; !has_ended; usleep(INPUT_POLL_INTERVAL_US)) {
+        pthread_mutex_lock(&mutex);
+        poll_input();
+        has_ended = input.has_ended;
+        pthread_mutex_unlock(&mutex);
+    }
+    return argument;
+}
+
+void start_input(void) {
+    pthread_t thread;
+    if (!is_recording() && pthread_create(&thread, NULL, run_input_thread, NULL)) {
+        errx(1, "cannot start the input thread");
+    }
+}
+
+bool read_sample(int64_t sample_us, int64_t until_us, double *value) {
     if (is_recording()) return read_line(value);
-    if (input.has_ended && !input.has_value) return false;
-    *value = input.has_value && !is_overdue ? input.value : NAN;
-    if (!is_overdue) input.has_value = false;
-    return true;
+    pthread_mutex_lock(&mutex);
+    poll_input();
+    bool has_input = !input.has_ended || input.first_arrival < input.next_arrival;
+    int64_t distance_us = INT64_MAX;
+    for (*value = NAN; input.first_arrival < input.next_arrival; input.first_arrival++) {
+        Arrival arrival = input.arrivals[input.first_arrival % MAX_ARRIVALS];
+        if (arrival.time_us > until_us) break;
+        if (compute_magnitude(arrival.time_us - sample_us) >= distance_us) continue;
+        distance_us = compute_magnitude(arrival.time_us - sample_us);
+        *value = arrival.value;
+    }
+    pthread_mutex_unlock(&mutex);
+    return has_input;
 }

@@ -3,13 +3,12 @@
 #define ROKSTAD_SAMPLE_INPUT_H
 
 #include <stdbool.h>
+#include <stdint.h>
 
-/* After a longer stall, the time of live input is too uncertain. */
-#define MAX_INPUT_DELAY_US 400000
-
-/* Reads the waiting lines of live input. Call it several times a second. */
-void poll_input(void);
-/* Gets a second's value, or NaN if it has none. Returns false after the last. */
-bool read_sample(bool is_overdue, double *value);
+/* Starts to poll live input on a thread, so that no write to the flash delays it. */
+void start_input(void);
+/* Gets the value that arrived nearest to the monotonic time `sample_us` and by `until_us`, or NaN
+ * if there is none. Returns false after the last. */
+bool read_sample(int64_t sample_us, int64_t until_us, double *value);
 
 #endif

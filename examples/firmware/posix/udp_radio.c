@@ -3,6 +3,7 @@
 #include <err.h>
 #include <netdb.h>
 #include <poll.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/random.h>
 #include <sys/socket.h>
@@ -17,8 +18,10 @@
 #define MAC_BYTES 16
 /* The limit of the beacons that wait for their time on air. */
 #define MAX_PENDING_BEACONS 16
-/* A slower time reply is ignored. */
-#define MAX_ROUND_TRIP_US 400000
+/* After a longer interval between subscriptions, the local clock may have jumped. */
+#define MAX_STALL_US (400 * MICROSECONDS)
+/* A gateway whose last vote is older reaches no node. Its own clock is then trusted. */
+#define MAX_VOTE_AGE_US (10 * MICROSECONDS)
 /* A larger correction of the clock needs two replies. */
 #define MAX_CORRECTION_US 300000
 
@@ -41,14 +44,32 @@ static struct {
     uint8_t key[KEY_BYTES];
     PendingBeacon pending[MAX_PENDING_BEACONS];
     uint64_t nonce;
-    int64_t sent_us, offset_us, proposed_offset_us, proposed_link_us;
-    bool has_offset, has_proposal;
+    RadioClock clock;
+    int64_t proposed_offset_us, proposed_link_us;
+    bool has_offset;
 } radio;
 
 int64_t read_monotonic_us(void) {
     struct timespec now;
     clock_gettime(CLOCK_BOOTTIME, &now);
     return now.tv_sec * MICROSECONDS + now.tv_nsec / 1000;
+}
+
+uint64_t derive_clock_id(void) {
+    static const char *const paths[] = {"/proc/sys/kernel/random/boot_id",
+                                        "/proc/self/timens_offsets"};
+    Blake2s hash;
+    uint8_t bytes[256] = {0};
+    start_hash(&hash, bytes, "clock", 8);
+    for (int index = 0; index < 2; index++) {
+        FILE *file = fopen(paths[index], "rb");
+        if (!file && !index) return draw_random_bits() | 1;
+        if (!file) continue;
+        hash_bytes(&hash, bytes, fread(bytes, 1, sizeof bytes, file));
+        fclose(file);
+    }
+    finish_hash(&hash, bytes);
+    return load_big_endian(bytes, 8) | 1;
 }
 
 uint64_t draw_random_bits(void) {
@@ -100,30 +121,40 @@ void transmit_packet(int64_t local_us, const uint8_t *packet, int32_t size) {
     send_datagram(UPLINK, (uint64_t)local_us, packet, (size_t)size);
 }
 
-/* The offset nearest to `estimate_us` at which the gateway can have read `link_us`. */
-static int64_t clamp_offset(int64_t estimate_us, int64_t link_us, int64_t now_us) {
-    return select_max(link_us - now_us, select_min(estimate_us, link_us - radio.sent_us));
+/* The offset within the newest measurement that is nearest to `estimate_us`. */
+static int64_t clamp_offset(int64_t estimate_us) {
+    return select_max(radio.clock.low_us, select_min(estimate_us, radio.clock.high_us));
 }
 
-static bool is_plausible(int64_t offset_us, int64_t link_us, int64_t now_us) {
-    int64_t correction_us = clamp_offset(offset_us, link_us, now_us) - offset_us;
-    return compute_magnitude(correction_us) <= MAX_CORRECTION_US;
+static bool is_plausible(int64_t offset_us) {
+    return compute_magnitude(clamp_offset(offset_us) - offset_us) <= MAX_CORRECTION_US;
+}
+
+static void confirm_offset(int64_t estimate_us, int64_t verified_us) {
+    radio.clock.offset_us = clamp_offset(estimate_us);
+    radio.clock.voted_us =
+        select_max(verified_us - radio.clock.offset_us, radio.clock.sent_us - MAX_VOTE_AGE_US);
+    radio.has_offset = radio.clock.is_confirmed = true;
+    radio.clock.is_contradicted = false;
 }
 
 static void receive_time(int64_t link_us, int64_t verified_us) {
+    RadioClock *clock = &radio.clock;
     int64_t now_us = read_monotonic_us();
-    if (now_us - radio.sent_us > MAX_ROUND_TRIP_US) return;
-    if (radio.has_offset && is_plausible(radio.offset_us, link_us, now_us)) {
-        radio.offset_us = clamp_offset(radio.offset_us, link_us, now_us);
-        radio.has_proposal = false;
-    } else if (!radio.has_proposal || !is_plausible(radio.proposed_offset_us, link_us, now_us)) {
-        radio.proposed_offset_us = link_us - (radio.sent_us + now_us) / 2;
+    if (clock->has_reply || now_us - clock->sent_us >= MAX_ROUND_TRIP_US) return;
+    clock->has_reply = true;
+    clock->is_confirmed = false;
+    clock->low_us = link_us - now_us;
+    clock->high_us = link_us - clock->sent_us;
+    if (radio.has_offset && is_plausible(clock->offset_us)) {
+        confirm_offset(clock->offset_us - MAX_DRIFT_PPM, verified_us);
+    } else if (!clock->is_contradicted || !is_plausible(radio.proposed_offset_us)) {
+        radio.proposed_offset_us = clock->low_us;
         radio.proposed_link_us = link_us;
-        radio.has_proposal = true;
+        clock->contradicted_us = clock->sent_us;
+        clock->is_contradicted = true;
     } else if (radio.proposed_link_us < verified_us && verified_us <= link_us) {
-        radio.offset_us = clamp_offset(radio.proposed_offset_us, link_us, now_us);
-        radio.has_offset = true;
-        radio.has_proposal = false;
+        confirm_offset(radio.proposed_offset_us, verified_us);
     }
 }
 
@@ -140,18 +171,22 @@ static void queue_beacon(int64_t start_us, const uint8_t *packet, int32_t size) 
     memcpy(beacon->bytes, packet, (size_t)size);
 }
 
+void send_subscription(void) {
+    radio.nonce = draw_random_bits();
+    int64_t now_us = read_monotonic_us();
+    if (now_us - radio.clock.sent_us > MAX_STALL_US) radio.clock.is_confirmed = false;
+    radio.clock.sent_us = now_us;
+    radio.clock.has_reply = false;
+    send_datagram(SUBSCRIPTION, radio.nonce, NULL, 0);
+}
+
 void poll_radio(int timeout_ms) {
-    int64_t offset_us, interval_us = get_link_offset(&offset_us) ? 2 * MICROSECONDS : 700000;
-    if (read_monotonic_us() - radio.sent_us >= interval_us) {
-        radio.nonce = draw_random_bits();
-        radio.sent_us = read_monotonic_us();
-        send_datagram(SUBSCRIPTION, radio.nonce, NULL, 0);
-    }
     struct pollfd request = {.fd = radio.descriptor, .events = POLLIN};
     if (poll(&request, 1, timeout_ms) <= 0) return;
     uint8_t data[HEADER_BYTES + MAX_PACKET_BYTES + MAC_BYTES], *content = data + HEADER_BYTES;
     ssize_t body_size = recv(radio.descriptor, data, sizeof data, MSG_DONTWAIT) - MAC_BYTES;
     if (body_size <= HEADER_BYTES || !is_authentic(data, (size_t)body_size)) return;
+    radio.clock.contact_us = read_monotonic_us();
     uint64_t field = load_big_endian(data + 4, 8);
     int32_t size = (int32_t)body_size - HEADER_BYTES;
     if (data[3] == DOWNLINK) queue_beacon((int64_t)field, content, size);
@@ -161,10 +196,7 @@ void poll_radio(int timeout_ms) {
     }
 }
 
-bool get_link_offset(int64_t *offset_us) {
-    *offset_us = radio.offset_us;
-    return radio.has_offset && !radio.has_proposal;
-}
+const RadioClock *get_radio_clock(void) { return &radio.clock; }
 
 void deliver_beacons(Sensor *sensor, int64_t link_us) {
     for (int index = 0; index < radio.pending_count; index++) {

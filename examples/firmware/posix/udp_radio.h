@@ -4,14 +4,35 @@
 
 #include "sensor.h"
 
+/* A slower time reply is ignored. */
+#define MAX_ROUND_TRIP_US 400000
+/* The largest rate error of an oscillator. */
+#define MAX_DRIFT_PPM 200
+
+/* Offsets are link time minus monotonic time. Other times are monotonic. */
+typedef struct {
+    /* A lower bound, which is valid if `is_confirmed`. */
+    int64_t offset_us;
+    /* The bounds of the newest measurement. */
+    int64_t low_us, high_us;
+    /* The newest subscription, that of the newest proposal, and the gateway's last datagram. */
+    int64_t sent_us, contradicted_us, contact_us;
+    /* When the nodes had last verified the time that the clock was confirmed by. */
+    int64_t voted_us;
+    bool is_confirmed, is_contradicted, has_reply;
+} RadioClock;
+
 int64_t read_monotonic_us(void);
+/* A nonzero id of the monotonic clock. It is random if the system has no boot id. */
+uint64_t derive_clock_id(void);
 uint64_t draw_random_bits(void);
 
 void open_radio(const Provisioning *own, const char *host, const char *port);
-/* Renews the subscription, and waits up to `timeout_ms` for one datagram. */
+/* Renews the subscription, which starts a round trip. */
+void send_subscription(void);
+/* Waits up to `timeout_ms` for one datagram. */
 void poll_radio(int timeout_ms);
-/* Gets link time minus monotonic time. Returns false while it is unknown or contradicted. */
-bool get_link_offset(int64_t *offset_us);
+const RadioClock *get_radio_clock(void);
 /* Passes `sensor` the beacons that have ended by the link time `link_us`. */
 void deliver_beacons(Sensor *sensor, int64_t link_us);
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
+from rokstad.devices.unverified_samples import UnverifiedSamples, read_clock_mark, write_clock_mark
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_system_us
 from rokstad.protocol.link import MICROSECONDS
@@ -35,7 +36,7 @@ from rokstad.storage.files import sync_descriptor
 from rokstad.storage.private_files import write_private_file
 
 # The version of the label and of the layout in `sensor.flash`.
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 # Identifies a flash file.
 _MAGIC = b"RKfl"
@@ -103,7 +104,7 @@ class FileDevice:
 
     def write_inherited_count(self, inherited_count: int) -> None:
         """Replace the fork mark."""
-        self._write_bytes(0, _FORK_MARK_OFFSET, _encode_fork_mark(inherited_count))
+        self.overwrite_bytes(0, _FORK_MARK_OFFSET, _encode_fork_mark(inherited_count))
 
     def read_bytes(self, sector: int, offset: int, size: int) -> bytes:
         """Return `size` bytes from `offset`. Those that a truncated file lacks read as erased."""
@@ -113,16 +114,17 @@ class FileDevice:
     def program_bytes(self, sector: int, offset: int, data: bytes) -> None:
         """Clear the bits from `offset` that are zero in `data`."""
         stored = self.read_bytes(sector, offset, len(data))
-        self._write_bytes(sector, offset, clear_bits(stored, data))
+        self.overwrite_bytes(sector, offset, clear_bits(stored, data))
 
     def erase_sector(self, sector: int) -> None:
         """Set every bit of `sector`."""
-        self._write_bytes(sector, 0, ERASED_SECTOR)
+        self.overwrite_bytes(sector, 0, ERASED_SECTOR)
 
     def discard_sector(self, sector: int) -> None:
         """Keep the content of `sector`, as a chip does."""
 
-    def _write_bytes(self, sector: int, offset: int, data: bytes) -> None:
+    def overwrite_bytes(self, sector: int, offset: int, data: bytes) -> None:
+        """Replace the bytes from `offset`."""
         marked_us = self._marked_us
         if marked_us is not None and abs(read_system_us() - marked_us) > _WRITE_MARK_INTERVAL_US:
             self.write_mark()
@@ -170,10 +172,21 @@ def _mount_flash(
     newest_sample_us = flash.bounds.next_second * MICROSECONDS if flash.bounds else 0
     if not is_new and device.was_replaced(status, newest_sample_us):
         _logger.warning("the flash file was restored or changed; the downtime is reported as lost")
+        # The unverified samples must leave the open run before the rollback closes it.
+        UnverifiedSamples(flash, derive_clock_id())
         flash.record_rollback(derive_clock_id(), start_us // MICROSECONDS + 1)
         _fork_copy(device, flash, rng)
     device.write_mark()
+    _upgrade_label(device)
     return flash
+
+
+def _upgrade_label(device: FileDevice) -> None:
+    """Version 2 is a subset of `FORMAT_VERSION`, so only the label changes."""
+    label = _open_label(device)
+    magic, version, *fields = _LABEL_RECORD.unpack(label.recover_record() or b"")
+    if version != FORMAT_VERSION:
+        label.append_record(_LABEL_RECORD.pack(magic, FORMAT_VERSION, *fields))
 
 
 def _fork_copy(device: FileDevice, flash: Flash, rng: random.Random) -> None:
@@ -220,6 +233,7 @@ def _build_image(flash: Flash, installation: Installation) -> bytes:
     _open_label(label).append_record(_LABEL_RECORD.pack(_MAGIC, FORMAT_VERSION, *fields))
     if flash.inherited_count:
         label.program_bytes(0, _FORK_MARK_OFFSET, _encode_fork_mark(flash.inherited_count))
+    write_clock_mark(label, read_clock_mark(flash.device))
     return b"".join(
         (flash.device if sector else label).read_bytes(sector, 0, SECTOR_BYTES)
         for sector in range(count_sectors(flash.capacity))
@@ -244,8 +258,8 @@ def _prepare_replacement(
         return flash
     record = _open_label(device).recover_record() or bytes(_LABEL_RECORD.size)
     magic, version, description_hash, sensor_hash, error_bound, text = _LABEL_RECORD.unpack(record)
-    if (magic, version) != (_MAGIC, FORMAT_VERSION):
-        raise InvalidInputError(f"{path}: not a flash file of version 1 or {FORMAT_VERSION}")
+    if magic != _MAGIC or version not in (2, FORMAT_VERSION):
+        raise InvalidInputError(f"{path}: not a flash file of version 1 to {FORMAT_VERSION}")
     owner = text.decode(errors="replace")
     mismatch = f"{path}: the flash belongs to {owner}, not to {installation.description}"
     if sensor_hash != _hash_text(installation.sensor_id):

@@ -10,20 +10,38 @@ from rokstad.protocol.link import MICROSECONDS
 MAX_ROUND_TRIP_US = 400_000
 # A larger correction is a step, which needs the nodes' verification.
 MAX_CORRECTION_US = 300_000
-# After a longer interval between subscriptions, the local clock may have jumped.
-_MAX_STALL_US = 600 * MICROSECONDS
+# After a longer interval between subscriptions, the local clock may have jumped. It is below the
+# gap that closes a run of the flash, so that all unverified samples are in the open run.
+_MAX_STALL_US = 400 * MICROSECONDS
+# A gateway whose last vote is older reaches no node. Its own clock is then trusted.
+_MAX_VOTE_AGE_US = 10 * MICROSECONDS
+# The largest rate error of an oscillator.
+_MAX_DRIFT_PPM = 200
+
+
+def compute_max_drift(elapsed_us: int) -> int:
+    """Return the microseconds that an oscillator can gain or lose in `elapsed_us`."""
+    return elapsed_us * _MAX_DRIFT_PPM // MICROSECONDS
 
 
 class RadioClock:
     """All `now_us` are monotonic.
 
     The clock is set or stepped only by two replies that agree, and only if the nodes verified the
-    gateway's time between them.
+    gateway's time between them. The estimate is a lower bound, since a sample's input is up to a
+    second older than the sample.
     """
 
     def __init__(self, rng: random.Random, *, now_us: int) -> None:
         # When the newest subscription was created.
         self.sent_us = now_us
+        # When the subscription of the newest proposal was created.
+        self.contradicted_us = now_us
+        # When the nodes had last verified the time that the clock was confirmed by. The gateway
+        # may have paused together with this machine since.
+        self.voted_us = now_us
+        # The newest measurement.
+        self.measured = Offset(0, 0)
         self._rng = rng
         self._offset_us: int | None = None
         self._is_confirmed = False
@@ -38,10 +56,14 @@ class RadioClock:
         return self._offset_us if self._is_confirmed else None
 
     @property
-    def is_behind(self) -> bool:
-        """Whether the gateway claims a later time, as after a pause of the local clock."""
-        proposal, offset_us = self._proposal, self._offset_us
-        return proposal is not None and offset_us is not None and proposal[0].low_us > offset_us
+    def is_verified(self) -> bool:
+        """Whether the reply to the newest subscription has confirmed the clock."""
+        return self._is_confirmed and self._nonce is None
+
+    @property
+    def is_contradicted(self) -> bool:
+        """Whether `measured` waits for the nodes' verification."""
+        return self._proposal is not None
 
     def get_reply_deadline(self) -> int:
         """Return the time from which no reply to the newest subscription is awaited."""
@@ -59,18 +81,21 @@ class RadioClock:
         if reply.nonce != self._nonce or now_us >= self.get_reply_deadline():
             return
         self._nonce = None
-        measured = measure_offset(reply.link_us, self.sent_us, now_us)
+        self.measured = measured = measure_offset(reply.link_us, self.sent_us, now_us)
         if self._offset_us is not None:
-            corrected_us = measured.clamp_estimate(self._offset_us)
+            corrected_us = measured.clamp_estimate(
+                self._offset_us - compute_max_drift(MICROSECONDS)
+            )
             if abs(corrected_us - self._offset_us) <= MAX_CORRECTION_US:
-                self._confirm_offset(corrected_us)
+                self._confirm_offset(corrected_us, reply)
                 return
         self._is_confirmed = False
         proposal = self._proposal
         if proposal is None or measured.compute_distance(proposal[0]) > MAX_CORRECTION_US:
-            self._proposal = measured, reply.link_us
+            self._proposal, self.contradicted_us = (measured, reply.link_us), self.sent_us
         elif proposal[1] < reply.verified_us <= reply.link_us:
-            self._confirm_offset(measured.midpoint_us)
+            self._confirm_offset(measured.clamp_estimate(proposal[0].low_us), reply)
 
-    def _confirm_offset(self, offset_us: int) -> None:
+    def _confirm_offset(self, offset_us: int, reply: TimeReply) -> None:
+        self.voted_us = max(reply.verified_us - offset_us, self.sent_us - _MAX_VOTE_AGE_US)
         self._offset_us, self._is_confirmed, self._proposal = offset_us, True, None

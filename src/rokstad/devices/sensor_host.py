@@ -18,8 +18,9 @@ from rokstad.devices.datagram import (
     derive_datagram_key,
     encode_datagram,
 )
-from rokstad.devices.radio_clock import MAX_CORRECTION_US, RadioClock
+from rokstad.devices.radio_clock import RadioClock
 from rokstad.devices.sample_input import ReadSample
+from rokstad.devices.unverified_samples import UnverifiedSamples
 from rokstad.errors import RokstadError
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.reports import BOOT_ID_BITS
@@ -32,7 +33,13 @@ from rokstad.sensor.settings import Admission
 # The limit of the beacons that wait for their time on air. The oldest is dropped first.
 _MAX_PENDING_BEACONS = 64
 # The sensors of a link spread their subscriptions over this long after each sample.
-_MAX_SUBSCRIPTION_DELAY_US = 200_000
+_MAX_SUBSCRIPTION_DELAY_US = 100_000
+# A sample's input ends this long after it, so a slightly fast clock stamps no line over 1 s late.
+_INPUT_MARGIN_US = 100_000
+# After this long without a datagram, an oscillator may have drifted by that margin.
+_MAX_SILENCE_US = 500 * MICROSECONDS
+# A subscription that is later than this shows a stall.
+_MIN_STALL_US = 300_000
 # An oscillator that is 200 ppm fast gains less than this in a 72-hour outage.
 _MAX_REPEATED_SECONDS = 60
 
@@ -68,9 +75,15 @@ class SensorHost:
         self._local_second, self._shift_seconds = now_us // MICROSECONDS + 1, 0
         # The delay after a monotonic second that puts a sample on a whole second of link time.
         self._phase_us = 0
-        # The first second on the monotonic clock that certainly follows a suspected pause.
-        self._resume_second: int | None = None
+        # The end of the last stall, and the time of the gateway's last datagram.
+        self._stall_end, self._contact_us = self._local_second, now_us
         self._has_input = True
+        self._unverified = UnverifiedSamples(flash, clock_id)
+        if mark := self._unverified.mark:
+            self._phase_us = mark.shift_seconds * MICROSECONDS - mark.offset_us
+        if flash.clock_id == clock_id:
+            self._unverified.record_stall(flash.get_end() - 1, self._local_second + 1)
+        self._sensor.doubt_downtime()
 
     @property
     def is_displaced(self) -> bool:
@@ -81,7 +94,7 @@ class SensorHost:
     def is_finished(self) -> bool:
         """Whether the input has ended and every sample is acknowledged."""
         bounds, until = self._flash.bounds, self._sensor.settings.acknowledged_until
-        is_acknowledged = bounds is None or until == bounds.next_second
+        is_acknowledged = bounds is None or (until or 0) >= bounds.next_second
         return is_acknowledged and not self._has_input and not self._flash.has_unstamped_samples
 
     def get_deadline(self) -> int:
@@ -100,15 +113,14 @@ class SensorHost:
         match decode_datagram(data, self._key):
             case TimeReply() as reply:
                 self._clock.receive_reply(reply, now_us)
+                self._contact_us = now_us
             case Downlink(time_us, payload):
                 self._beacons.append(Packet(time_us, payload))
+                self._contact_us = now_us
 
     def advance_time(self, now_us: int) -> list[bytes]:
         """Take the samples and beacons that are due. Return the datagrams for the gateway."""
         clock = self._clock
-        if self.is_synchronized and clock.is_behind:
-            self.is_synchronized = False
-            self._resume_second = (clock.sent_us - self._phase_us) // MICROSECONDS + 1
         packets: list[Packet] = []
         while self._get_due_time() <= clock.sent_us and clock.get_reply_deadline() <= now_us:
             is_overdue = now_us - self._get_due_time() >= MICROSECONDS
@@ -133,22 +145,31 @@ class SensorHost:
 
         Stamping a sample later rounds its time, so its input is then centred on that time.
         """
-        return self._get_sample_time() + (0 if self.is_synchronized else MICROSECONDS // 2)
+        sample_us = self._get_sample_time()
+        is_exact = self.is_synchronized and sample_us - self._contact_us < _MAX_SILENCE_US
+        return sample_us + (_INPUT_MARGIN_US if is_exact else MICROSECONDS // 2)
+
+    def _find_next_second(self, now_us: int) -> int:
+        """Return the second of the first sample after `now_us`."""
+        return (now_us - self._phase_us) // MICROSECONDS + 1
 
     def _follow_clock(self) -> None:
-        offset_us, was_synchronized = self._clock.offset_us, self.is_synchronized
+        clock, unverified = self._clock, self._unverified
+        offset_us, was_synchronized = clock.offset_us, self.is_synchronized
         self.is_synchronized = offset_us is not None
+        contradicted_second = self._find_next_second(clock.contradicted_us)
         if offset_us is None:
+            if clock.is_contradicted:
+                unverified.record_contradiction(contradicted_second, clock.measured)
+            unverified.unstamp_samples()
             return
         link_second = round((self._get_sample_time() + offset_us) / MICROSECONDS)
         if not was_synchronized:
             self._validate_series_end(link_second)
-            step_us = offset_us + self._phase_us - self._shift_seconds * MICROSECONDS
-            if self._resume_second is not None and step_us > MAX_CORRECTION_US:
-                # These samples may have been taken before the pause or after it.
-                self._flash.abandon_samples(self._resume_second)
-            self._resume_second = None
+            unverified.resolve_samples(contradicted_second, clock.measured)
             self._flash.stamp_samples(self._clock_id, self._local_second, link_second)
+        if clock.is_verified:
+            unverified.clear_mark()
         self._shift_seconds = round(offset_us / MICROSECONDS)
         self._local_second = link_second - self._shift_seconds
         self._phase_us = self._shift_seconds * MICROSECONDS - offset_us
@@ -167,6 +188,8 @@ class SensorHost:
         times_us = self._get_sample_time(), self._get_input_end()
         value = self._read_sample(*times_us) if self._has_input else None
         self._has_input = value is not None
+        if self._has_input and not self._clock.is_verified:
+            self._record_unverified_sample()
         # The flash reads skipped seconds as MISSING, so a long stall costs no writes.
         if value is None or (is_overdue and math.isnan(value)):
             return
@@ -174,6 +197,16 @@ class SensorHost:
         if self.is_synchronized:
             second, clock_id = second + self._shift_seconds, LINK_CLOCK_ID
         self._sensor.record_samples(second, np.array([value]), clock_id)
+
+    def _record_unverified_sample(self) -> None:
+        second, sent_us = self._local_second, self._clock.sent_us
+        if self.is_synchronized:
+            offset_us = self._shift_seconds * MICROSECONDS - self._phase_us
+            start = min(second, self._find_next_second(self._clock.voted_us))
+            self._unverified.add_sample(start, offset_us)
+        if second >= self._stall_end and sent_us - self._get_due_time() > _MIN_STALL_US:
+            self._stall_end = self._find_next_second(sent_us)
+            self._unverified.record_stall(second, self._stall_end)
 
     def _receive_beacons(self, second: int) -> bool:
         """Pass on the beacons up to those of `second`. Return whether one was accepted."""

@@ -23,7 +23,7 @@ from rokstad.protocol.beacon import (
 )
 from rokstad.protocol.duty_cycle import DutyCredit
 from rokstad.protocol.fields import get_min_packet_size
-from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, GrantKind
+from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, Packet, RadioBudget
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import INITIAL_RATE, NO_LIMITS, Rate, Session
@@ -125,11 +125,21 @@ class Sensor:
         self._lease_start = self._lease_end = 0
         self._biases = [0] * (1 << BIAS_GROUP_BITS)
         self._turns: Sequence[Turn] = ()
+        # The flash's `cell_count` at the boot, until the collector has verified the downtime.
+        self._boot_index: int | None = None
 
     @property
     def has_alert(self) -> bool:
         """Whether a crossing waits for its acknowledgement."""
         return self._crossings.crossing is not None
+
+    def doubt_downtime(self) -> None:
+        """Withhold the downtime before this boot, since the flash may be an older snapshot.
+
+        An acknowledgement of the downtime's first second proves that, and makes it OVERWRITTEN.
+        A request for that second shows that the collector has nothing newer than the flash.
+        """
+        self._boot_index = self._flash.cell_count
 
     def record_samples(self, start: int, values: FloatArray, clock_id: int = LINK_CLOCK_ID) -> None:
         """Store one sample per second of the clock `clock_id` from `start`. NaN means no sample."""
@@ -172,6 +182,8 @@ class Sensor:
             if self.settings.admission == Admission.DISPLACED:
                 self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
             reception = Reception(acknowledged, self._turns)
+        if self._boot_index is not None:
+            self._verify_downtime(self._flash.get_downtime(self._boot_index), beacon)
         # A collector that has not admitted the device may not know its standing grant.
         if beacon.renews_lease and self.settings.admission == Admission.ADMITTED:
             if second >= self._lease_end:
@@ -187,6 +199,7 @@ class Sensor:
             not (coding and grant and self._lease_start <= second < self._lease_end)
             or own.rotation.get_address(second + 1, own.address // length) != own.address
             or grant.size < get_min_packet_size(coding.tag_bits)
+            or self._is_withheld(second + 1 - length, second + 1)
             or (symbols := self._flash.read_block(second + 1 - length, second + 1)) is None
         ):
             return None
@@ -202,6 +215,8 @@ class Sensor:
         packets, beacon_second = [], self._beacon_second or 0
         for grant, start_us in self._turns:
             if start_us // MICROSECONDS != second or not self._may_answer(grant, beacon_second):
+                continue
+            if grant.terms.kind in BLOCK_KINDS and self._is_withheld(grant.start, grant.end):
                 continue
             payload = None
             if grant.terms.kind in FIRST_PACKET_MODES:
@@ -227,6 +242,28 @@ class Sensor:
         if not starts or len(payload := self._encoder.encode_alert(second, crossing)) > ALERT_BYTES:
             return None
         return self._create_packet(starts[0], payload)
+
+    def _is_withheld(self, start: int, end: int) -> bool:
+        if self._boot_index is None:
+            return False
+        downtime = self._flash.get_downtime(self._boot_index)
+        return max(start, downtime.start) < min(end, downtime.stop)
+
+    def _verify_downtime(self, downtime: range, beacon: Beacon) -> None:
+        is_rolled_back = downtime and any(
+            item.until > downtime.start and self._is_listed(item.ranges)
+            for item in beacon.announcements
+            if isinstance(item, Acknowledgement)
+        )
+        is_requested = any(
+            grant.terms.kind == GrantKind.INTRODUCTION or grant.start <= downtime.start < grant.end
+            for grant, _ in self._turns
+            if grant.terms.kind in BLOCK_KINDS
+        )
+        if is_rolled_back:
+            self._flash.abandon_downtime()
+        if is_rolled_back or is_requested or not downtime:
+            self._boot_index = None
 
     def _create_packet(self, start_us: int, payload: bytes) -> Packet | None:
         """Return the packet at its local time, unless it would exceed the duty cycle."""

@@ -43,6 +43,8 @@ _HEAD_RECORD = struct.Struct("<IIQqIqqI")
 _MAX_FILLED_SECONDS = SECTOR_CELLS
 # Stands for a second that does not exist yet. It is less than any other.
 _NO_SECOND = -(1 << 63)
+# A run record whose `gap_start` is below this has no link time: see `_encode_clock`.
+_MIN_SECOND = -(1 << 62)
 
 
 class UnformattedFlashError(RokstadError):
@@ -63,6 +65,10 @@ class _Run(NamedTuple):
     start: int
     first_index: int
     cell_count: int
+
+    @property
+    def end_index(self) -> int:
+        return self.first_index + self.cell_count
 
 
 class _Head(NamedTuple):
@@ -120,7 +126,7 @@ class Flash:
         if (record := self._settings_journal.recover_record()) is None:
             raise UnformattedFlashError("the flash has no intact record of its series id")
         self.series_id, self.capacity, self.settings = _SETTINGS_RECORD.unpack(record)
-        self._run_journal.recover_record()
+        run_record = self._run_journal.recover_record()
         record = self._head_journal.recover_record()
         next_index, open_crc, *head = _HEAD_RECORD.unpack(record) if record else (0, 0)
         self._head = _Head(*head)
@@ -129,6 +135,14 @@ class Flash:
         self.bounds = self._compute_bounds()
         if self._ring.complete_write():
             self._commit_head(self._head)
+        if run_record and self.has_unstamped_samples:
+            # A power loss may have interrupted `stamp_samples_before`.
+            run = _Run(*_RUN_RECORD.unpack(run_record))
+            if (
+                run.gap_start >= _MIN_SECOND
+                and run.start + run.cell_count > self._head.previous_end
+            ):
+                self._commit_stamped_run(run)
 
     def write_settings(self, settings: bytes) -> None:
         """Replace `settings` atomically and durably."""
@@ -153,6 +167,11 @@ class Flash:
         return self._ring.next_index
 
     @property
+    def clock_id(self) -> int:
+        """The clock of the newest samples."""
+        return self._head.clock_id
+
+    @property
     def has_unstamped_samples(self) -> bool:
         """Whether the newest samples wait for `stamp_samples`."""
         return self._head.clock_id != LINK_CLOCK_ID
@@ -169,11 +188,9 @@ class Flash:
         """
         if not len(symbols):
             return
-        # Only the open run can be stamped, so a local clock's run is continued if possible.
-        max_gap_seconds = _MAX_FILLED_SECONDS if clock_id == LINK_CLOCK_ID else self.capacity
-        if clock_id != self._head.clock_id or start > self._get_end() + max_gap_seconds:
+        if clock_id != self._head.clock_id or start > self.get_end() + _MAX_FILLED_SECONDS:
             self._open_run(clock_id, start)
-        gap_seconds = start - self._get_end()
+        gap_seconds = start - self.get_end()
         if gap_seconds > 0:
             symbols = np.concatenate([np.full(gap_seconds, MISSING, np.int64), symbols])
         index = max(0, -gap_seconds)
@@ -187,38 +204,76 @@ class Flash:
         If the samples are of another clock than `clock_id`, their time cannot be known, and all
         seconds in which they may have been taken become OVERWRITTEN.
         """
-        head = self._head
-        if head.clock_id == clock_id:
-            self._commit_link_run(head._replace(start=head.start + link_second - local_second))
-        elif self.has_unstamped_samples:
+        if not self.has_unstamped_samples:
+            return
+        if self.clock_id != clock_id:
             self._open_run(LINK_CLOCK_ID, link_second)
+            return
+        self.stamp_samples_before(self._head.start, link_second - local_second)
+        head = self._head
+        self._commit_link_run(head._replace(start=head.start + link_second - local_second))
+
+    def stamp_samples_before(self, end: int, shift_seconds: int) -> None:
+        """Give the unstamped samples before `end` their local second plus `shift_seconds`."""
+        for run, has_lost_predecessor in self._list_unstamped_runs(end):
+            if has_lost_predecessor:
+                self.abandon_downtime()
+            if run.cell_count:
+                start = max(run.start + shift_seconds, self._head.previous_end)
+                count = max(run.start + shift_seconds + run.cell_count - start, 0)
+                stamped = self._create_run(start, run.end_index - count, count)
+                self._run_journal.append_record(_RUN_RECORD.pack(*stamped))
+                self._commit_stamped_run(stamped)
+
+    def unstamp_samples(self, clock_id: int, start: int, shift_seconds: int) -> None:
+        """Move the open run's samples from the second `start` of `clock_id` back to that clock.
+
+        Their link time is their local second plus `shift_seconds`. Requires `bounds`.
+        """
+        run = self._get_open_run()
+        count = min(max(start + shift_seconds - run.start, 0), run.cell_count)
+        self._run_journal.append_record(_RUN_RECORD.pack(*run._replace(cell_count=count)))
+        end, index = run.start + count, run.first_index + count
+        self._commit_head(_Head(clock_id, end - shift_seconds, index, self._head.first_second, end))
 
     def abandon_samples(self, end: int) -> None:
         """Give up the unstamped samples before the second `end` of their clock.
 
         All seconds in which they may have been taken become OVERWRITTEN.
         """
-        head = self._head
-        if self.has_unstamped_samples and (count := min(end, self._get_end()) - head.start) > 0:
-            self._commit_head(
-                head._replace(
-                    start=head.start + count,
-                    first_index=head.first_index + count,
-                    abandoned_count=head.abandoned_count + count,
-                )
-            )
+        if runs := [run for run, _ in self._list_unstamped_runs(end) if run.cell_count]:
+            head = self._skip_cells(runs[-1].end_index)
+            count = head.abandoned_count + sum(run.cell_count for run in runs)
+            self._commit_head(head._replace(abandoned_count=count))
+            self._run_journal.append_record(_RUN_RECORD.pack(_NO_SECOND, 0, runs[-1].end_index, 0))
 
     def record_rollback(self, clock_id: int, local_second: int) -> None:
         """Make the seconds from the newest sample to `local_second` OVERWRITTEN, not MISSING.
 
         The content is an older copy, so the sensor may have sampled them.
         """
-        if self._head.clock_id == clock_id and local_second - self._get_end() <= self.capacity:
-            symbols = np.full(max(0, local_second - self._get_end()), OVERWRITTEN, np.int64)
-            self.append_symbols(self._get_end(), symbols, clock_id)
+        if self.clock_id == clock_id and local_second - self.get_end() <= _MAX_FILLED_SECONDS:
+            symbols = np.full(max(0, local_second - self.get_end()), OVERWRITTEN, np.int64)
+            self.append_symbols(self.get_end(), symbols, clock_id)
+        elif self.clock_id == clock_id:
+            # A cell of no run stands for the missing samples.
+            self._open_run(clock_id, local_second)
+            self._ring.write_symbols(np.array([OVERWRITTEN], np.int64))
+            self._commit_head(self._head._replace(first_index=self.cell_count))
         elif self.bounds or self.has_unstamped_samples:
             self._open_run(clock_id, local_second)
-            self._commit_head(self._head._replace(abandoned_count=self._head.abandoned_count or 1))
+            self.abandon_downtime()
+
+    def get_downtime(self, first_index: int) -> range:
+        """Return the gap before the open run, if that is stamped and starts from `first_index`."""
+        run = self._get_open_run()
+        is_newer = not self.has_unstamped_samples and run.first_index >= first_index
+        return range(run.gap_start, run.start) if is_newer else range(0)
+
+    def abandon_downtime(self) -> None:
+        """Make the gap before the open run OVERWRITTEN, not MISSING."""
+        if not self._head.abandoned_count:
+            self._commit_head(self._head._replace(abandoned_count=1))
 
     def get_oldest_second(self) -> int:
         """Return the second before which the ring has overwritten all. Requires `bounds`."""
@@ -264,7 +319,7 @@ class Flash:
                 symbols[low - start : high - start] = ring.read_symbols(index, index + high - low)
         return symbols
 
-    def _get_end(self) -> int:
+    def get_end(self) -> int:
         """Return the second after the open run, on that run's clock."""
         return self._head.start + self._ring.next_index - self._head.first_index
 
@@ -273,15 +328,51 @@ class Flash:
         if head.first_second == _NO_SECOND:
             return None
         is_stamped = head.clock_id == LINK_CLOCK_ID
-        return Bounds(head.first_second, self._get_end() if is_stamped else head.previous_end)
+        return Bounds(head.first_second, self.get_end() if is_stamped else head.previous_end)
 
     def _get_open_run(self) -> _Run:
         head = self._head
+        return self._create_run(head.start, head.first_index, self.cell_count - head.first_index)
+
+    def _create_run(self, start: int, first_index: int, cell_count: int) -> _Run:
+        """Return the run that follows the newest closed one in link time."""
+        head = self._head
         has_gap = head.previous_end != _NO_SECOND and not head.abandoned_count
-        gap_start = head.previous_end if has_gap else head.start
-        return _Run(
-            gap_start, head.start, head.first_index, self._ring.next_index - head.first_index
-        )
+        return _Run(head.previous_end if has_gap else start, start, first_index, cell_count)
+
+    def _iterate_records(self) -> Iterator[_Run]:
+        return (_Run(*_RUN_RECORD.unpack(each)) for each in self._run_journal.iterate_records())
+
+    def _list_unstamped_runs(self, end: int) -> list[tuple[_Run, bool]]:
+        """Return the unstamped runs up to `end`, each with whether cells of no run precede it."""
+        if not self.has_unstamped_samples:
+            return []
+        runs, index = [], 0
+        for run in self._iterate_records():
+            if run.gap_start >= _MIN_SECOND or run.gap_start == _NO_SECOND:
+                index = max(index, run.end_index)
+            elif run.gap_start == _encode_clock(self.clock_id):
+                runs.append(run)
+        parts = []
+        for whole in [*sorted(runs), self._get_open_run()]:
+            for run in _trim_run(whole, index):
+                if run.start <= end:
+                    count = min(run.cell_count, end - run.start)
+                    parts.append((run._replace(cell_count=count), run.first_index > index))
+            index = max(index, whole.end_index)
+        return parts
+
+    def _skip_cells(self, end_index: int) -> _Head:
+        """Return the head without the cells before `end_index`."""
+        head = self._head
+        count = max(end_index - head.first_index, 0)
+        return head._replace(start=head.start + count, first_index=head.first_index + count)
+
+    def _commit_stamped_run(self, run: _Run) -> None:
+        head = self._skip_cells(run.end_index)
+        if head.first_second == _NO_SECOND:
+            head = head._replace(first_second=run.start - head.abandoned_count)
+        self._commit_head(head._replace(previous_end=run.start + run.cell_count, abandoned_count=0))
 
     def _iterate_runs(self, start: int) -> Iterator[_Run]:
         """Yield what the ring holds of the runs in link time, at least of those after `start`."""
@@ -289,13 +380,18 @@ class Flash:
         if not self.has_unstamped_samples:
             yield from _trim_run(self._get_open_run(), oldest_index)
         if start < self._head.previous_end and oldest_index < self._head.first_index:
-            for record in self._run_journal.iterate_records():
-                yield from _trim_run(_Run(*_RUN_RECORD.unpack(record)), oldest_index)
+            for run in self._iterate_records():
+                if run.gap_start >= _MIN_SECOND:
+                    yield from _trim_run(run, oldest_index)
 
     def _open_run(self, clock_id: int, start: int) -> None:
         head, run = self._head, self._get_open_run()
-        if self.has_unstamped_samples:
-            head = head._replace(abandoned_count=head.abandoned_count + run.cell_count)
+        if self.has_unstamped_samples and clock_id == head.clock_id:
+            self._run_journal.append_record(_RUN_RECORD.pack(_encode_clock(clock_id), *run[1:]))
+        elif self.has_unstamped_samples:
+            runs = self._list_unstamped_runs(self.get_end())
+            count = sum(each.cell_count for each, _ in runs)
+            head = head._replace(abandoned_count=head.abandoned_count + count)
         elif self.bounds is not None:
             self._run_journal.append_record(_RUN_RECORD.pack(*run))
             head = head._replace(previous_end=self.bounds.next_second, abandoned_count=0)
@@ -320,6 +416,14 @@ class Flash:
         self._head_journal.append_record(_HEAD_RECORD.pack(ring.next_index, ring.open_crc, *head))
         self._head = head
         self.bounds = self._compute_bounds()
+
+
+def _encode_clock(clock_id: int) -> int:
+    """Return the `gap_start` of a closed run of a local clock.
+
+    A `gap_start` of `_NO_SECOND` instead gives up the unstamped cells before `first_index`.
+    """
+    return _NO_SECOND + 1 + clock_id % (1 << 61)
 
 
 def _trim_run(run: _Run, oldest_index: int) -> Iterator[_Run]:

@@ -43,6 +43,9 @@ class NorDevice(Protocol):
     def discard_sector(self, sector: int) -> None:
         """Declare the content of `sector` obsolete. The device may keep or erase it."""
 
+    def overwrite_bytes(self, sector: int, offset: int, data: bytes) -> None:
+        """Replace the bytes from `offset`. No chip can, so only a file's marks need this."""
+
 
 class MemoryDevice:
     """The chip of a simulated sensor. It allocates only the programmed prefix of each sector."""
@@ -72,3 +75,8 @@ class MemoryDevice:
         self._sectors.pop(sector, None)
 
     discard_sector = erase_sector
+
+    def overwrite_bytes(self, sector: int, offset: int, data: bytes) -> None:
+        """Replace the bytes from `offset`."""
+        content = self._sectors.get(sector, b"").ljust(offset, ERASED_BYTE)
+        self._sectors[sector] = content[:offset] + data + content[offset + len(data) :]

@@ -1,0 +1,13 @@
+# K6: a flash file restored with its disk gives `no_reading` for sampled seconds
+
+**Known from** a caveat in `devices.md`.
+
+**Cause.** Such a restore keeps the inode and its times, so the write mark stays valid, and the missing samples look like downtime.
+
+**Fix.** The collector knows better if it stored any reading after the snapshot. After each start, a sensor withholds its downtime until the collector either requests or acknowledges its first second. An acknowledgement of a second that the sensor has not sent proves the restore, and the downtime becomes `lost`. The radio format is unchanged. Both sensors do this.
+
+**Still open.** If nothing was collected after the snapshot, the flash, the file system and the cluster are exactly as after a power loss at the snapshot's time. Reporting both as `lost` would break the promise that downtime is `no_reading`. A marker of a clean shutdown does not help, since a snapshot can contain it. A snapshot with unverified or unstamped samples that is restored without a reboot is not detected either, because its run continues.
+
+**Cost.** One standing packet after each start is sent again by a single grant.
+
+**Tests.** The two snapshot tests of `tests/devices/test_unverified_samples.py`, of which one is expected to fail, and `test_downtime_is_withheld_until_it_is_requested_or_acknowledged`. On real processes, with an older image under a valid mark, both sensors reported the 21 uncollected seconds as `lost`.

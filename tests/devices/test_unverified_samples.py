@@ -1,0 +1,133 @@
+"""Clock faults, downtime and snapshots while a sensor gets no reply from its gateway."""
+
+import random
+from copy import deepcopy
+
+import numpy as np
+import pytest
+
+from rokstad.devices.datagram import TimeReply
+from rokstad.devices.radio_clock import RadioClock
+from rokstad.sensor.flash import Flash
+from tests.devices.test_sensor_host import DAY, MICROSECONDS, VirtualLink
+
+
+def run_outage(link, seconds):
+    """Lose the datagrams of both directions."""
+    link.radio.receive_datagram = lambda *_, **__: None
+    link.run_seconds(seconds, downlink_delay=np.inf)
+    del link.radio.receive_datagram
+
+
+def start_outage(seed=1):
+    link = VirtualLink(seed)
+    link.run_seconds(20)
+    run_outage(link, 10)
+    return link
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("pause_seconds", [1.5, 20, 700])
+def test_pause_in_an_outage_makes_only_the_samples_of_that_outage_lost(pause_seconds, has_restart):
+    link = start_outage()
+    paused_us = link.true_us
+    link.run_seconds(pause_seconds, is_sensor_stopped=True, downlink_delay=np.inf)
+    link.sensor_offset_us -= link.true_us - paused_us
+    run_outage(link, 10)
+    if has_restart:
+        link.reboot_sensor(keeps_clock=True)
+        run_outage(link, 10)
+    end = len(link.samples)
+    link.run_seconds(20)
+    states = link.collect_states()
+    assert (set(states[21:end]), set(states[:18] + states[end + 2 :])) == ({"lost"}, {"ok"})
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_pause_together_with_the_gateway_shifts_no_timestamp(seed):
+    link = VirtualLink(seed)
+    link.run_seconds(20)
+    paused_us = link.true_us
+    link.gateway_error_us = -20 * MICROSECONDS
+    link.run_seconds(20, is_sensor_stopped=True, downlink_delay=np.inf)
+    link.gateway_error_us = paused_us - link.true_us
+    link.sensor_offset_us += link.gateway_error_us
+    link.run_seconds(3)
+    link.gateway_error_us = 0
+    link.run_seconds(20)
+    states = link.collect_states()
+    assert "hidden" not in states and 3 <= states.count("lost") <= 5
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("jump_seconds", [5, 100.4, DAY])
+def test_forward_jump_in_an_outage_costs_only_the_samples_next_to_it(jump_seconds, seed):
+    link = start_outage(seed)
+    link.sensor_offset_us += round(jump_seconds * MICROSECONDS)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert link.collect_states().count("ok") >= len(link.samples) - 2
+
+
+@pytest.mark.parametrize(
+    ("outage_seconds", "drift_seconds"),
+    [(30, -0.45), (30, 0.35), (30, -0.6), (12_000, -2.2), (12_000, 2.2)],
+)
+def test_drift_in_an_outage_makes_no_sample_lost(outage_seconds, drift_seconds):
+    link = start_outage()
+    for _ in range(100):
+        run_outage(link, outage_seconds / 100)
+        link.sensor_offset_us += round(drift_seconds * MICROSECONDS / 100)
+    link.run_seconds(20)
+    states = link.collect_states()
+    # A fast clock takes two samples in some seconds, of which the first stays.
+    assert "lost" not in states and states.count("hidden") <= max(np.ceil(drift_seconds), 0)
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_power_loss_in_an_outage_keeps_the_samples_that_had_link_time(has_restart):
+    link = start_outage()
+    end = len(link.samples)
+    if has_restart:
+        link.reboot_sensor(keeps_clock=True)
+        run_outage(link, 10)
+    link.reboot_sensor(keeps_clock=False)
+    link.run_seconds(20)
+    states = link.collect_states()
+    assert set(states[:end]) == {"ok"} and "hidden" not in states
+
+
+def restore_snapshot(link, snapshot):
+    """Return the states of the last 25 samples before the restore."""
+    run_outage(link, 30)
+    link.flash, end = Flash(snapshot), len(link.samples)
+    link.reboot_sensor(keeps_clock=False)
+    link.run_seconds(30)
+    states = link.collect_states()
+    assert set(states[end:]) == {"ok"}
+    return states[end - 25 : end]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_samples_that_a_snapshot_lacks_are_lost_if_the_collector_has_newer_readings(seed):
+    link = VirtualLink(seed)
+    link.run_seconds(20 + 40 * seed)
+    snapshot = deepcopy(link.flash.device)
+    link.run_seconds(30)
+    assert set(restore_snapshot(link, snapshot)) == {"lost"}
+
+
+@pytest.mark.xfail(strict=True, reason="such a restore leaves the same state as a power loss")
+def test_samples_that_a_snapshot_from_the_same_outage_lacks_are_lost():
+    link = start_outage()
+    assert set(restore_snapshot(link, deepcopy(link.flash.device))) == {"lost"}
+
+
+def test_clock_is_never_ahead_with_a_slow_uplink_and_a_fast_oscillator():
+    clock = RadioClock(random.Random(1), now_us=0)
+    for second in range(3000):
+        sent_us, expected_us = second * MICROSECONDS, -150 * second
+        link_us = sent_us + 350_000 + expected_us
+        reply = TimeReply(clock.create_subscription(sent_us).nonce, link_us, link_us)
+        clock.receive_reply(reply, sent_us + 351_000)
+        assert not second or expected_us - 1000 <= clock.offset_us <= expected_us

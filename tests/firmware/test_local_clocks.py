@@ -1,0 +1,86 @@
+"""The C sensor and the product's sensor treat local clocks and doubted downtime alike."""
+
+import random
+from ctypes import c_int64
+from itertools import product
+
+import numpy as np
+import pytest
+
+from rokstad.codec.quantizer import MISSING, OVERWRITTEN
+from rokstad.protocol.beacon import Acknowledgement, Beacon, encode_beacon
+from rokstad.protocol.grants import Grant, GrantKind, Terms
+from rokstad.protocol.rates import Epoch, Session
+from rokstad.sensor.flash import DEFAULT_CAPACITY, count_sectors, create_memory_flash
+from rokstad.sensor.nor import SECTOR_BYTES, MemoryDevice
+from tests.support.firmware import CSensor, PythonSensor, compute_beacon_end
+from tests.support.protocol_vectors import OWN
+
+START = 1_798_761_600
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_random_operations_give_identical_images(library, monkeypatch, seed):
+    monkeypatch.setattr(MemoryDevice, "discard_sector", lambda *_: None)
+    sensor, flash = CSensor(library, OWN), create_memory_flash(random.Random(1))
+    rng, second, clock_id = random.Random(seed), 0, 7
+
+    def call_both(name, *arguments):
+        getattr(library, name)(sensor._flash, *map(c_int64, arguments))
+        getattr(flash, name)(*arguments)
+
+    for _ in range(40):
+        second += rng.choice([3, 5, 600, 400_000])
+        clock_id += rng.random() < 0.1
+        for each, index in product((sensor, flash), range(3)):
+            each.append_symbols(second + index, np.array([index]), clock_id)
+        end, shift_seconds = second + rng.choice([-599, -1, 1, 3]), START + rng.randint(-1, 1)
+        match rng.randrange(7):
+            case 0:
+                call_both("stamp_samples_before", end, shift_seconds)
+            case 1:
+                call_both("abandon_samples", end)
+            case 2 | 3 as choice:
+                call_both("stamp_samples", clock_id, 0, shift_seconds)
+                if choice == 3:
+                    call_both("unstamp_samples", clock_id, end, shift_seconds)
+        sensor.reboot_sensor()
+    call_both("stamp_samples", clock_id, 0, START)
+    sectors = range(count_sectors(DEFAULT_CAPACITY))
+    expected = b"".join(flash.device.read_bytes(sector, 0, SECTOR_BYTES) for sector in sectors)
+    assert np.array_equal(np.frombuffer(sensor.chip.raw, "u1"), np.frombuffer(expected, "u1"))
+    end = flash.bounds.next_second
+    assert sensor.read_symbols(end - 700, end) == flash.read_block(end - 700, end).tolist()
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(library, is_snapshot):
+    sensors = c_sensor, python_sensor = CSensor(library, OWN), PythonSensor(OWN)
+    session = Session(Epoch(1, 1), 0, OWN.address + 1)
+
+    def request_block(second, start, until):
+        grant = Grant(OWN.address, Terms(GrantKind.MESSAGE, 40), 20, start, start + 10)
+        beacon = Beacon(
+            second, session, is_sync=True, grants=(grant,),
+            announcements=(Acknowledgement(until, ((0, OWN.address + 1),)),),
+        )  # fmt: skip
+        payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
+        for sensor in sensors:
+            sensor.receive_beacon(payload, compute_beacon_end(OWN, beacon, payload))
+        answers = c_sensor.get_answers(second)
+        assert answers == python_sensor.get_answers(second)
+        return answers
+
+    for sensor in sensors:
+        sensor.record_sample(START - 1, 1.0)
+    library.doubt_downtime(c_sensor._sensor)
+    python_sensor._sensor.doubt_downtime()
+    for sensor in sensors:
+        sensor.record_sample(START + 1000, 2.0)
+    for second in (1002, 1004, 1100):
+        assert not request_block(START + second, START + 50, START)
+    start = START + 50 * is_snapshot
+    assert request_block(START + 1200, start, start)
+    assert c_sensor.read_symbols(START + 99, START + 100) == [
+        OVERWRITTEN if is_snapshot else MISSING
+    ]
