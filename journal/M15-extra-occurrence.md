@@ -11,3 +11,7 @@ The unrestricted test found other faults, which are fixed:
 - A short excursion after a gap became the peak of the persistent alarm before it.
 - After two replacements with no value between them, the new offset correction applied twice.
 - Closed alarms were forgotten too early (see M8).
+- A newest reading was forgotten although its block of one second had arrived, and so was missing until the next catch-up.
+- A batch skipped one installation's normal block, although another's in the same batch raised the condition.
+
+After these fixes, seeds 0 to 20,999 pass.

@@ -155,3 +155,8 @@ def check_seed(seed):
 def test_alarms_equal_one_pass_in_time_order(first_seed):
     for seed in range(first_seed, first_seed + 50):
         check_seed(seed)
+
+
+@pytest.mark.parametrize("seed", [2519, 3411, 4405, 4660, 5474, 6094, 8198])
+def test_rare_orders_equal_one_pass_in_time_order(seed):
+    check_seed(seed)

@@ -143,6 +143,7 @@ class LinkMonitor:
         offsets = list(accumulate(lengths[:-1], initial=0))
         abnormal_addresses = self._values.find_abnormal_addresses(blocks, values, offsets)
         progress, table = self._progress, self._state.table
+        newest_readings: list[NewestReading] = []
         for block, offset in zip(blocks, offsets, strict=True):
             address, origin = block.address, block.start - offset
             self._health.observe_newest_end(block.end)
@@ -152,6 +153,8 @@ class LinkMonitor:
             previous_end = evaluated[-1][1] if evaluated else block.start
             for start, end in _add_new_ranges(evaluated, block.start, block.end):
                 self._health.observe_delivery()
+                if type(block) is NewestReading:
+                    newest_readings.append(block)
                 part = values[start - origin : end - origin]
                 if end > previous_end and math.isnan(part[-1]):
                     progress.silent_since.setdefault(address, previous_end)
@@ -167,9 +170,7 @@ class LinkMonitor:
             history = BlockHistory([*history_blocks, *blocks], self._sensors)
             for address in sorted(rate_triggers.keys() & history.ranges.keys()):
                 self._values.evaluate_changes(address, history, now=now)
-        for block in blocks:
-            if type(block) is NewestReading and self._values.is_independent(block.address):
-                progress.replace_newest_reading(block.address, block.second)
+        self._replace_newest_readings(newest_readings, blocks)
         self._update_service(max(blocks[-1].end, self._update.second), now)
 
     def apply_findings(
@@ -196,6 +197,25 @@ class LinkMonitor:
             self._second = max(second, self._progress.newest_end or second)
             self._update_service(self._second, now)
         self._health.check_timeouts(second, now=now, is_link_time=is_link_time)
+
+    def _replace_newest_readings(
+        self, readings: Sequence[NewestReading], records: Sequence[SymbolRecord]
+    ) -> None:
+        """Forget the predecessors of the new `readings`, except one whose block has arrived."""
+        # A reading within a longer block is no range of its own, so it is never forgotten.
+        stored = {
+            (each.address, each.start)
+            for each in records
+            if each.end - each.start == 1 and type(each) is not NewestReading
+        }
+        newest_seconds = self._progress.newest_seconds
+        for address, second in stored:
+            if newest_seconds.get(address) == second:
+                del newest_seconds[address]
+        for each in readings:
+            is_stored = (each.address, each.second) in stored
+            if not is_stored and self._values.is_independent(each.address):
+                self._progress.replace_newest_reading(each.address, each.second)
 
     def _find_recovery_starts(self) -> dict[int, int]:
         """Return from when readings can separate each new crossing from an active occurrence."""

@@ -60,7 +60,7 @@ class ValueEvaluator:
         starts = np.array(offsets)
         minima = np.minimum.reduceat(values, starts).tolist()
         maxima = np.maximum.reduceat(values, starts).tolist()
-        addresses = set()
+        addresses: set[int] = set()
         for block, minimum, maximum in zip(blocks, minima, maxima, strict=True):
             lower, upper = self._normal_ranges[block.address]
             if not lower < minimum <= maximum < upper or any(
@@ -68,7 +68,7 @@ class ValueEvaluator:
                 or each.address in self._table.active_conditions
                 for each in self._series[block.address]
             ):
-                addresses.add(block.address)
+                addresses.update(each.address for each in self._series[block.address])
         return addresses
 
     def is_independent(self, address: int) -> bool:
