@@ -1,7 +1,13 @@
-"""A majority of the nodes replaces an etcd cluster whose own majority is gone."""
+"""The nodes repair an etcd cluster whose majority is gone, or whose members have diverged."""
 
+from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.protocol.inventory import SensorInfo
-from tests.support.cluster import run_command, start_cluster
+from rokstad.server.admin.administrator import Administrator
+from rokstad.server.admin.creation import create_cluster
+from rokstad.server.admin.local_cluster import find_base_port
+from rokstad.server.control.etcd_client import EtcdEntry
+from rokstad.server.control.etcd_keys import STATE_PREFIX
+from tests.support.cluster import ProcessCluster, run_command, start_cluster
 
 SENSORS = [SensorInfo("sensor", "dam", "link", "strain")]
 
@@ -11,10 +17,30 @@ def test_nodes_replace_etcd_members_that_have_no_live_majority(tmp_path, monkeyp
     monkeypatch.setattr(
         "rokstad.server.admin.creation.choose_etcd_nodes", lambda *_: {"node-01", "node-02"}
     )
-    with start_cluster(tmp_path / "cluster", SENSORS, node_count=3) as cluster:
-        cluster.kill_nodes("node-02")
-        cluster.wait_until(lambda: cluster.get_live_nodes() == {"node-00", "node-01"})
-        run_command("cluster", "set", cluster.directory, "--replicas", 2)
+    create_cluster(tmp_path, SENSORS, base_port=find_base_port(3), node_count=3)
+    with ProcessCluster(tmp_path) as cluster:
+        cluster.start_nodes("node-00", "node-01")
+        with Administrator(tmp_path, timeout_seconds=120) as administrator:
+            administrator.execute_command(ChangeSettings(replica_count=2), is_forced=True)
         run_command("cluster", "remove-node", cluster.directory, "node-02")
         cluster.wait_until_healthy()
         assert cluster.read_configuration("node-00").voters == {"node-00", "node-01"}
+
+
+def test_members_with_different_states_converge(tmp_path):
+    def read_values():
+        return {cluster.call_etcd(lambda etcd: etcd.get_entry(key), name).value for name in names}
+
+    key, names = STATE_PREFIX + b"marker", ("node-00", "node-01", "node-02")
+    with start_cluster(tmp_path / "cluster", SENSORS, node_count=3) as cluster:
+        cluster.call_etcd(lambda etcd: etcd.compare_and_put(EtcdEntry(key), b"first branch"))
+        assert read_values() == {b"first branch"}
+        cluster.stop_nodes(*names)
+        # A member has this state after rolled-back members have overwritten an applied entry.
+        path = cluster.get_data_directory(names[0]) / "etcd/raft/member/snap/db"
+        path.write_bytes(path.read_bytes().replace(b"first branch", b"other branch"))
+        cluster.start_nodes(*names[:2])
+        cluster.wait_for_control_plane()
+        cluster.start_nodes(names[2])
+        cluster.wait_until(lambda: len(read_values()) == 1)
+        cluster.wait_until_healthy()

@@ -6,9 +6,9 @@
 | have none | a voter's log | resume |
 | have none | empty | wait; if a majority is empty, bootstrap a new cluster with a new token |
 
-A voter discards its log if a majority of the nodes is reachable and still forms no quorum, or if
-more members are in another quorum. That is safe because etcd holds nothing that cannot be written
-back from the nodes.
+A voter discards its log if a majority of the nodes is reachable and still forms no quorum, if more
+members are in another quorum, or if its state differs from theirs. That is safe because etcd holds
+nothing that cannot be written back from the nodes.
 """
 
 import asyncio
@@ -26,6 +26,7 @@ from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.server.context import NodeContext
 from rokstad.server.control.etcd_client import EtcdClient
+from rokstad.server.control.etcd_divergence import DivergenceDetector
 from rokstad.server.control.etcd_process import EtcdProcess, get_peer_url
 from rokstad.server.control.failure_detection import ForkDetector, StallDetector, VoterIds
 
@@ -69,6 +70,7 @@ class EtcdSupervisor:
         self._others = EtcdClient(
             tls, lambda: [node for node in self._etcd_nodes if node.name != context.name]
         )
+        self._divergence = DivergenceDetector(tls, self._local)
         self._bootstrap_token = ""
         self._cluster_id: int | None = None
         self._voter_ids: VoterIds = ()
@@ -220,6 +222,9 @@ class EtcdSupervisor:
             if fork.record_check(self._voter_ids, all_ids, now=time.monotonic()):
                 await self._process.discard_data()
                 return "the other members belong to another quorum of this etcd cluster"
+            if self._voter_ids and await self._divergence.is_diverged(self._list_peers(statuses)):
+                await self._process.discard_data()
+                return "its state differs from that of the other members"
             await asyncio.sleep(_HEALTH_CHECK_SECONDS if self._cluster_id else _RETRY_SECONDS)
         return "the process exited"
 
@@ -238,6 +243,11 @@ class EtcdSupervisor:
             with contextlib.suppress(UnavailableError):
                 members = await self._local.list_members()
         self._voter_ids = tuple(sorted(each.member_id for each in members if not each.is_learner))
+
+    def _list_peers(self, statuses: dict[str, _MemberStatus]) -> list[NodeInfo]:
+        """Return the other nodes whose members are in the same quorum."""
+        names = {name for name, status in statuses.items() if status.voter_ids == self._voter_ids}
+        return [node for node in self._etcd_nodes if node.name in names - {self._node.name}]
 
     def _is_superseded(self, statuses: dict[str, _MemberStatus]) -> bool:
         cluster_sizes = Counter(status.cluster_id for status in statuses.values())
