@@ -351,12 +351,14 @@ class Client:
         """Return the response of any route.
 
         A change applies at most once: a POST is repeated only if it was never sent, and the copies
-        of a PUT, PATCH or DELETE have one idempotency key.
+        of a PUT, PATCH or DELETE have one idempotency key. If the node states no generation, which
+        a key needs, those are treated like a POST.
         """
         headers = {}
         if is_keyed := method.upper() in ("PUT", "PATCH", "DELETE"):
-            generation = self.send_request("GET", "/readyz").headers[GENERATION_HEADER]
-            headers = {IDEMPOTENCY_HEADER: secrets.token_hex(16), GENERATION_HEADER: generation}
+            generation = self.send_request("GET", "/readyz").headers.get(GENERATION_HEADER)
+            if generation is not None:
+                headers = {IDEMPOTENCY_HEADER: secrets.token_hex(16), GENERATION_HEADER: generation}
 
         def parse_response(response: httpx.Response) -> Iterator[httpx.Response]:
             response.read()
@@ -367,7 +369,7 @@ class Client:
             path,
             parse_response,
             timeout_seconds=timeout_seconds,
-            is_idempotent=method.upper() != "POST",
+            is_idempotent=bool(headers) if is_keyed else method.upper() != "POST",
             is_change=is_keyed,
             headers=headers,
             params=params,
