@@ -1,12 +1,13 @@
 """Compares a cluster with the true samples, and with the last snapshot of the old release."""
 
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import datetime
 
 import numpy as np
 
-from benchmarks.upgrade.site import Site
+from benchmarks.upgrade.site import Site, format_device_name
 from benchmarks.upgrade.snapshot import (
     iterate_changes,
     list_changed_settings,
@@ -23,6 +24,12 @@ from tests.release import workload
 _CHANGED_SETTINGS = ["/alarms/rules/rules/override/high_high: None -> 'off'"]
 # Only 0.1.0's dashboard used this route.
 _REMOVED_NAMES = ["DELETE /api/v1/session "]
+# These fields and labels exist only while a sensor is weak, as a stopped one can be for a time.
+_WEAK_SENSOR_PREFIXES = (
+    "/cluster/links/paths/weak_sensors/",
+    "/links/links/paths/weak_sensors/",
+    "rokstad_weak_sensor_loss_ratio [",
+)
 
 
 class Checker:
@@ -58,6 +65,20 @@ class Checker:
         self.check_equal("aggregates", new["aggregates"], old["aggregates"])
         accepted = [name for name, secret in old["secrets"].items() if _is_accepted(site, secret)]
         self.check_equal("accepted tokens", accepted, ["kari"])
+
+    def check_old_sensors(self, site: Site, names: list[str]) -> None:
+        """Wait until a query has a sample that each of the processes `names` takes from now on."""
+        start = int(time.time())
+
+        def list_collected_names():
+            rows = read_rows(site, link="radio")
+            values = [
+                value for _, second, value, state in rows if state == "ok" and second >= start
+            ]
+            return {format_device_name(workload.find_address(value)) for value in values}
+
+        site.wait_until(lambda: list_collected_names() >= set(names))
+        self.check_equal("the old sensors are collected", list_collected_names(), set(names))
 
     def check_readings(self, site: Site, *, may_be_copy: bool) -> None:
         """Compare with the samples. The unsampled downtime of a copied flash file is `lost`."""
@@ -101,8 +122,11 @@ class Checker:
         self.check_equal("the MQTT feed resumes", first_second > workload.START, True)
 
     def check_names(self, site: Site) -> None:
-        names = self._old["names"]
-        missing = sorted(set(names) - set(take_snapshot(site)["names"]))
+        names, new = self._old["names"], take_snapshot(site)
+        paths = filter(None, (link["paths"] for link in new["responses"]["links"]["links"]))
+        if not any(each["weak_count"] for each in paths):
+            names = [name for name in names if not name.startswith(_WEAK_SENSOR_PREFIXES)]
+        missing = sorted(set(names) - set(new["names"]))
         expected = _REMOVED_NAMES if self._old["is_first_release"] else []
         self.check_equal(f"{len(names)} routes, parameters, fields and metrics", missing, expected)
 

@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable
 
 from benchmarks.upgrade.site import NODES, Site
-from benchmarks.upgrade.snapshot import read_stream, take_snapshot
+from benchmarks.upgrade.snapshot import read_rows, read_stream, take_snapshot
 from rokstad.delivery.times import format_time
 from rokstad.server.admin.local_cluster import find_base_port
 from tests.release import workload
@@ -96,4 +96,6 @@ def _start_devices(site: Site, addresses: Iterable[int]) -> list[str]:
         site.start_sensor(each, workload.create_device_values(each, 2500)) for each in addresses
     ]
     site.wait_until(lambda: list_collected_addresses() >= set(addresses))
+    # A query from the start is unavailable until each new device has reported its first second.
+    site.wait_until(lambda: read_rows(site, link="radio"))
     return names
