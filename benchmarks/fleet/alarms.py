@@ -42,22 +42,26 @@ def list_open_alarms(deployment: Deployment) -> list[dict]:
 def check_alarms(
     deployment: Deployment, start_second: int, limits: np.ndarray, alarms: Sequence[dict]
 ) -> Counter[str]:
-    """Count the alarms by condition, and the sensors whose limit alarm is wrong or missing.
+    """Count the alarms by condition, and the H and HH alarms that are wrong or missing.
 
-    A sample up to two error bounds inside a limit may raise it. `marginal` counts the second bound.
+    A sample at a limit must raise it, and one up to two error bounds inside may. `marginal` counts
+    the second bound.
     """
     workload = deployment.workload
     is_sampled = workload.build_sample_mask(start_second)
-    excess = workload.map_samples().max(axis=1, where=is_sampled, initial=-np.inf) - limits
-    alarmed_ids = {alarm["sensor_id"] for alarm in alarms if alarm["condition"].startswith("high")}
-    is_alarmed = np.array([sensor_id in alarmed_ids for sensor_id in workload.sensor_ids])
-    is_wrong = is_alarmed & (excess < -2 * ERROR_BOUND)
-    return Counter(
-        {alarm["id"]: alarm["condition"] for alarm in alarms}.values(),
-        marginal=int((is_alarmed & ~is_wrong & (excess < -ERROR_BOUND)).sum()),
-        wrong=int(is_wrong.sum()),
-        missing=int((~is_alarmed & (excess >= ERROR_BOUND)).sum()),
-    )
+    peaks = workload.map_samples().max(axis=1, where=is_sampled, initial=-np.inf)
+    critical_limits = np.array([workload.critical_limits.get(k, np.inf) for k in workload.kinds])
+    counts = Counter({alarm["id"]: alarm["condition"] for alarm in alarms}.values())
+    for condition, excess in ("high", peaks - limits), ("high_high", peaks - critical_limits):
+        alarmed_ids = {alarm["sensor_id"] for alarm in alarms if alarm["condition"] == condition}
+        is_alarmed = np.array([sensor_id in alarmed_ids for sensor_id in workload.sensor_ids])
+        is_wrong = is_alarmed & (excess < -2 * ERROR_BOUND)
+        counts.update(
+            marginal=int((is_alarmed & ~is_wrong & (excess < -ERROR_BOUND)).sum()),
+            wrong=int(is_wrong.sum()),
+            missing=int((~is_alarmed & (excess >= 0)).sum()),
+        )
+    return counts
 
 
 def measure_crossing_delays(

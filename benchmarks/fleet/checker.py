@@ -75,4 +75,5 @@ class ReadingChecker:
 
 
 def count_violations(counts: Counter[str]) -> int:
-    return counts["wrong"] + counts["misordered"] + counts["missing"] + counts["unstored"]
+    names = "wrong", "misordered", "missing", "unstored", "failed_queries"
+    return sum(counts[name] for name in names)

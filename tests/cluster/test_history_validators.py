@@ -114,6 +114,8 @@ def test_order_violation_is_rejected(blocks):
             *build_syncs("C", RateRecord(0, (2, 1), INITIAL_RATE, Rate(RATE.pending.version))),
         ],
         [*SAVED, *build_syncs("C", build_rate_record(11))],
+        build_syncs("C", RateRecord(0, (2, 1), Rate(RATE.pending.version), None)),
+        [*SAVED, *build_syncs("C", RateRecord(0, (1, 99), Rate(RATE.pending.version), None))],
     ],
 )
 def test_rate_version_violation_is_rejected(events):

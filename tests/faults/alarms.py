@@ -49,6 +49,8 @@ def list_notifications(webhook: WebhookServer) -> list[Notification]:
             event["id"],
             event["type"],
             event["sampled_at"],
+            event["alarm"]["sensor_id"],
+            event["alarm"]["condition"],
         )
         for event in webhook.get_events()
     ]

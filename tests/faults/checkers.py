@@ -270,6 +270,7 @@ DEVICE_CHECKERS = {
     "device_order": check_order,
     "device_query_completeness": check_query_completeness,
     "device_latest": check_latest,
+    "device_radio_budget": check_radio_budget,
     "device_liveness": check_liveness,
 }
 

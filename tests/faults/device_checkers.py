@@ -22,18 +22,18 @@ def check_timestamps(history: History) -> Iterator[str]:
     readings = _collect_readings(history)
     for sensor, second, value, _ in readings[readings["state"] == State.OK]:
         description = f"{history.workload.sensor_ids[sensor]} at second {second}"
-        sample = _find_sample(history, sensor, value)
-        if sample is None:
+        times = [sample_time for _, sample_time in _find_samples(history, sensor, value)]
+        if not times:
             yield f"{description} has the value {value}, which none of its devices sampled"
-        elif abs(sample[1] - second) > MAX_TIMESTAMP_ERROR_SECONDS:
-            yield f"{description} was sampled at {sample[1]:.2f}"
+        elif min(abs(each - second) for each in times) > MAX_TIMESTAMP_ERROR_SECONDS:
+            yield f"{description} was sampled at {times[0]:.2f}"
 
 
 def check_device_samples(history: History) -> Iterator[str]:
     """The last audit has each acknowledged, delivered or collectable sample, and none was denied.
 
-    A series has one row per second. If that has a successor's sample, the query of the old device's
-    address must have the old one.
+    A series has one row per second. Only after a restore may that have a successor's sample
+    instead, and the query of the old device's address must then have the old one.
     """
     if not history.audits or history.audits[-1].completed_at < np.inf:
         return  # The run was aborted, which `check_liveness` reports.
@@ -43,7 +43,8 @@ def check_device_samples(history: History) -> Iterator[str]:
     devices_by_row = {(history.devices[i].sensor, second): i for i, second in occupied}
     for sample, second in _locate_samples(history, history.address_readings).items():
         device = history.devices[sample[0]]
-        if second >= device.end and devices_by_row.get((device.sensor, second), -1) > device.index:
+        has_successor = devices_by_row.get((device.sensor, second), -1) > device.index
+        if device.end_undone_at is not None and second >= device.end and has_successor:
             stored_seconds[sample] = second
             occupied.add((device.index, second))
     results = [
@@ -91,22 +92,28 @@ def _find_denials(readings: np.ndarray) -> dict[tuple[int, int], State]:
 
 
 def _locate_samples(history: History, readings: np.ndarray) -> dict[tuple[int, float], int]:
-    """Return the second of each sample in `readings`."""
-    return {
-        sample: second
-        for sensor, second, value, _ in readings[readings["state"] == State.OK]
-        if (sample := _find_sample(history, sensor, value))
-    }
+    """Return the second of each sample in `readings`.
+
+    Samples whose values are within the bound of one reading are matched to rows in time order.
+    """
+    seconds = {}
+    for sensor, second, value, _ in np.sort(
+        readings[readings["state"] == State.OK], order="second"
+    ):
+        if samples := _find_samples(history, sensor, value):
+            unmatched = (each for each in samples if seconds.get(each, second) == second)
+            seconds[next(unmatched, samples[0])] = second
+    return seconds
 
 
-def _find_sample(history: History, sensor: int, value: float) -> tuple[int, float] | None:
-    """Return the device index and the time of the sample that is within the bound of `value`."""
+def _find_samples(history: History, sensor: int, value: float) -> list[tuple[int, float]]:
+    """Return the device index and the time of each sample that is within the bound of `value`."""
+    samples = []
     for device in history.devices:
         if device.sensor == sensor:
             errors = np.abs(device.sample_times + device.index * DEVICE_VALUE_RANGE - value)
-            for sample_time in device.sample_times[errors <= ERROR_BOUND]:
-                return device.index, sample_time
-    return None
+            samples += [(device.index, each) for each in device.sample_times[errors <= ERROR_BOUND]]
+    return samples
 
 
 def _collect_readings(history: History, received_after: float = -np.inf) -> np.ndarray:

@@ -20,8 +20,9 @@ from tests.faults.history import (
     History,
     Workload,
 )
-from tests.faults.launcher import SENSOR_VARIABLE
+from tests.faults.launcher import LINK_VARIABLE, SENSOR_VARIABLE
 from tests.faults.network import NODES
+from tests.faults.schedules import read_schedules
 from tests.faults.sensor_log import read_sensor_log
 from tests.faults.workload import INVENTORY_HEADER, RADIO, format_inventory, parse_second
 
@@ -72,6 +73,7 @@ class Devices:
         self._cluster.launch_process(
             *(f"{GATEWAYS}.{link}", "gateway", self._directory / link / "gateway.toml"),
             *("--cluster", self._cluster.directory, "--listen", self._get_address(link)),
+            **{LINK_VARIABLE: str(self._directory / link)},
         )
 
     def install_device(self, sensor_id: str, link: str) -> None:
@@ -104,6 +106,7 @@ class Devices:
             module="tests.faults.launcher",
             stdin=reader,
             **{SENSOR_VARIABLE: str(self._get_log_path(device))},
+            **{LINK_VARIABLE: str(Path(self._arguments[device.name][0]).parent)},
         )
         os.close(reader)
         os.close(writer)
@@ -171,6 +174,8 @@ class Devices:
                 for entry in read_sensor_log(self._get_log_path(device), "acknowledgement")
             ]
             history.acknowledgements += device.acknowledgements
+        for path in self._directory.glob("*/gateway.toml"):
+            history.schedules += read_schedules(path.parent, self.links)
         for audit in history.audits:
             sensors, indices = np.unique(audit.readings["sensor"], return_index=True)
             first_seconds = zip(sensors, audit.readings["second"][indices], strict=True)

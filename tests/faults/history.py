@@ -219,6 +219,8 @@ class Notification(NamedTuple):
     event_id: str
     event_type: str = "raised"
     sampled_at: str | None = None
+    sensor_id: str | None = None
+    condition: str = "high"
 
 
 @dataclass

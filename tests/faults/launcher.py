@@ -13,6 +13,7 @@ DISK_VARIABLE = "FAULT_RUN_DISK"
 CLOCK_VARIABLE = "FAULT_RUN_CLOCK"
 FIELD_VARIABLE = "FAULT_RUN_FIELD"
 SENSOR_VARIABLE = "FAULT_RUN_SENSOR"
+LINK_VARIABLE = "FAULT_RUN_LINK"
 DEFECT_VARIABLE = "FAULT_RUN_DEFECT"
 
 
@@ -40,6 +41,10 @@ if __name__ == "__main__":
         from tests.faults.sensor_log import install_sensor_log
 
         install_sensor_log(Path(path))
+    if directory := os.environ.get(LINK_VARIABLE):
+        from tests.faults.schedules import install_device_schedule_log
+
+        install_device_schedule_log(Path(directory))
     if defect := os.environ.get(DEFECT_VARIABLE):
         from tests.faults.defects import DEFECTS
 

@@ -319,3 +319,14 @@ def test_schedules_on_one_radio_must_not_overlap(history, link, is_on_air, expec
 def test_stalled_stream_violates_liveness(history):
     history.streams[0].batches = [Batch(1.0, create_readings([0, 1]))]
     assert list(find_violations(history)) == ["liveness"]
+
+
+@pytest.mark.parametrize("fields", [{"sensor_id": "other"}, {"condition": "low"}])
+def test_renumbered_id_must_keep_its_sensor_and_condition(history, fields):
+    history.notifications = [
+        Notification("link", 0, "a"),
+        Notification("link", 0, "b"),
+        Notification("link", 1, "a", **fields),
+    ]
+    history.revertible_notifications = {0}
+    assert list(find_violations(history)) == ["notifications"]

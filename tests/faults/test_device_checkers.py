@@ -87,11 +87,17 @@ def test_acknowledgement_after_the_installation_violates_device_samples(history)
 
 
 @pytest.mark.parametrize(
-    ("address_rows", "expected"), [([(0, 8, 8.0, State.OK)], []), ([], ["device_samples"])]
+    ("address_rows", "end_undone_at", "expected"),
+    [
+        ([(0, 8, 8.0, State.OK)], 8.5, []),
+        ([(0, 8, 8.0, State.OK)], None, ["device_samples"]),
+        ([], 8.5, ["device_samples"]),
+    ],
 )
 def test_acknowledged_sample_that_a_successor_replaced_needs_its_address_query(
-    history, address_rows, expected
+    history, address_rows, end_undone_at, expected
 ):
+    history.devices[0].end_undone_at = end_undone_at
     history.devices[0].sample_times = np.array([5.0, 6.0, 8.0])
     history.devices[0].acknowledgements.append(Acknowledgement(0, 8, 9, 9))
     history.restore_periods.append((8.0, 9.5))
@@ -134,3 +140,15 @@ def test_sample_acknowledged_before_a_restore_may_never_be_denied(history, offse
     history.audits[0].readings[2] = 0, 7, 7.0, State.OK
     add_query(history, ROWS[2])
     assert ("device_samples" in list_failed_checkers(history)) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("seconds", "expected"), [([5, 6], []), ([6], ["device_samples"]), ([5, 7], ["timestamps"])]
+)
+def test_two_samples_within_the_error_bound_are_matched_in_order(history, seconds, expected):
+    history.devices[2].sample_times = np.array([4.98, 5.03])
+    rows = [(1, second, ROWS[4][2], State.OK) for second in seconds]
+    history.audits[0] = history.audits[0]._replace(
+        readings=np.array(ROWS[:4] + rows, READING_DTYPE)
+    )
+    assert [name for name in list_failed_checkers(history) if name != "device_order"] == expected

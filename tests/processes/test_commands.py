@@ -13,7 +13,7 @@ import pytest
 from rokstad.errors import RokstadError
 from rokstad.simulation.live.verification import verify_readings
 from rokstad.simulation.simulate import simulate_scenario
-from tests.support.cluster import ROKSTAD, find_processes, run_command
+from tests.support.cluster import ROKSTAD, find_processes, run_command, wait_until
 
 
 def test_replay_delivers_every_reading_with_the_bits_of_simulate(scenario, tmp_path):
@@ -48,6 +48,8 @@ def test_interrupted_demo_leaves_no_process_and_no_file(tmp_path, signal_number)
             assert any(b"readings delivered" in line for line in demo.stdout)
             # Three nodes, each with etcd and a fork server, and at least one worker.
             assert len(find_processes(str(tmp_path))) >= 10
+            # Each node has at most one worker, once a stopped one has exited.
+            wait_until(lambda: 10 <= len(find_processes(str(tmp_path))) <= 12, 2)
             demo.send_signal(signal_number)
             assert demo.wait(60) == 130
         finally:

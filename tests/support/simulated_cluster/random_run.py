@@ -59,6 +59,7 @@ def run_seed(seed: int) -> Counter[str]:
     counts["rate_commands"] = sum(isinstance(each, SentCommand) for each in events)
     for field in cluster.site.fields.values():
         assert not field.radio.violations, f"broken radio rules: {field.radio.violations}"
-        counts["collisions"] += field.radio.counters["collisions"]
+        collision_count = field.radio.counters["collisions"]
+        assert not collision_count, f"{collision_count} packets collided in granted airtime"
     counts["network_bytes"] = cluster.network.byte_count
     return counts

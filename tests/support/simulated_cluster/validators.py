@@ -8,7 +8,7 @@ import numpy as np
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, reconstruct_values
 from rokstad.delivery.batches import LOST
-from rokstad.protocol.rates import Rate
+from rokstad.protocol.rates import INITIAL_RATE, Rate
 from rokstad.protocol.records import (
     Block,
     LinkSummary,
@@ -120,6 +120,8 @@ def validate_rate_versions(history: History) -> None:
     rates: dict[Hashable, object] = {}
     # By version: each node that has its rate, and the active rate of the same record.
     holders: dict[Hashable, set[tuple[str, Rate]]] = defaultdict(set)
+    # By link, address and the epoch of its revision: the newest record.
+    newest_records: dict[Hashable, RateRecord] = {}
     for index, event in enumerate(history.events):
         if isinstance(event, SentCommand):
             command = event.command
@@ -129,11 +131,19 @@ def validate_rate_versions(history: History) -> None:
                 raise RateVersionError(f"event {index}: {event} is only on {nodes}")
         elif isinstance(event, Sync):
             for record in (each for each in event.records if isinstance(each, RateRecord)):
+                writer = event.link, record.address, record.revision[0]
+                previous = newest_records.setdefault(writer, record)
+                if previous.revision < record.revision:
+                    newest_records[writer] = record
+                    if _discards_parameters(previous, record):
+                        raise RateVersionError(f"event {index}: {record} discards {previous}")
                 for rate in filter(None, (record.active, record.pending)):
+                    key = event.link, record.address, rate.version
                     # An owner that lacks a reported rate stores only its version, and no coding.
                     if rate == Rate(rate.version) and rate != record.pending:
+                        if rate != INITIAL_RATE and key not in rates:
+                            raise RateVersionError(f"event {index}: no owner has issued {rate}")
                         continue
-                    key = event.link, record.address, rate.version
                     holders[key].add((event.node, record.active))
                     other = rates.setdefault(key, rate)
                     if other != rate:
@@ -146,6 +156,14 @@ def validate_configurations(history: History) -> None:
     for configuration in history.configurations:
         if first.setdefault(configuration.generation, configuration) != configuration:
             raise ConfigurationError(f"generation {configuration.generation} has two contents")
+
+
+def _discards_parameters(previous: RateRecord, record: RateRecord) -> bool:
+    """Return whether `record` has only the version of a rate whose parameters `previous` has."""
+    known_rates = filter(None, (previous.active, previous.pending))
+    return record.active != INITIAL_RATE and any(
+        rate != record.active == Rate(rate.version) for rate in known_rates
+    )
 
 
 def _iterate_facts(records: list[Record]) -> Iterator[Hashable]:
