@@ -11,3 +11,5 @@
 **Limit.** A reference needs neighbours of the same link and interval. Without any, the departure stays active until it is accepted, and a sensor that changes its group is learned there.
 
 **Test.** `tests/drift/test_continuity.py`.
+
+**Found in the fix** by a model that tested it: `/drift/series` still used replaced neighbours, and showed a residual of 0 for 3. It now queries only the instruments of the reference.

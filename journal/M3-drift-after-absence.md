@@ -16,3 +16,5 @@
 **Cost.** About 1 KiB of state per absent sensor, and one more verdict per minute.
 
 **Test.** `tests/drift/test_continuity.py`.
+
+**Found in the fix** by a model that tested it: a retained reference whose neighbours had all been replaced gave no verdict, was never released, and blocked a newer one. Rows without a verdict now count toward the release, and a reference that was learned later replaces it.

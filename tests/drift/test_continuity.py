@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
+from rokstad.drift.installations import list_comparable_addresses
 from rokstad.drift.monitor import DriftMonitor
+from rokstad.drift.reference import Reference
 from rokstad.drift.state import Acceptance
 from rokstad.protocol.inventory import Change
 from rokstad.protocol.records import Block
@@ -163,3 +165,20 @@ def test_rounding_to_another_error_bound_is_no_departure(error_bound):
     series = DailyField(COUNT, 3, amplitude=0.0, motion=0.0, noise=0.001).generate_series(5400)
     changed = change_devices(series, [0, 1], 1605, "reconfigured", error_bound=error_bound)
     assert not run_ticks(*changed).alarms
+
+
+def test_retained_reference_without_neighbours_hides_no_later_step():
+    series = create_series(10_000)
+    series[0, 1200:1500] += 3
+    series[0, 6000:8400] = np.nan
+    series[0, 8400:] += 10
+    run = run_ticks(*change_devices(series, range(1, COUNT), 2200, "replaced"))
+    assert run.get_active() == {0} and len(run.alarms[0]) == 2
+
+
+def test_series_of_expected_values_omits_the_successors_of_replaced_neighbours():
+    series = create_series(200)
+    reference = Reference(START + 50, (0, 1, 2), (), (), (), b"")
+    for action, expected in ("replaced", {0, 12, 1, 2}), ("reconfigured", {0, 12, 1, 13, 2}):
+        sensors, _ = change_devices(series, [0, 1], 100, action)
+        assert list_comparable_addresses(sensors, reference) == expected

@@ -2,11 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import accumulate, compress
 
 import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.quantizer import compute_step
+from rokstad.drift.reference import Reference
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.storage.coverage import MAX_SECOND
@@ -29,6 +31,24 @@ def get_period(sensor: SensorInfo) -> Range:
         -MAX_SECOND if sensor.valid_from is None else sensor.valid_from,
         MAX_SECOND if sensor.valid_until is None else sensor.valid_until,
     )
+
+
+def list_comparable_addresses(sensors: Iterable[SensorInfo], reference: Reference) -> set[int]:
+    """Return all addresses of the reference's sensor, and those of its neighbours' instruments."""
+    addresses = set()
+    for series in group_series(sensors):
+        members = [sensor.address for sensor in series]
+        if reference.addresses[0] in members:
+            addresses.update(members)
+        elif not set(reference.addresses).isdisjoint(members):
+            ids = list(accumulate(int(_is_new_instrument(sensor)) for sensor in series))
+            index = sum(get_period(sensor)[0] <= reference.second for sensor in series[1:])
+            addresses.update(compress(members, (each == ids[index] for each in ids)))
+    return addresses
+
+
+def _is_new_instrument(sensor: SensorInfo) -> bool:
+    return not any(change.action in ("reconfigured", "moved") for change in sensor.changes)
 
 
 class GroupInstallations:
@@ -54,7 +74,7 @@ class GroupInstallations:
             (column, get_period(sensor)[0])
             for column, each in enumerate(series)
             for sensor in each[1:]
-            if not any(change.action in ("reconfigured", "moved") for change in sensor.changes)
+            if _is_new_instrument(sensor)
         ]
 
     def count_in_service(self, second: int) -> int:

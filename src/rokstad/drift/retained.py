@@ -23,8 +23,9 @@ class RetainedReferences:
         self.entries = dict(entries)
 
     def retain_reference(self, address: int, reference: Reference, start: int, now: int) -> None:
-        """Judge a sensor's rows from second `start` by `reference`, unless it has an older one."""
-        self.entries.setdefault(address, RetainedReference(reference, start, now))
+        """Judge a sensor's rows from second `start` by `reference`, if that was learned later."""
+        if address not in self.entries or reference.second > self.entries[address].retained_at:
+            self.entries[address] = RetainedReference(reference, start, now)
 
     def review_reference(self, group: SensorGroup, address: int) -> Candidate | None:
         """Return the sensor's departure, if any. Release its reference once it has a verdict."""
@@ -34,6 +35,8 @@ class RetainedReferences:
             return None
         reference = group.adapt_reference(entry.reference)
         seconds, values = group.read_means(reference, entry.start, group.short.capacity)
+        # Rows without a verdict count too, since the reference may have lost all its neighbours.
+        is_learned = np.count_nonzero(seconds > entry.retained_at) >= _RELEASE_ROWS
         ratios = reference.compute_excess_ratios(seconds, values, group.short.row_seconds)
         seconds, is_outlier = seconds[~np.isnan(ratios)], ratios[~np.isnan(ratios)] > 1
         outlier_count = np.count_nonzero(is_outlier[-VERDICT_ROWS:])
@@ -41,7 +44,6 @@ class RetainedReferences:
             del self.entries[address]
             start = int(seconds[is_outlier.argmax()] - group.short.row_seconds / 2)
             return Candidate(address, start, False, reference=entry.reference, is_sudden=False)
-        is_learned = np.count_nonzero(seconds > entry.retained_at) >= _RELEASE_ROWS
         if is_learned and not outlier_count and group.detector.is_judged[group.columns[address]]:
             del self.entries[address]
         return None

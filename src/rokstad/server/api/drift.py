@@ -16,6 +16,7 @@ from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
 from rokstad.delivery.selection import Selection, group_addresses
 from rokstad.delivery.times import parse_time_range
+from rokstad.drift.installations import list_comparable_addresses
 from rokstad.drift.series import SensorDrift, build_series
 from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
 from rokstad.errors import InvalidInputError, UnavailableError
@@ -194,9 +195,10 @@ async def _query_series(
             # The expected values would reveal the readings of another dam.
             drift.reference = None
     if drift.reference:
-        # An address of the reference stands for all installations of its sensor on the link.
+        addresses = list_comparable_addresses(inventory, drift.reference)
         selection = Selection(tuple(each.sensor_id for each in sensors), (sensor.link,), scope.dams)
-        members = (await delivery.get_catalog()).select_installations(selection)
+        selected = (await delivery.get_catalog()).select_installations(selection)
+        members = [each for each in selected if each.address in addresses]
         plan = await delivery.plan_query(members, start, end, FixedGrid(step))
         if (point_count := plan.count_rows() // len(sensors)) > MAX_SERIES_POINTS:
             raise InvalidInputError(
