@@ -25,3 +25,7 @@ One `quick_check` of the log per command. A segment that lacks both its index an
 ## Tests
 
 `tests/storage/test_backup_completeness.py`. The script exits 0.
+
+A model that tested the fix found that an intact WAL was reported as damaged after a crash. SQLite reuses the file, and the old frames
+still continue each other's checksums. A frame with another salt now counts only if it continues a valid one
+(`test_reused_wal_of_a_crashed_node_is_no_damage`).

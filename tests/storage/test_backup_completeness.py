@@ -85,6 +85,17 @@ def test_damaged_wal_of_a_crashed_node_is_reported(node, tmp_path, offset):
     assert node.count_readings() == {"base": 100}
 
 
+def test_reused_wal_of_a_crashed_node_is_no_damage(node, tmp_path, monkeypatch):
+    monkeypatch.setattr("rokstad.storage.database._MAX_WAL_BYTES", 100_000)
+    with node.open_store() as store:
+        for start in range(0, 400, 10):
+            node.write_readings(store, start, start + 10)
+        shutil.copytree(node.data_directory, tmp_path / "crashed")
+    node.erase_disk()
+    (tmp_path / "crashed").rename(node.data_directory)
+    assert node.create_backup(tmp_path / "backup") == []
+
+
 @pytest.mark.parametrize("pattern", ["configuration.bin", "inventory-*"])
 def test_damaged_configuration_of_the_node_is_reported(node, backup, pattern):
     for path in node.data_directory.glob(f"configuration/{pattern}"):

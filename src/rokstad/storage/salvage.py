@@ -101,9 +101,10 @@ def has_damaged_wal(store_directory: Path) -> bool:
     is_damaged = not is_valid
     for number, commit, salt, stored_checksum, page in frames:
         expected = _extend_checksum(checksum, struct.pack(">II", number, commit) + page, byte_order)
-        matches = salt == wal_salt, stored_checksum == expected
-        is_valid &= all(matches)
-        is_damaged |= bool(commit) and any(matches) and not is_valid
+        # The frames of an earlier use of the file have another salt, and continue no valid frame.
+        is_current = salt == wal_salt or (is_valid and stored_checksum == expected)
+        is_valid &= salt == wal_salt and stored_checksum == expected
+        is_damaged |= bool(commit) and is_current and not is_valid
         checksum = stored_checksum
     # A running node may be writing a frame. Its readers ignore no commit, since they use its index.
     return is_damaged and not is_directory_locked(store_directory)
