@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from rokstad.configuration.node_commands import DrainNode
 from rokstad.configuration.replica_moves import advance_placements
 from rokstad.replication import epochs
 from rokstad.replication.coverage import count_readings
@@ -108,7 +109,7 @@ def test_move_is_aborted_if_its_newcomer_cannot_recover_without_a_dead_member():
     assert not advance_placements(moving, frozenset("ABD"), {}).placements[LINK].is_changing
 
 
-def test_restarted_replicas_recover_once_their_dead_peer_is_being_removed():
+def test_restarted_replicas_recover_only_once_their_dead_peer_is_removed_by_force():
     with run_cluster(node_count=7, replica_count=3) as cluster:
         cluster.run_for(30)
         cluster.kill_nodes("BC")
@@ -116,6 +117,9 @@ def test_restarted_replicas_recover_once_their_dead_peer_is_being_removed():
         cluster.run_for(60)
         assert cluster.nodes["B"].get_replica_state(LINK) == "recovering"
         set_node_state(cluster, "C", "removing")
+        cluster.run_for(60)
+        assert cluster.nodes["B"].get_replica_state(LINK) == "recovering"
+        edit_configuration(cluster, DrainNode("C", is_removal=True, abandons_disk=True).apply_to)
         complete_change(cluster, joining="D", leaving="C")
         cluster.run_for(5)
         assert count_queried_readings(cluster)

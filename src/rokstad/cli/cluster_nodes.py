@@ -23,7 +23,11 @@ BasePortOption = Annotated[
 ]
 ForceOption = Annotated[
     bool,
-    typer.Option("--force", help="Give up any newer configuration that unreachable nodes hold."),
+    typer.Option(
+        "--force",
+        help="Give up any newer configuration that unreachable nodes hold, "
+        "and any readings that only a silent node to remove holds.",
+    ),
 ]
 
 
@@ -118,4 +122,4 @@ def replace_node(
         typer.echo(f"Waiting for {added.name} to start", err=True)
         while get_node(administrator.fetch_configuration(), added.name).state == "joining":
             time.sleep(0.5)
-    remove_node(directory, name)
+    remove_node(directory, name, force)

@@ -26,6 +26,8 @@ NodeState = Literal["joining", "active", "draining", "removing"]
 CredentialType = Literal["token", "certificate"]
 
 PORTS_PER_NODE = 4
+# With a node's name, the key of an empty document.
+ABANDONED_DISK_PREFIX = "abandoned-disk/1/"
 # The number of nodes that may have restarted with an old or empty disk at the same time.
 _MAX_STALE_DISKS = 2
 
@@ -187,6 +189,13 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def removed_nodes(self) -> frozenset[str]:
         return frozenset(map(format_node_name, range(self.next_node_index))).difference(self.nodes)
+
+    @property
+    def abandoned_nodes(self) -> frozenset[str]:
+        """The nodes that are being removed by force, so that their disks may count as lost."""
+        return frozenset(
+            name for name in self.nodes if ABANDONED_DISK_PREFIX + name in self.documents
+        )
 
     def is_majority(self, nodes: Iterable[str]) -> bool:
         return len(self.voters.intersection(nodes)) >= get_majority_size(len(self.voters))

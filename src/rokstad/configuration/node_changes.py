@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import replace
 
 from rokstad.configuration.model import (
+    ABANDONED_DISK_PREFIX,
     PORTS_PER_NODE,
     Configuration,
     NodeInfo,
@@ -77,10 +78,19 @@ def drain_node(
     return drained
 
 
+def set_disk_abandoned(
+    configuration: Configuration, name: str, *, is_abandoned: bool
+) -> Configuration:
+    """Set whether replicas may recover without the data of `name`, if that is silent."""
+    key = ABANDONED_DISK_PREFIX + name
+    documents = {other: value for other, value in configuration.documents.items() if other != key}
+    return replace(configuration, documents=documents | ({key: b""} if is_abandoned else {}))
+
+
 def cancel_drain(configuration: Configuration, name: str) -> Configuration:
     if get_node(configuration, name).state not in _DRAINED_STATES:
         return configuration
-    return _set_state(configuration, name, "active")
+    return _set_state(set_disk_abandoned(configuration, name, is_abandoned=False), name, "active")
 
 
 def count_assignments(configuration: Configuration, name: str) -> int:
@@ -97,7 +107,7 @@ def remove_node(configuration: Configuration, name: str) -> Configuration:
     if count_assignments(configuration, name):
         raise InvalidInputError(f"{name} still has replicas or an etcd member; drain it first")
     nodes = {other: node for other, node in configuration.nodes.items() if other != name}
-    return replace(configuration, nodes=nodes)
+    return replace(set_disk_abandoned(configuration, name, is_abandoned=False), nodes=nodes)
 
 
 def set_replica_count(configuration: Configuration, replica_count: int) -> Configuration:

@@ -24,8 +24,13 @@ class AddNodes(Command, frozen=True):
 class DrainNode(Command, frozen=True):
     name: str
     is_removal: bool = False
+    abandons_disk: bool = False
 
     def apply_to(self, configuration: Configuration) -> Configuration:
+        if self.abandons_disk:
+            configuration = node_changes.set_disk_abandoned(
+                configuration, self.name, is_abandoned=True
+            )
         return node_changes.drain_node(configuration, self.name, is_removal=self.is_removal)
 
 

@@ -84,7 +84,7 @@ class DataPlane:
         """Follow `configuration` and the elected owner of each link."""
         runtime = self._runtime
         runtime.configuration_freshness = freshness
-        runtime.nodes = configuration.nodes
+        runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
         self._placements = configuration.placements
         self._side_information.apply_configuration(configuration, dict(owners))
         # The data of a link that is not configured stays on disk: the configuration may be old.

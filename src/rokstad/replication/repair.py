@@ -6,7 +6,7 @@ and the chunks that the local disk lacks, in bounded batches. Nothing is ever re
 A replica has recovered once it has merged from recovered peers that intersect every majority, or
 from all peers. It then holds every record and epoch that its earlier votes helped to commit.
 Its configuration must have recovered too: otherwise these may be the peers of a former replica set.
-A silent peer that the administrator is removing counts as one with an empty disk.
+A silent peer that the administrator is removing by force counts as one with an empty disk.
 
 After a restore, a former member can hold records that no member has. So a replica without a
 recovered peer also asks all other nodes, and none counts as recovered while it copies from one.
@@ -276,11 +276,7 @@ class Repairer:
         if runtime.configuration_freshness < Freshness.RECOVERED:
             return
         recovered = [peer for peer, is_recovered in self._merged_peers.items() if is_recovered]
-        removed = {
-            peer
-            for peer in self.list_awaited_peers()
-            if peer in runtime.nodes and runtime.nodes[peer].state == "removing"
-        }
+        removed = runtime.abandoned_nodes.intersection(self.list_awaited_peers())
         merged = {runtime.name, *self._merged_peers}
         has_all_peers = replica_set.is_quorum(merged) and (merged | removed).issuperset(
             replica_set.nodes

@@ -34,6 +34,7 @@ class Runtime:
     get_unix_time: Callable[[], float]
     configuration_freshness: Freshness = Freshness.UNCHECKED
     nodes: Mapping[str, NodeInfo] = field(default_factory=dict)
+    abandoned_nodes: frozenset[str] = frozenset()
     clock: Clock = field(default_factory=Clock)
     disk: DiskQueue = field(default_factory=DiskQueue)
     outbox: Outbox = field(default_factory=Outbox)

@@ -72,7 +72,7 @@ class HealthReporter:
         if peers := sorted({peer for status in statuses for peer in status.awaited_peers}):
             return (
                 f"is recovering {count} link(s), and waits for {', '.join(peers)}; start each, "
-                "or run replace-node or remove-node for it"
+                "or if its disk is lost, run replace-node or remove-node for it with --force"
             )
         return f"is recovering {count} link(s)" if count else None
 

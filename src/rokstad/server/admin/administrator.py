@@ -136,7 +136,8 @@ class Administrator:
         self, name: str, *, is_removal: bool = False, is_forced: bool = False
     ) -> Iterator[int]:
         """Begin a drain, and yield the number of assignments left until it is zero."""
-        configuration = self.execute_command(DrainNode(name, is_removal), is_forced=is_forced)
+        command = DrainNode(name, is_removal, abandons_disk=is_removal and is_forced)
+        configuration = self.execute_command(command, is_forced=is_forced)
         while remaining_count := node_changes.count_assignments(configuration, name):
             if configuration.nodes[name].state == "active":
                 raise RokstadError(f"another command has cancelled the drain of {name}")
