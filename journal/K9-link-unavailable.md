@@ -12,3 +12,4 @@
 - **Not fixable.** A node that is cut off sees what the last live node sees, and that one must report. If it then dies for good, no other node has ever learned of its alarm.
 - **Cost.** A new file, and a changed survey message. If a watcher returns after its successor has ended the outage, the receiver gets a second `cleared`, which is not logged.
 - **Test.** `tests/monitoring/test_link_outages.py`
+- **Regression.** A node kept its copy of a former watcher's outage after it had stopped asking that node. A model that tested the fix made it the watcher later, and the stale copy suppressed the next alarm. Only the last survey's copies are kept now (`tests/server/test_watchdog.py`).

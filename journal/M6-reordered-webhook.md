@@ -4,5 +4,6 @@
 - **Cause.** A later event served to test whether the receiver worked, and the refused ones were then posted again. Also, an event that always failed with a status outside the list, such as 500, blocked its link for good.
 - **Fix.** A request without events makes that test. A later event is tried only if the first keeps failing between accepted probes, and nothing is posted after a later event was accepted. That holds for every status but 429 and 503.
 - **Rejected.** Setting an event aside after the probe alone: a receiver whose database is down accepts empty requests and fails all others.
-- **Cost.** A failing receiver sees probes, which read as test notifications. If one that accepts only probes is repaired in the instant between its last failure and the later event, the earlier events are set aside, with the alarm.
+- **Cost.** A failing receiver sees probes, which read as test notifications.
+- **Regression.** The first fix set aside every earlier event as soon as a later one was accepted. We took the window for an instant, but it lasts as long as trying all pending events. A model that tested it lost 26 of 40 critical alarms when its receiver's database came back, and 13 of 40 by email. The earlier events are now tried again first. In that case one event arrives early and is repeated in its place, which a receiver that drops repeats sees as a change of order.
 - **Test.** `tests/monitoring/test_refusals.py`. The finder's script passes.

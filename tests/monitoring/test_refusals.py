@@ -156,3 +156,33 @@ def test_webhook_that_accepts_only_empty_requests_loses_no_event(tmp_path, statu
         webhook.get_status = lambda body: status if json.loads(body)["events"] else 200
         asyncio.run(send_alarms())
     assert [event["sequence"] for event in webhook.get_events()] == [0, 1, 2]
+
+
+@pytest.mark.parametrize("status", [400, 500])
+def test_webhook_that_is_repaired_while_later_events_are_tried_misses_none(tmp_path, status):
+    def get_status(body):
+        events = json.loads(body)["events"]
+        requests.append([event["sequence"] for event in events])
+        return 200 if not events or [3] in requests else status
+
+    requests = []
+    assert post_alarms(tmp_path, 5, get_status)[0][-5:] == [0, 1, 2, 3, 4]
+
+
+def test_server_that_is_repaired_while_an_email_is_split_misses_no_event(
+    tmp_path, mailbox, channel, smtp_filter, monkeypatch
+):
+    async def send_alarms():
+        async with start_links(tmp_path, channel) as ((*_, link), _):
+            link.raise_alarms(WARNING_VALUE, 4)
+            await wait_until(link.is_notified)
+
+    async def repair_at_second_half(mailbox, server, session, envelope):
+        if not re.search(b"/ s[01]:", envelope.content):
+            smtp_filter.clear()
+        return await filter_message(mailbox, server, session, envelope)
+
+    smtp_filter["DATA"], filter_message = b".", Mailbox.handle_DATA
+    monkeypatch.setattr(Mailbox, "handle_DATA", repair_at_second_half)
+    asyncio.run(send_alarms())
+    assert list_mailed_addresses(mailbox, 3)[-4:] == [0, 1, 2, 3]

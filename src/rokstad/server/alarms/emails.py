@@ -15,8 +15,8 @@ from rokstad.server.alarms.senders import NotificationError
 class EmailPoster:
     """Mails one sequence of events. `report_refusal` gets each event that is rejected alone.
 
-    Such an event is set aside only once the server has accepted a later one. A server that rejects
-    everything is misconfigured, and must get all events after its repair.
+    Such an event is set aside only if it fails again after the server has accepted a later one. A
+    server that rejects everything is misconfigured, and must get all events after its repair.
     """
 
     def __init__(
@@ -40,12 +40,19 @@ class EmailPoster:
         Raises `NotificationError` if the events after the last yielded one are to be repeated.
         """
         parts, send_digest, reason = [events], self._mailer.submit_digest, ""
+        # The rejected events since the last result, and a later part that was accepted before them.
+        skipped: list[AlarmEvent] = []
+        early_part: Sequence[AlarmEvent] | None = None
+        early_result: EmailResult | None = None
         while parts:
             part, result = parts.pop(), EmailResult()
             ids = {event.id for event in part}
             if part is not events and ids <= self._isolated_ids:
+                skipped += part
                 continue
-            if recipients and part:
+            if part is early_part and early_result:
+                result = early_result
+            elif recipients and part:
                 addressed = replace(channel, recipients=tuple(recipients))
                 result = await send_digest(addressed, create_digest(part, sensors))
             # The rate limit has admitted these events, so it does not delay their parts.
@@ -53,7 +60,13 @@ class EmailPoster:
             if result.refused_part == "session":
                 self._record_refusal(part[0], reason)
                 break
-            if result.refused_part != "content":
+            if result.refused_part != "content" and skipped and early_part is None:
+                # The server may have been repaired. If so, this part is repeated after the others.
+                parts, early_part, early_result = [*parts, part, skipped.copy()], part, result
+                self._isolated_ids.clear()
+            elif result.refused_part != "content":
+                skipped, early_result = [], None
+                early_part = None if part is early_part else early_part
                 if not result.delay_seconds:
                     self.refused_ids.clear()
                     self._isolated_ids.clear()
@@ -64,6 +77,7 @@ class EmailPoster:
             elif middle := len(part) // 2:
                 parts += [part[middle:], part[:middle]]
             else:
+                skipped += part
                 self._isolated_ids |= ids
                 self._record_refusal(part[0], reason)
         raise NotificationError(reason)

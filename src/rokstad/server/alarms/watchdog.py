@@ -67,7 +67,7 @@ class LinkWatchdog:
         self._miss_times: dict[str, list[float]] = {}
         self._unavailable_links: set[str] = set()
         self._file = OutageFile(context.settings.data_directory / "outages.bin")
-        # The outages in the last reply of each node with a lower name.
+        # The outages of the nodes with lower names that answered last. Older ones may have ended.
         self._copies: dict[str, dict[str, Outage]] = {}
 
         async def answer_survey(_request: None) -> _SurveyReply:
@@ -108,7 +108,7 @@ class LinkWatchdog:
             if replies := await _SURVEY.gather_replies(
                 context.transport, nodes, None, SURVEY_INTERVAL_SECONDS, bool
             ):
-                self._copies |= {name: reply.outages for name, reply in replies.items()}
+                self._copies = {name: reply.outages for name, reply in replies.items()}
                 return False
         return True
 

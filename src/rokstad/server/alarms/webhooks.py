@@ -32,11 +32,11 @@ _MAX_FAILED_PROBE_COUNT = 6
 class WebhookPoster:
     """Posts one sequence of events. `report_refusal` gets each event that is refused alone.
 
-    Such an event is set aside only once the receiver has accepted a later one. A receiver that
-    refuses everything is misconfigured, and must get all events after its repair.
+    Such an event is set aside only if it fails again after the receiver has accepted a later one. A
+    receiver that refuses everything is misconfigured, and must get all events after its repair.
 
-    No event is posted after a later one was accepted. So a later one is tried only once *probes*,
-    which are requests without events, have shown that the receiver works while that event fails.
+    To keep the order, a later one is tried only once *probes*, which are requests without events,
+    have shown that the receiver works while that event fails.
     """
 
     def __init__(
@@ -108,9 +108,18 @@ class WebhookPoster:
         for index, event in enumerate(events):
             if event.id not in self.refused_ids:
                 if (refusal := await self._post_event(event, sensors, error)) is None:
+                    await self._repeat_events(events[: index + 1], sensors, error)
                     return index + 1
                 self._record_refusal(event, refusal)
         raise error
+
+    async def _repeat_events(
+        self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo], error: NotificationError
+    ) -> None:
+        """Post the failed `events` again. If one succeeds, repeat the accepted last one."""
+        errors = [await self._post_event(event, sensors, error) for event in events[:-1]]
+        if None in errors and (failure := await self._post_event(events[-1], sensors, error)):
+            raise failure
 
     async def _probe_receiver(self, is_refusal: bool) -> bool:
         """Return False if a probe shows that the receiver fails whatever the content.
