@@ -63,7 +63,9 @@ class RateEntry:
     proposal: RateCommand | None = None
     # Whether the sensor is to report its rate.
     is_doubted: bool = False
-    # The active version that is on a majority. Unlike `active`, no failover can revert it.
+    # The highest version that has been active, with any device.
+    highest_version: RateVersion = INITIAL_RATE.version
+    # The `highest_version` that is on a majority. Unlike `active`, it never reverts.
     durable_version: RateVersion | None = None
 
     @property
@@ -127,6 +129,7 @@ class RateTable:
             is_known = entry.state is RateState.STABLE
             if record:
                 entry.series_id, entry.active = record.series_id, record.active
+                entry.highest_version = record.highest_version
                 # No device has kept a rate of an earlier radio format.
                 if record.active.coding and not record.active.admission_id:
                     entry.active = INITIAL_RATE
@@ -139,7 +142,7 @@ class RateTable:
                 # If its readings have outlived its record, the device may have any rate.
                 entry.is_doubted = address in summary.covered
             if is_known:
-                entry.durable_version = entry.active.version
+                entry.durable_version = entry.highest_version
 
     def bind_series(self, address: int, series_id: int) -> RateRecord | None:
         """Make `series_id` the sensor's device. An unknown rate is recorded once it is reported."""
@@ -180,7 +183,7 @@ class RateTable:
     def confirm_record(self, record: RateRecord) -> None:
         """Note that `record` is durable, so that its command may be sent."""
         entry = self.entries[record.address]
-        entry.durable_version = record.active.version
+        entry.durable_version = record.highest_version
         if entry.state is RateState.REPLICATING and entry.pending == record.pending:
             entry.state = RateState.COMMANDED
 
@@ -207,4 +210,8 @@ class RateTable:
 
     def _record_change(self, address: int) -> RateRecord:
         entry, revision = self.entries[address], self._get_revision()
-        return RateRecord(address, revision, entry.active, entry.pending, entry.series_id)
+        record = RateRecord(
+            address, revision, entry.active, entry.pending, entry.series_id, entry.highest_version
+        )
+        entry.highest_version = record.highest_version
+        return record

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from rokstad.codec.packing import pack_symbols
-from rokstad.protocol.rates import Rate
+from rokstad.protocol.rates import INITIAL_RATE, Rate, RateVersion
 
 # (epoch number, sequence number within the epoch)
 Revision = tuple[int, int]
@@ -52,6 +52,13 @@ class RateRecord(_Record, frozen=True, tag=3):
     pending: Rate | None
     # The device whose readings are stored. Records of radio format 1 have 0.
     series_id: int = 0
+    # The highest version that was active before. A new or restored flash has a lower one.
+    previous_version: RateVersion = INITIAL_RATE.version
+
+    @property
+    def highest_version(self) -> RateVersion:
+        """The highest version that any device at the address has confirmed."""
+        return max(self.previous_version, self.active.version)
 
 
 class StateRecord(_Record, frozen=True, tag=4):
