@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from rokstad.formats.scenario import RadioSettings
 from rokstad.gateway.host import GatewayHost
 from tests.support.simulated_cluster.cluster import LINK
 from tests.support.simulated_cluster.fixtures import run_cluster, wait_for_delivery
@@ -65,6 +66,27 @@ def test_spare_is_reported_while_it_runs_and_never_replaces_a_working_gateway():
         spare.kill_process()
         cluster.run_for(12)
         assert (describe_conflict(cluster), cluster.get_owned_link().epoch) == ("", epoch)
+
+
+@pytest.mark.parametrize("is_spare_first", [False, True])
+@pytest.mark.parametrize(("max_age", "duty_cycle"), [(120, 0.01), (300, 1.0)])
+def test_spare_does_not_interrupt_a_quiet_link(max_age, duty_cycle, is_spare_first):
+    radio = RadioSettings(loss=0.0, downlink_duty_cycle=duty_cycle)
+    with run_cluster(
+        node_count=1, replica_count=1, sensor_count=1, sample_count=6 * max_age, max_age=max_age,
+        radio=radio, has_gateway=not is_spare_first,
+    ) as cluster:  # fmt: skip
+        SpareGateway(cluster)
+        cluster.run_for(5)
+        if is_spare_first:
+            cluster.site.start_process()
+        # The spare's trial lasts until slots have been due.
+        wait_for_delivery(cluster, (2 + is_spare_first) * max_age)
+        epoch = cluster.get_owned_link().epoch
+        for _ in range(4):
+            wait_for_delivery(cluster, 2 * max_age)
+        assert cluster.get_owned_link().epoch == epoch
+        cluster.run_for(3 * max_age)
 
 
 def test_restart_of_the_only_gateway_is_no_conflict():

@@ -111,6 +111,8 @@ class LinkCollector:
         self.second, self._config, self._epoch = second, config, epoch
         sensor_count, length = len(config.sensors), get_block_length(config.max_age)
         self._records: list[Record] = []
+        # The slots since the last second in which any slot had a packet.
+        self.empty_slot_count = 0
         self._sequence = itertools.count()
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
@@ -308,6 +310,7 @@ class LinkCollector:
         slots, alert_starts = scheduler.list_slots(second), self._layout.list_alert_starts(second)
         starts = [start_us for slot in slots for start_us in slot.starts_us] + list(alert_starts)
         matched, unmatched = self._matcher.match_slots(starts)
+        self.empty_slot_count = 0 if matched else self.empty_slot_count + len(slots)
         if matched:
             statistics.record_arrival(self.second)
         for start_us in alert_starts:

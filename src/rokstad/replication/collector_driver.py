@@ -96,7 +96,9 @@ class CollectorDriver:
             self._collector.remote.close()
 
     def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
-        selected = self._context.gateways.select_session(batch, now=self._clock.now)
+        selected = self._context.gateways.select_session(
+            batch, now=self._clock.now, max_age=self._config.max_age
+        )
         if self.session and self.session.session != selected:
             # Another gateway may have another budget, and an earlier link time.
             self._is_outdated = True
@@ -218,6 +220,8 @@ class CollectorDriver:
             else:
                 records.append(record)
         session.mark_processed(second, has_records=bool(records))
+        if second == session.current_second:
+            self._context.gateways.count_on_air_second(session.session, result.empty_slot_count)
         if records:
             self._submit_write(records, partial(self._confirm_tick, collector, session, records))
             self._side_information.publish_blocks(self._context.link, records)

@@ -42,7 +42,9 @@ class CollectorHost:
                 pack_records(step.records)
                 duplicates = collector.list_duplicate_addresses()
                 grants = collector.get_open_grants()
-                return messages.TickResult(step.records, step.beacons, duplicates, grants)
+                return messages.TickResult(
+                    step.records, step.beacons, duplicates, grants, collector.empty_slot_count
+                )
             case messages.ConfirmRecords(records):
                 self._collectors[object_id].confirm_records(records)
             case messages.ObserveBlocks(link, blocks):

@@ -51,8 +51,6 @@ class GatewaySession:
 
     def mark_processed(self, second: int, *, has_records: bool) -> None:
         self._answered_second = second
-        if second == self.current_second:
-            self._context.gateways.count_on_air_second(self.session)
         if has_records:
             self._uncommitted_seconds.append(second)
 

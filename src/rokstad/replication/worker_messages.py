@@ -112,6 +112,7 @@ class TickResult(_Message):
     beacons: list[Packet]
     duplicate_addresses: list[int]
     open_grants: OpenGrants
+    empty_slot_count: int
 
 
 class StatusReport(_Message):
