@@ -4,6 +4,7 @@ The scenarios mostly wait, so they run concurrently on one cluster. Its node-02 
 """
 
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,9 +19,15 @@ from tests.support.devices import (
     get_feed_time,
     start_with_wrong_clock,
 )
+from tests.support.wrong_clock import PAUSE_SECONDS
 
 DAY = 86_400
-LINKS = {"restarted": ["continuous"], "steady": ["delayed", "stopped", "rebooted"]}
+LINKS = {
+    "restarted": ["continuous"],
+    "steady": ["delayed", "stopped", "rebooted"],
+    "shared": ["paused"],
+    "duplicated": ["unused"],
+}
 SENSORS = assign_addresses(
     [SensorInfo(name, link, link, "seepage") for link, names in LINKS.items() for name in names]
 )
@@ -92,6 +99,43 @@ def kill_sensor_twice_before_first_contact(links):
     assert all(((start < seconds) & (seconds < start + 5)).any() for start in starts)
 
 
+def pause_gateway_with_its_sensor(links):
+    link = links["shared"]
+    gateway, path = link.start_gateway(), link.directory / "sensor-0000.toml"
+    sensor = start_with_wrong_clock(
+        0, "sensor", path, "--gateway", link.address, stdin=subprocess.PIPE, bufsize=0
+    )
+    link.cluster.commands.append(sensor)
+
+    def wait_for_collection():
+        second = get_feed_time()
+        link.cluster.wait_until(lambda: (link.read_values("paused")[0] > second).any())
+
+    with feed_times(sensor):
+        for _ in range(3):
+            wait_for_collection()
+            for process in (gateway, sensor):
+                process.send_signal(signal.SIGUSR1)
+            time.sleep(PAUSE_SECONDS + 1)
+        wait_for_collection()
+    assert sensor.wait(120) == 0
+    link.check_timestamps("paused")
+
+
+def report_wrong_gateway_beside_another(links):
+    link, text = links["duplicated"], "the gateway is 30 s ahead"
+    link.start_gateway(30)
+    link.cluster.wait_until(lambda: text in link.get_alarm_messages("clock_disagreement"))
+    DeviceLink(link.cluster, link.link, link.directory / "spare").start_gateway(-30)
+    texts = text, "the gateway is 30 s behind"
+
+    def has_both_problems():
+        message = link.get_alarm_messages("clock_disagreement")
+        return all(each in message for each in texts)
+
+    link.cluster.wait_until(has_both_problems)
+
+
 def report_wrong_node(links):
     link, text = links["steady"], "the clock of node-02 is 86,400 s ahead of link time"
     link.cluster.wait_until(lambda: text in link.get_alarm_messages("clock_disagreement"))
@@ -102,6 +146,8 @@ SCENARIOS = (
     delay_first_downlinks,
     stop_sensor_at_first_contact,
     kill_sensor_twice_before_first_contact,
+    pause_gateway_with_its_sensor,
+    report_wrong_gateway_beside_another,
     report_wrong_node,
 )
 

@@ -21,6 +21,7 @@ class Machine:
     system_us: int = 0
     link_offset_us: int | None = None
     is_reachable: bool = True
+    stall_us: int = 0
 
 
 class Site:
@@ -40,6 +41,25 @@ class Site:
 
     def set_clock(self, name, error_seconds):
         self.machines[name].system_us = round(error_seconds * MICROSECONDS)
+
+    def shift_clocks(self, name, seconds):
+        """Pause both clocks of a machine if `seconds` is negative, and otherwise make them jump."""
+        machine, shift_us = self.machines[name], seconds * MICROSECONDS
+        self.true_us += max(0, -shift_us)
+        if name != "gateway":
+            for step_us in range(shift_us, 0, 200_000):
+                self.time.read_time(self._read_monotonic() + step_us)
+        machine.monotonic_us += shift_us
+        machine.system_us += shift_us
+        machine.stall_us += max(0, shift_us)
+
+    def confirm_time(self, *names):
+        query, now_us = self.time.create_query(), self._read_monotonic()
+        replies = dict.fromkeys(self.nodes) | {
+            name: ClockSample(self._answer_query(self.machines[name], query), now_us, now_us)
+            for name in names
+        }
+        return self.time.confirm_time(replies, now_us=now_us)
 
     def run_votes(self, count=3, reply_delay_us=0):
         """Return the error of link time in seconds after each vote, or None while it waits."""
@@ -79,7 +99,9 @@ class Site:
         node.link_offset_us = query.offsets_us.get(node.incarnation, node.link_offset_us)
         now_us = self.true_us + node.monotonic_us
         established_us = node.link_offset_us and now_us + node.link_offset_us
-        return ClockReport(node.incarnation, now_us, self.true_us + node.system_us, established_us)
+        return ClockReport(
+            node.incarnation, now_us, self.true_us + node.system_us, established_us, node.stall_us
+        )
 
 
 def test_voters_are_the_replicas_and_at_least_three_nodes():
@@ -171,6 +193,53 @@ def test_link_time_and_its_alarm_continue_while_nodes_are_unreachable():
         site.machines[name].is_reachable = False
         site.check_votes()
         assert "node-0" in site.time.problem
+
+
+@pytest.mark.parametrize("pause_seconds", [2, 20, 600])
+@pytest.mark.parametrize("name", ["gateway", "node-0"])
+@pytest.mark.parametrize("node_count", [1, 2, 3])
+def test_link_time_is_verified_after_pauses_of_one_machine(node_count, name, pause_seconds):
+    site = Site(node_count)
+    site.check_votes()
+    for _ in range(3):
+        site.shift_clocks(name, -pause_seconds)
+        site.check_votes()
+        assert site.true_us - site.time.verified_us < MICROSECONDS
+    assert f"{name} is {3 * pause_seconds:,} s behind" in site.time.problem
+
+
+@pytest.mark.parametrize(("name", "jump_seconds"), [("gateway", 1), ("node-0", 1), ("node-0", DAY)])
+def test_a_jump_that_may_be_a_pause_of_the_other_machine_is_not_verified(name, jump_seconds):
+    site = Site(1)
+    site.check_votes()
+    verified_us = site.time.verified_us
+    site.shift_clocks(name, jump_seconds)
+    site.run_votes()
+    assert not site.confirm_time("node-0")
+    assert site.time.verified_us == verified_us and "waits" in site.time.problem
+    site.set_clock(name, 0)
+    site.check_votes()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a node that has booted with a wrong clock")
+def test_a_pause_during_a_restart_of_the_only_node_is_not_verified():
+    site = Site(1)
+    site.check_votes()
+    site.shift_clocks("gateway", -20)
+    site.restart_machine("node-0")
+    error_seconds = site.run_votes()[-1]
+    assert not site.confirm_time("node-0") or abs(error_seconds) < 1
+
+
+def test_a_check_needs_the_support_of_half_the_reachable_voters():
+    site = Site(3)
+    site.check_votes()
+    assert not site.confirm_time("node-0") and site.confirm_time("node-0", "node-1")
+    site.machines["node-1"].is_reachable = site.machines["node-2"].is_reachable = False
+    site.check_votes()
+    assert not site.confirm_time() and site.confirm_time("node-0")
+    site.shift_clocks("gateway", -2)
+    assert not site.confirm_time("node-0")
 
 
 def test_slow_replies_set_no_time():

@@ -11,6 +11,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from rokstad.gateway.offsets import Offset, compute_median_offset, measure_offset
+from rokstad.gateway.stalls import StallCounter
 from rokstad.protocol.link import MICROSECONDS
 
 # A slower reply bounds a node's clock too loosely, and is ignored.
@@ -26,7 +27,7 @@ _MAX_READ_INTERVAL_US = 3 * MICROSECONDS
 # The name of the gateway's own system clock. No node's name contains a space.
 _GATEWAY = "the gateway"
 # The limit of an alarm message.
-_MAX_PROBLEM_LENGTH = 500
+MAX_PROBLEM_LENGTH = 500
 
 _Time = Annotated[int, msgspec.Meta(ge=-(1 << 60), le=1 << 60)]
 
@@ -38,7 +39,8 @@ class ClockQuery(msgspec.Struct, frozen=True):
     # Verified link time minus each node's monotonic time, by the node's incarnation.
     offsets_us: dict[int, _Time]
     # The disagreement as one line for operators, empty if there is none, or None if unknown.
-    problem: Annotated[str, msgspec.Meta(max_length=_MAX_PROBLEM_LENGTH)] | None
+    problem: Annotated[str, msgspec.Meta(max_length=MAX_PROBLEM_LENGTH)] | None
+    gateway_name: Annotated[str, msgspec.Meta(max_length=100)] = ""
 
 
 class ClockReport(msgspec.Struct, frozen=True):
@@ -48,6 +50,8 @@ class ClockReport(msgspec.Struct, frozen=True):
     monotonic_us: _Time
     system_us: _Time
     established_us: _Time | None
+    # The node's `StallCounter.total_us`.
+    stall_us: _Time = 0
 
 
 class ClockSample(NamedTuple):
@@ -70,61 +74,99 @@ def select_voters(replicas: Sequence[str], nodes: Collection[str]) -> list[str]:
 class LinkTime:
     """The time of one link. The clocks of one machine alone never set or step it."""
 
-    def __init__(self, link: str, *, now_us: int) -> None:
-        # The link time at which the newest successful vote began.
-        self.verified_us = 0
+    def __init__(self, link: str, *, now_us: int, gateway_name: str = "") -> None:
+        # The monotonic time at which the newest successful vote or check began.
+        self.verified_until_us = now_us
         # How often link time was set or stepped.
         self.step_count = 0
         self.problem: str | None = None
-        self._link = link
+        self._link, self._gateway_name = link, gateway_name
         self._offset_us: int | None = None
         # Whether a vote has verified the offset since `_continuous_since_us`.
         self._is_running = False
-        self._read_us = self._continuous_since_us = now_us
+        self._continuous_since_us = now_us
+        self._stalls = StallCounter(now_us=now_us)
+        # The stall totals at the last successful vote: the gateway's, and by node incarnation.
+        self._verified_stall_us = 0
+        self._node_stalls_us: dict[int, int] = {}
         self._node_offsets_us: dict[int, int] = {}
+        # The voters that did not reply to the last vote.
+        self._absent_voters: set[str] = set()
         # Each system clock minus link time, as last measured.
         self._errors_us: dict[str, int] = {}
 
+    @property
+    def verified_us(self) -> int:
+        """The link time at `verified_until_us`, or 0 before the first successful vote."""
+        return 0 if self._offset_us is None else self.verified_until_us + self._offset_us
+
     def read_time(self, now_us: int) -> int | None:
-        """Return link time, or None while it awaits a vote. Call this at least once a second."""
-        if not 0 <= now_us - self._read_us <= _MAX_READ_INTERVAL_US:
+        """Return link time, or None while it awaits a vote. Call it every `POLL_INTERVAL_SECONDS`.
+
+        A pause of the machine is invisible to it, so times after `verified_us` may be early.
+        """
+        if not 0 <= self._stalls.record_read(now_us) <= _MAX_READ_INTERVAL_US:
             self._is_running, self._continuous_since_us = False, now_us
-        self._read_us = now_us
         if self._offset_us is None or not self._is_running:
             return None
         return now_us + self._offset_us
 
     def create_query(self) -> ClockQuery:
         """Return the query of the next vote."""
-        return ClockQuery(self._link, self._node_offsets_us, self.problem)
+        return ClockQuery(self._link, self._node_offsets_us, self.problem, self._gateway_name)
+
+    def confirm_time(self, replies: Mapping[str, ClockSample | None], *, now_us: int) -> bool:
+        """Advance `verified_us` if half the reachable voters support link time. Never step it.
+
+        A voter whose reply is still awaited has None. Return whether link time is confirmed.
+        """
+        if (link_us := self.read_time(now_us)) is None:
+            return False
+        samples = self._select_samples(replies, now_us)
+        supporters = _find_supporters(*_measure_clocks(samples), link_us - now_us)
+        reachable = (replies.keys() - self._absent_voters) | samples.keys()
+        if not supporters or 2 * len(supporters) < len(reachable):
+            return False
+        self._record_verification(samples.values())
+        return True
 
     def count_votes(
         self, replies: Mapping[str, ClockSample | None], *, system_us: int, now_us: int
     ) -> None:
         """Apply the reply of each voter. `system_us` is the gateway's system clock at `now_us`."""
         self.read_time(now_us)
-        samples = {
+        samples = self._select_samples(replies, now_us)
+        self._absent_voters = {node for node, sample in replies.items() if sample is None}
+        if 2 * len(samples) < len(replies):
+            return
+        clocks, established = _measure_clocks(samples)
+        clocks[_GATEWAY] = measure_offset(system_us, now_us, now_us)
+        stalls_us = {
+            node: each.report.stall_us - self._node_stalls_us.get(each.report.incarnation, 0)
+            for node, each in samples.items()
+        }
+        if reference := self._choose_reference(clocks, established, stalls_us, len(replies)):
+            self._adopt_reference(reference, samples.values())
+        problem = self._describe_problem(clocks, replies, is_verified=reference is not None)
+        self.problem = problem[:MAX_PROBLEM_LENGTH]
+
+    def _select_samples(
+        self, replies: Mapping[str, ClockSample | None], now_us: int
+    ) -> dict[str, ClockSample]:
+        return {
             node: sample
             for node, sample in replies.items()
             if sample
             and self._continuous_since_us <= sample.sent_us <= sample.received_us <= now_us
             and sample.received_us - sample.sent_us <= MAX_ROUND_TRIP_US
         }
-        if 2 * len(samples) < len(replies):
-            return
-        clocks = {node: each.measure_clock(each.report.system_us) for node, each in samples.items()}
-        clocks[_GATEWAY] = measure_offset(system_us, now_us, now_us)
-        established = {
-            node: each.measure_clock(each.report.established_us)
-            for node, each in samples.items()
-            if each.report.established_us is not None
-        }
-        if reference := self._choose_reference(clocks, established, len(replies)):
-            self._adopt_reference(reference, samples.values())
-        self.problem = self._describe_problem(clocks, replies)[:_MAX_PROBLEM_LENGTH]
 
     def _choose_reference(
-        self, clocks: Mapping[str, Offset], established: Mapping[str, Offset], voter_count: int
+        self,
+        clocks: Mapping[str, Offset],
+        established: Mapping[str, Offset],
+        stalls_us: Mapping[str, int],
+        voter_count: int,
     ) -> Offset | None:
         """Return the verified bounds of link time's offset, if there are any."""
         majority = _find_majority(clocks, voter_count)
@@ -132,19 +174,28 @@ class LinkTime:
             current = Offset(self._offset_us, self._offset_us)
             if majority and majority.compute_distance(current) <= _MAX_FOLLOWED_STEP_US:
                 return majority
-            supporters = {
-                *_select_agreeing(clocks, current),
-                *_select_agreeing(established, current),
-            }
+            supporters = _find_supporters(clocks, established, self._offset_us)
             is_unopposed = _GATEWAY in supporters and not established and not majority
             if is_unopposed or 2 * len(supporters - {_GATEWAY}) >= len(clocks) - 1:
                 return current
-        if majority or self._is_running:
+        if majority:
             return majority
         candidates = _select_largest_group(established)
         if 2 * len(candidates) <= len(established):
             return None
         reference = compute_median_offset(candidates.values())
+        if self._offset_us is not None:
+            # A clock can pause unnoticed, but a forward jump shows as a stall. So of two
+            # continuations of one verified time, the later is right unless it has stalled.
+            current = Offset(self._offset_us, self._offset_us)
+            excess_us = reference.compute_distance(current) - _TOLERANCE_US
+            if reference.low_us > self._offset_us:
+                if excess_us <= min(stalls_us[node] for node in candidates):
+                    return None
+            elif excess_us > self._stalls.total_us - self._verified_stall_us:
+                reference = current
+            elif self._is_running:
+                return None
         return reference if _select_agreeing(clocks, reference) else None
 
     def _adopt_reference(self, reference: Offset, samples: Collection[ClockSample]) -> None:
@@ -154,15 +205,22 @@ class LinkTime:
             offset_us = reference.midpoint_us
             self.step_count += 1
         self._offset_us, self._is_running = offset_us, True
-        self.verified_us = offset_us + min(sample.sent_us for sample in samples)
+        self._record_verification(samples)
+        self._verified_stall_us = self._stalls.total_us
+        self._node_stalls_us = {each.report.incarnation: each.report.stall_us for each in samples}
         self._node_offsets_us = {
             each.report.incarnation: offset_us
             - each.measure_clock(each.report.monotonic_us).midpoint_us
             for each in samples
         }
 
-    def _describe_problem(self, clocks: Mapping[str, Offset], voters: Collection[str]) -> str:
-        if self._offset_us is None or not self._is_running:
+    def _record_verification(self, samples: Collection[ClockSample]) -> None:
+        self.verified_until_us = max(self.verified_until_us, min(each.sent_us for each in samples))
+
+    def _describe_problem(
+        self, clocks: Mapping[str, Offset], voters: Collection[str], *, is_verified: bool
+    ) -> str:
+        if self._offset_us is None or not is_verified:
             errors_us = _measure_errors(clocks, clocks[_GATEWAY].low_us)
             details = _describe_errors(errors_us, "that of the gateway")
             return f"collection waits until a majority of the clocks agree; {details}".rstrip("; ")
@@ -170,6 +228,26 @@ class LinkTime:
         kept = {node: error_us for node, error_us in self._errors_us.items() if node in voters}
         self._errors_us = kept | _measure_errors(clocks, self._offset_us)
         return _describe_errors(self._errors_us, "link time")
+
+
+def _measure_clocks(
+    samples: Mapping[str, ClockSample],
+) -> tuple[dict[str, Offset], dict[str, Offset]]:
+    """Return the offsets of the nodes' system clocks, and of their established times."""
+    clocks = {node: each.measure_clock(each.report.system_us) for node, each in samples.items()}
+    established = {
+        node: each.measure_clock(each.report.established_us)
+        for node, each in samples.items()
+        if each.report.established_us is not None
+    }
+    return clocks, established
+
+
+def _find_supporters(
+    clocks: Mapping[str, Offset], established: Mapping[str, Offset], offset_us: int
+) -> set[str]:
+    current = Offset(offset_us, offset_us)
+    return {*_select_agreeing(clocks, current), *_select_agreeing(established, current)}
 
 
 def _select_agreeing(offsets: Mapping[str, Offset], reference: Offset) -> dict[str, Offset]:

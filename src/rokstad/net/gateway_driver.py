@@ -21,7 +21,7 @@ from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 
 # A request for a node's clocks.
 READ_CLOCKS = Call(
-    "clocks/1/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY, PeerKind.NODE)
+    "clocks/2/read", ClockQuery, ClockReport, senders=(PeerKind.GATEWAY, PeerKind.NODE)
 )
 
 _ADDRESS_REFRESH_SECONDS = 60.0
@@ -38,12 +38,12 @@ class GatewayDriver:
         *,
         reports_commits: bool = False,
     ) -> None:
-        name = f"{socket.gethostname():.64} (process {os.getpid()})"
+        self.name = f"{socket.gethostname():.64} (process {os.getpid()})"
         self.host = GatewayHost(
             budgets,
             list(session.nodes),
             random.Random(),
-            name=name,
+            name=self.name,
             reports_commits=reports_commits,
         )
         # Set whenever a node replies.

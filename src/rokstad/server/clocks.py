@@ -1,5 +1,6 @@
 """A node's part in the vote on link time."""
 
+import asyncio
 import secrets
 from collections.abc import Sequence
 from statistics import median_high, median_low
@@ -7,7 +8,8 @@ from statistics import median_high, median_low
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.errors import UnavailableError
-from rokstad.gateway.link_time import ClockQuery, ClockReport, select_voters
+from rokstad.gateway.link_time import MAX_PROBLEM_LENGTH, ClockQuery, ClockReport, select_voters
+from rokstad.gateway.stalls import POLL_INTERVAL_SECONDS, StallCounter
 from rokstad.machine_clocks import read_monotonic_us, read_system_us
 from rokstad.net.gateway_driver import READ_CLOCKS
 from rokstad.protocol.link import MICROSECONDS
@@ -50,25 +52,49 @@ class ClockVoter:
         self._context = context
         self._incarnation = secrets.randbits(63)
         self._offsets_us: dict[str, int] = {}
-        # Each link's newest `ClockQuery.problem`, and the monotonic time of its arrival.
-        self._problems: dict[str, tuple[str, int]] = {}
+        # By link and gateway: the newest `ClockQuery.problem`, and its monotonic arrival time.
+        self._problems: dict[str, dict[str, tuple[str, int]]] = {}
+        self._stalls = StallCounter(now_us=read_monotonic_us())
         READ_CLOCKS.register_handler(context.transport, self._answer_query)
 
+    async def run(self) -> None:
+        """Measure the stalls of the monotonic clock, until cancelled."""
+        while True:
+            self._stalls.record_read(read_monotonic_us())
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
-        """Return the link's `clock_disagreement`, or None without a recent vote."""
-        problem, arrival_us = self._problems.get(owned.link, (None, 0))
-        if problem is None or read_monotonic_us() - arrival_us > _OUTCOME_TIMEOUT_US:
+        """Return the `clock_disagreement` of all the link's gateways, or None without a vote."""
+        problems = self._select_recent_problems(owned.link)
+        if not problems:
             return None
+        problem = "; ".join(
+            f"{text} (reported by {name})" if len(problems) > 1 else text
+            for name, (text, _) in sorted(problems.items())
+            if text
+        )[:MAX_PROBLEM_LENGTH]
         second = read_system_us() // MICROSECONDS if owned.second is None else owned.second
         return [Finding(LINK_ADDRESS, second, problem)] if problem else []
 
+    def _select_recent_problems(self, link: str) -> dict[str, tuple[str, int]]:
+        expiry_us = read_monotonic_us() - _OUTCOME_TIMEOUT_US
+        return {
+            name: (problem, arrival_us)
+            for name, (problem, arrival_us) in self._problems.get(link, {}).items()
+            if arrival_us >= expiry_us
+        }
+
     async def _answer_query(self, query: ClockQuery) -> ClockReport:
         now_us = read_monotonic_us()
+        self._stalls.record_read(now_us)
         if query.link in self._context.configuration.links:
             if self._incarnation in query.offsets_us:
                 self._offsets_us[query.link] = query.offsets_us[self._incarnation]
             if query.problem is not None:
-                self._problems[query.link] = query.problem, now_us
+                problems = self._problems[query.link] = self._select_recent_problems(query.link)
+                problems[query.gateway_name] = query.problem, now_us
         offset_us = self._offsets_us.get(query.link)
         established_us = None if offset_us is None else now_us + offset_us
-        return ClockReport(self._incarnation, now_us, read_system_us(), established_us)
+        return ClockReport(
+            self._incarnation, now_us, read_system_us(), established_us, self._stalls.total_us
+        )

@@ -29,7 +29,8 @@ def create_monitoring(
 ) -> tuple[list[Service], list[APIRouter]]:
     """Return the services for the node to run, and the routers for its API."""
     alarms = AlarmService(context, data_plane, delivery)
-    alarms.add_condition_source("clock_disagreement", ClockVoter(context).get_findings)
+    clocks = ClockVoter(context)
+    alarms.add_condition_source("clock_disagreement", clocks.get_findings)
     alarms.add_condition_source("duplicate_device", DuplicateDevices(context).get_findings)
     alarms.add_condition_source("duplicate_gateway", find_duplicate_gateways)
     mqtt = MqttService(context, data_plane, delivery)
@@ -51,4 +52,4 @@ def create_monitoring(
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]
-    return [alarms, drift, mqtt, keys, installations], routers
+    return [alarms, drift, mqtt, keys, installations, clocks], routers
