@@ -11,3 +11,5 @@
 - A version that is two behind is refused by its tag. Its candidates are charged to the risk budget like any others.
 
 **Fix.** None.
+
+**Script.** `stale_rate_after_failover.py` kills all nodes around ten rate changes, and restores the earlier flash in five. None of its 325 `ok` rows is wrong, and the version never decreases.

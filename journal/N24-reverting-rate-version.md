@@ -11,3 +11,5 @@
 **Cost.** One more version in each rate record, which has format version 4. Older records are read with the initial version there.
 
 **Test.** `test_published_version_never_reverts` in `tests/collector/test_older_rates.py`, for all three causes.
+
+**Script.** `rate_version_reverts.py` passes.
