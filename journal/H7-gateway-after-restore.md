@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/control/test_session.py`. The finder's script passes.
+
+The script failed in one later run of three, probably because the only node was replaced between two of the gateway's requests. If no known node responds, a session now reads `nodes.json` again. A gateway on another machine still needs a copy of that file.

@@ -100,3 +100,12 @@ def test_node_with_a_stalled_disk_adopts_and_commits_changes(tmp_path, monkeypat
             resumed.set()
 
     run_with_nodes(tmp_path, change_configuration)
+
+
+def test_session_reads_its_address_file_again_when_no_known_node_responds(tmp_path):
+    async def read_configuration(_nodes, session):
+        session.nodes = {"node-09": NodeInfo("node-09", "127.0.0.1", find_base_port(1))}
+        session.transport.set_nodes(session.nodes)
+        assert "link" in (await session.fetch_configuration()).links
+
+    run_with_nodes(tmp_path, read_configuration, timeout_seconds=20)

@@ -52,7 +52,8 @@ class ClusterSession:
     """Connects with the credentials in the subdirectory `kind` of a cluster directory."""
 
     def __init__(self, directory: Path, kind: PeerKind, *, timeout_seconds: float = 30.0) -> None:
-        self.nodes = read_addresses(directory / kind)
+        self._directory = directory / kind
+        self.nodes = read_addresses(self._directory)
         self.transport = Transport(kind, Credentials(directory / kind), self.nodes)
         # The encoded inventory of the latest configuration that was returned with one.
         self.inventory_data = b""
@@ -139,6 +140,11 @@ class ClusterSession:
                 return await self._fetch_newest(needs_majority=needs_majority)
             if has_majority or not needs_majority:
                 return configuration
+        else:
+            # All known nodes may have been replaced since the last request.
+            with suppress(InvalidInputError):
+                self.nodes = requested | read_addresses(self._directory)
+                self.transport.set_nodes(self.nodes)
         raise UnavailableError(
             f"{len(copies) or 'none'} of the {len(self.nodes)} nodes gave a configuration; "
             "a majority must be reachable"
