@@ -13,3 +13,4 @@
 **Test.** `tests/drift/test_continuity.py`.
 
 **Found in the fix** by a model that tested it: `/drift/series` still used replaced neighbours, and showed a residual of 0 for 3. It now queries only the instruments of the reference.
+It also found that `/sensors` and `/drift/series` did not show a departure that a moved sensor had left on its former link.

@@ -18,3 +18,4 @@
 **Test.** `tests/drift/test_continuity.py`.
 
 **Found in the fix** by a model that tested it: a retained reference whose neighbours had all been replaced gave no verdict, was never released, and blocked a newer one. Rows without a verdict now count toward the release, and a reference that was learned later replaces it.
+The same model hid a step of 10 behind a link-wide step of 2 in half of the neighbours, which widened the limit. Neighbours with a known departure are now left out.

@@ -182,3 +182,11 @@ def test_series_of_expected_values_omits_the_successors_of_replaced_neighbours()
     for action, expected in ("replaced", {0, 12, 1, 2}), ("reconfigured", {0, 12, 1, 13, 2}):
         sensors, _ = change_devices(series, [0, 1], 100, action)
         assert list_comparable_addresses(sensors, reference) == expected
+
+
+def test_link_wide_change_hides_no_step_of_an_absent_sensor():
+    series = create_series(6600)
+    series[0, 1500:5400] = np.nan
+    series[0, 5400:] += 10
+    series[1:7, 3600:] += 2
+    assert 0 in run_ticks(SENSORS, DriftRun(SENSORS).create_ticks(series)).get_active()

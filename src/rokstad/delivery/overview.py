@@ -54,6 +54,7 @@ def build_sensor_list(
             view.is_drifting, view.drift_score = report.is_drifting, report.drift_score
         if earlier := by_id.get(sensor.sensor_id):
             view.series_start = earlier.series_start or view.series_start
+            view.is_drifting = earlier.is_drifting or view.is_drifting
         by_id[sensor.sensor_id] = view
     return views.SensorList(list(by_id.values()), _list_unavailable_links(sensors, reports))
 

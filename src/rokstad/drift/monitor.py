@@ -170,7 +170,10 @@ class DriftMonitor:
                 self._retain_reference(group, group.dropped_references.pop())
         if newest_row // _REVIEW_ROWS > previous_row // _REVIEW_ROWS:
             addresses = [each for each in self._retained.entries if self._find_group(each) is group]
-            reviews = [self._retained.review_reference(group, address) for address in addresses]
+            reviews = [
+                self._retained.review_reference(group, address, self.departures)
+                for address in addresses
+            ]
             if candidates := [candidate for candidate in reviews if candidate]:
                 self._add_departures(group, candidates)
             # A link-wide change has many references, so it is reviewed and rewritten less often.

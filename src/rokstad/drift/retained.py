@@ -7,9 +7,10 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from rokstad.drift.factors import MIN_GROUP_SIZE
 from rokstad.drift.group import Candidate, SensorGroup
 from rokstad.drift.reference import Reference
-from rokstad.drift.state import RetainedReference
+from rokstad.drift.state import Departure, RetainedReference
 from rokstad.drift.sudden import SCATTERED_OUTLIERS, VERDICT_ROWS
 
 # A reference is released after this many newer rows, from which any new owner learns the sensor.
@@ -27,13 +28,15 @@ class RetainedReferences:
         if address not in self.entries or reference.second > self.entries[address].retained_at:
             self.entries[address] = RetainedReference(reference, start, now)
 
-    def review_reference(self, group: SensorGroup, address: int) -> Candidate | None:
+    def review_reference(
+        self, group: SensorGroup, address: int, departures: Iterable[Departure]
+    ) -> Candidate | None:
         """Return the sensor's departure, if any. Release its reference once it has a verdict."""
         entry = self.entries[address]
         if group.is_replaced_since(address, entry.reference.second):
             del self.entries[address]
             return None
-        reference = group.adapt_reference(entry.reference)
+        reference = group.adapt_reference(_omit_departed(group, entry.reference, departures))
         seconds, values = group.read_means(reference, entry.start, group.short.capacity)
         # Rows without a verdict count too, since the reference may have lost all its neighbours.
         is_learned = np.count_nonzero(seconds > entry.retained_at) >= _RELEASE_ROWS
@@ -43,7 +46,21 @@ class RetainedReferences:
         if outlier_count >= SCATTERED_OUTLIERS:
             del self.entries[address]
             start = int(seconds[is_outlier.argmax()] - group.short.row_seconds / 2)
-            return Candidate(address, start, False, reference=entry.reference, is_sudden=False)
+            return Candidate(address, start, False, reference=reference, is_sudden=False)
         if is_learned and not outlier_count and group.detector.is_judged[group.columns[address]]:
             del self.entries[address]
         return None
+
+
+def _omit_departed(
+    group: SensorGroup, reference: Reference, departures: Iterable[Departure]
+) -> Reference:
+    """Leave out the neighbours whose levels have changed since, if enough others remain."""
+    departed = {
+        group.columns.get(each.address)
+        for each in departures
+        if each.start > reference.second and (each.end is None or each.acceptance)
+    }
+    is_kept = [group.columns.get(each, -1) not in departed for each in reference.addresses[1:]]
+    is_enough = sum(is_kept) >= MIN_GROUP_SIZE
+    return reference.select_members(np.array([True, *is_kept])) if is_enough else reference

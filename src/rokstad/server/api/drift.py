@@ -164,13 +164,18 @@ async def _log_late_comment(
 async def _find_reference(
     context: NodeContext, installations: list[SensorInfo]
 ) -> tuple[SensorInfo, SensorDrift]:
-    """Return the newest installation, or its predecessor until a move has taken effect."""
+    """Return the newest installation, or its predecessor before a move or with a departure."""
     sensor = installations[-1]
     request = SurveyRequest({sensor.link: [sensor.address]})
     if len(installations) > 1 and installations[-2].link != sensor.link:
         latest = await survey_owners(context, LATEST, request)
         if not latest[sensor.link]:
             return await _find_reference(context, installations[:-1])
+        former = installations[-2]
+        survey = SurveyRequest({former.link: [former.address]}, is_partial=True)
+        for drift in (await survey_owners(context, calls.REFERENCES, survey)).get(former.link, ()):
+            if drift.drifting_since is not None:
+                return former, drift
     [drift] = (await survey_owners(context, calls.REFERENCES, request))[sensor.link]
     return sensor, drift
 
