@@ -11,3 +11,5 @@ Known from the fleet run (K11: alerts collide, and limits arrive late after a co
 | 1,500 sensors that sample once a minute, for an hour | 90,000 | 1,500 | 87 and 285 s |
 
 The first case is far denser than the fleet's burst of about six crossings per link, whose largest delay was 47 s.
+
+The 18 most expensive cases of `link_sweep --first-seed 701 --random 300 --max-sensors 300` ran again, and each delivered every reading correctly. They have no alarm rules. Only 5 had every property of the scheduler. The other 282 did not run.

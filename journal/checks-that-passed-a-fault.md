@@ -30,3 +30,8 @@ The demo's test now allows at most one worker per node. We injected no surplus w
 
 ## A false violation
 Seed 7302 reported a missing sample. A killed instrument's last two lines, at 391.007 and 391.057, were stored in seconds 391 and 392 with one quantized value, and the checker matched both rows to the first. It now matches samples and rows one to one, in time order. That history passes, and two such samples with only the later row now fail.
+
+## Runs with the tightened checks
+881 simulation seeds passed. So did seeds 7302 and 4111 with 14 of the 31 faults between them, and a fleet of 3,000 sensors with `combined-faults`.
+
+An earlier run of seed 4111 never recovered from `roll_back_replica_set_change`, its first fault: two coordinators made about 490 generations. It preceded the fix of [N25](N25-etcd-divergence.md). With that fix the rolled-back member found that its state differed, and rejoined. So that fault reproduces N25.
