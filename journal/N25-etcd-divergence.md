@@ -10,4 +10,4 @@
 
 **Cost.** Each member opens four connections every 15 s.
 
-**Test.** `tests/processes/test_etcd_recovery.py` edits one member's database. The original sequence has not been reproduced, so the fix is shown only for its result.
+**Test.** `tests/processes/test_etcd_recovery.py` edits one member's database. The fault run with seed 4111 and `roll_back_replica_set_change` as its first fault hung once before the fix. With it, the diverged member rejoined, and the run passed.
