@@ -91,12 +91,16 @@ def test_both_branches_of_a_rollback_are_logged_and_the_first_acknowledgement_st
             node.contexts[2].store._report_loss(LINK)
             alarm = await wait_for_alarm(node, lambda each: each.acknowledged_by == "kari")
             assert [each.user for each in alarm.later_comments] == ["ola"]
-            page = await node.directory.list_events([LINK], LogQuery(Selection()), is_partial=False)
-            entries = [each.user or each.type for each in page.events]
-            assert entries[-3:] == ["ola", "kari", "raised"]
-            # The merge may already have told the receivers which acknowledgement stands.
-            later = [(each.type, each.alarm.acknowledged_by) for each in page.events[:-3]]
-            assert later in ([], [("corrected", "kari")])
+            # The merge then tells the receivers which acknowledgement stands.
+            events, query = [], LogQuery(Selection())
+            async with asyncio.timeout(120):
+                while len(events) < 4:
+                    await asyncio.sleep(0.05)
+                    page = await node.directory.list_events([LINK], query, is_partial=False)
+                    events = page.events
+            entries = [each.user or each.type for each in events]
+            assert entries == ["corrected", "ola", "kari", "raised"]
+            assert events[0].alarm.acknowledged_by == "kari"
 
     asyncio.run(run_test())
 
