@@ -24,3 +24,7 @@ reading changes, but it is later acknowledged the seconds that are stored from t
 A test that is marked as expected to fail shows it.
 
 **Tests.** `tests/cluster/test_rolled_back_devices.py`. The three scripts exit 0.
+
+A model that tested the fix showed the cost on real processes: after a 40 s outage of the nodes and the gateway, with one node of three
+still down, a stream stood still until that node returned. We keep the fix, since a wait is better than wrong readings. `status` now
+says that streams may wait, but no alarm does. A test that is expected to fail shows it.

@@ -92,3 +92,18 @@ def test_successor_that_a_rollback_hid_is_collected_after_the_recovery(cluster):
     cluster.start_nodes("A")
     cluster.run_for(150)
     assert field.devices[0].sensor.settings.acknowledged_until > field.second - 40
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="backlogs wait for a recovered majority"
+)
+def test_backlog_is_collected_after_a_restart_without_one_node(cluster):
+    cluster.run_for(40)
+    cluster.kill_nodes("ABC")
+    cluster.site.kill_process()
+    cluster.run_for(100)
+    cluster.start_nodes("BC")
+    cluster.site.start_process()
+    cluster.run_for(200)
+    field = cluster.site.fields[LINK]
+    assert field.devices[0].sensor.settings.acknowledged_until > START_SECOND + 140
