@@ -11,3 +11,9 @@ Joining all labels into the prefix was rejected: it changes ids that inventories
 **Cost.** Files with a varying column such as `Operator name` need `--exclude`. A label is recognized by its name, or by cells such as `PZ-1`. Any other text column is skipped with a note.
 
 **Tests.** `test_every_label_*` and `test_an_ambiguous_file_is_refused_with_its_cause` in `tests/importer/test_ambiguous_files.py`. The script exits 0.
+
+**Regression.** A model that tested the fix found one sensor split by a replaced `Logger ID`, and by a `channel`, `sensor_name` or `S/N` beside `sensor_id`. Varying `type`, `quality` and `message_id` columns were refused. Every label had counted as permanent. Loggers now follow the rule for serial numbers. Beside `sensor_id`, those three columns separate series only if they are concurrent. Numeric ones are dropped before rows are grouped, because the groups also determine the interval. `type` is accepted only with cells such as `auto` and `manual`, since `level` and `flow` must not merge. Numbered channels of one `sensor_id` that are never read at the same time cannot be told from radio channels; they merge, with a note.
+
+**Unknown labels.** The same model merged `Weir: V1` with `Weir: V2`. The list of labels is longer, and other `Key: value` lines are now compared between a sensor's files. Differing tags or ids exit 2, and other differing words get a note. Splitting by every differing line was rejected, because `Weather: rain` would then name a sensor.
+
+The tests from `test_only_a_successive_logger_*` on cover both.

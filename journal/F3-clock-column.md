@@ -9,3 +9,5 @@
 **Cost.** A clock column with an unknown name needs an option.
 
 **Tests.** `test_the_time_comes_from_the_columns_that_name_it` and `test_an_ambiguous_time_needs_an_option` in `tests/importer/test_ambiguous_files.py`. The script exits 0.
+
+**Regression.** A model that tested the fix found that a timestamp whose first 20 rows were at midnight counted as a date, so `Local time`, `hour` or a humidity `HR` became its clock. Midnight is now a time if the column's name says so, or if any later row has another time. A clock column in the same zone that contradicts it needs an option. `Klokke`, and clock times under a zone's name such as `UTC`, are read again. `Date,Start time` still needs `--time-column`: it could be a pump's start. See the tests with `midnight` in their names, and `test_an_unambiguous_time_needs_no_option`.

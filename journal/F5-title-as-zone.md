@@ -9,3 +9,5 @@
 **Cost.** Wordy statements such as `Time zone: Central European Time (CET)` need `--timezone`.
 
 **Tests.** `test_an_ambiguous_time_needs_an_option` in `tests/importer/test_ambiguous_files.py`. The script exits 0.
+
+**Regression.** `DateTimeUTC`, `Start time UTC` and `UTC (no daylight saving)` were refused. Names are now split at camel case, and words that cannot qualify a zone are ignored. A denial of summer time is ignored only beside a fixed offset. `test_an_unambiguous_time_needs_no_option` covers them.

@@ -206,3 +206,125 @@ def test_start_is_in_the_zone_of_the_file(import_series, name, offset):
         import_series(text, f"time,b\n{FIRST}Z,1\n", start=SECOND)
     with pytest.raises(InvalidInputError, match="clock time before its offset"):
         import_series(text, start="2024-03-13+01:00")
+
+
+@pytest.mark.parametrize(
+    ("names", "cell"),
+    [("Timestamp (UTC),Local time", "01:00"), ("timestamp,HR", "50.5"), ("DateTime,Time", "00:00")],
+)
+def test_a_daily_timestamp_at_midnight_has_no_clock_column(import_series, names, cell):
+    series = import_series(f"{names},a\n2024-03-13 00:00:00,{cell},1.5\n")
+    assert series[-1] == {"2024-03-13 00:00": 1.5}
+
+
+@pytest.mark.parametrize("name", ["timestamp", "Date"])
+@pytest.mark.parametrize(("clock_name", "cell"), [("hour", "{}"), ("time", "0{}:00")])
+def test_a_long_table_may_begin_at_midnight(import_series, name, clock_name, cell):
+    text = f"{name},{clock_name},sensor_id,value\n" + "".join(
+        f"2024-03-13 0{hour}:00:00,{cell.format(hour)},P{index},{hour}\n"
+        for hour in range(2)
+        for index in range(25)
+    )
+    assert import_series(text) == [{"2024-03-13 00:00": 0, "2024-03-13 01:00": 1}] * 25
+
+
+def test_a_clock_column_that_contradicts_midnight_needs_an_option(import_series):
+    text = "Timestamp,Time,a\n2024-03-13 00:00:00,15:00,1.5\n"
+    with pytest.raises(InvalidInputError, match="--time-column 'Time'"):
+        import_series(text)
+    assert import_series(text, time_column="Time") == [{FIRST: 1.5}]
+    assert import_series(text, time_column="Timestamp") == [{"2024-03-13 00:00": 1.5}]
+
+
+@pytest.mark.parametrize(
+    ("header", "cells"),
+    [
+        ("DateTimeUTC", FIRST),
+        ("DateTimeCET", SECOND),
+        ("Start time UTC", FIRST),
+        ("Timestamp (ISO 8601 UTC)", FIRST),
+        ("# Timezone: UTC (no daylight saving)\ntime", FIRST),
+        ("Time zone: UTC+1 without DST\ntime", SECOND),
+        ("# All timestamps are in UTC and values in metres\ntime", FIRST),
+        ("Dato,Klokke", "2024-03-13,15:00"),
+        ("Date,UTC", "2024-03-13,15:00"),
+        ("Date,CET", "2024-03-13,16:00"),
+    ],
+)
+def test_an_unambiguous_time_needs_no_option(import_series, header, cells):
+    assert import_series(f"{header},a\n{cells},1.5\n") == [{FIRST: 1.5}]
+
+
+def test_a_regional_zone_without_summer_time_is_refused(import_series):
+    with pytest.raises(InvalidInputError, match="--timezone"):
+        import_series(f"Time zone: Europe/Oslo (no DST)\ntime,a\n{FIRST},1\n")
+
+
+def format_successive_files(preamble):
+    rows = (f"{FIRST},1.5", f"{SECOND},2.5")
+    return [f"{preamble.format(index)}\ntime,a\n{row}\n" for index, row in enumerate(rows, 1)]
+
+
+@pytest.mark.parametrize("line", ["Logger ID: 100{}", "S/N: {0}\nLogger: Model {0}", "Device: D{}"])
+def test_only_a_successive_logger_at_a_station_continues_its_series(import_series, line):
+    first, second = format_successive_files(f"Station: P\n{line}")
+    assert import_series(first, second) == [{FIRST: 1.5, SECOND: 2.5}]
+    assert import_series(first, second.replace(SECOND, FIRST)) == [{FIRST: 1.5}, {FIRST: 2.5}]
+    assert import_series(*format_successive_files(f"Site: R\n{line}")) == TWO_SERIES
+
+
+def format_long_table(name, cells, first_hour=10):
+    return f"time,sensor_id,value,{name}\n" + "".join(
+        f"2024-03-13 {hour}:00,P,{hour},{cell}\n"
+        for hour, cell in enumerate(cells.split(), first_hour)
+    )
+
+
+@pytest.mark.parametrize(
+    ("name", "cells"),
+    [
+        ("channel", "1 1 2 2"),
+        ("channel", "1 2 1 2"),
+        ("S/N", "20 21 20 21"),
+        ("sensor_name", "old old new new"),
+        ("station,logger_id", "S,A S,A S,B S,B"),
+        ("type", "auto manual auto auto"),
+        ("quality", "Q0 Q1 Q0 Q1"),
+        ("message_id", "m1 m2 m3 m4"),
+    ],
+)
+def test_an_attribute_beside_a_sensor_id_may_vary(import_series, name, cells):
+    expected = {f"2024-03-13 {hour}:00": hour for hour in range(10, 14)}
+    assert import_series(format_long_table(name, cells)) == [expected]
+
+
+def test_a_sensor_id_may_have_another_channel_in_a_later_file(import_series):
+    texts = format_long_table("channel", "1 1"), format_long_table("channel", "2 2", 12)
+    assert len(import_series(*texts)) == 1
+
+
+def test_quantities_of_one_sensor_id_are_not_merged(import_series):
+    text = f"time,sensor_id,channel,value\n{FIRST},P,1,1.5\n{FIRST},P,2,2.5\n"
+    assert import_series(text) == [{FIRST: 1.5}, {FIRST: 2.5}]
+    assert len(import_series(format_long_table("channel", "x y x y"))) == 2
+    with pytest.raises(InvalidInputError, match="--sensor-column 'type'"):
+        import_series(format_long_table("type", "level flow level flow"))
+
+
+@pytest.mark.parametrize("name", ["Weir", "Name", "Bore ID"])
+def test_an_instrument_below_a_site_separates_series(import_series, name):
+    assert import_series(*format_successive_files(f"Site: R\n{name}: V{{}}")) == TWO_SERIES
+
+
+@pytest.mark.parametrize("line", ["Anchor: A{}", "Anchor,A{}", "Anchor no.: {}"])
+def test_an_unknown_label_that_differs_is_refused(import_series, line):
+    texts = format_successive_files(f"Site: R\n{line}")
+    for inputs in (texts, ["".join(texts)]):
+        with pytest.raises(InvalidInputError, match="--exclude 'Anchor"):
+            import_series(*inputs)
+        assert len(import_series(*inputs, exclude=("Anchor", "Anchor no."))) == 1
+
+
+@pytest.mark.parametrize("line", ["Firmware: V{}", "File name: F{}", "Battery: 9{}", "Rows: {}"])
+def test_other_lines_may_differ_between_the_files_of_a_sensor(import_series, line):
+    assert len(import_series(*format_successive_files(f"Site: R\n{line}"))) == 1

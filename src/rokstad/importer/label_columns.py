@@ -10,7 +10,14 @@ import pyarrow.compute as pc
 
 from rokstad.arrays import IntArray
 from rokstad.formats.delimited import DITTO_PATTERN, normalize_column_name, unescape_cell
-from rokstad.importer.label_names import LABEL_NAME_PATTERN, SERIAL_SUBJECT, get_subject
+from rokstad.importer.label_names import (
+    ATTRIBUTE_SUBJECT,
+    LABEL_NAME_PATTERN,
+    METADATA_NAME_PATTERN,
+    SERIAL_SUBJECT,
+    TAG_PATTERN,
+    get_subject,
+)
 from rokstad.importer.numbers import MISSING_MARKERS
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import SAMPLED_CELLS, Column, Logger, Table
@@ -43,8 +50,16 @@ _POSITION_NAME_PATTERN = re.compile(r"(depth|elevation|height)(_?[(\[].*|_c?m|_f
 _NUMBERED_SUBJECTS = ("well", "borehole", "hole", "standpipe", "point")
 # The name of a column that can have a key for each row.
 _ROW_KEY_PATTERN = re.compile(r"(row|record|sample|entry|reading|measurement|event)?_?id")
-# An instrument's tag, such as "PZ-1".
-_TAG_PATTERN = re.compile(r"[^\W\d_][\w/-]{0,20}[ .]?\d{1,4}[A-Za-z]?")
+# The names of columns whose integers are readings, although their texts are labels.
+_FLOW_SUBJECTS = ("weir", "flume", "drain")
+# The names of columns that describe the sensor in a column "sensor_id". "S/N" is also a ratio.
+_ATTRIBUTE_NAME_PATTERN = re.compile(r"channel.*|sensor(_?name)?|s/?n")
+# A cell that says how a reading was taken, and not what was measured.
+_ACQUISITION_PATTERN = re.compile(
+    r"(auto(mat(ic|ed|isk))?|manu[ae]ll?|logger|logged|telemetry|scheduled|periodic|routine|regular"
+    r"|normal|event|triggered|alarm|check|control|live|backfill(ed)?|reading|measurement)?",
+    re.IGNORECASE,
+)
 # A cell that is a number, in any notation.
 _NUMBER_PATTERN = re.compile(r"[^\w\s]?[\d.,][\d\s.,']*(e\W?\d+)?", re.IGNORECASE)
 
@@ -97,6 +112,7 @@ def find_label_columns(
         options.sensor_column, _SENSOR_COLUMNS + (_GENERIC_SENSOR_COLUMNS if value_column else ())
     )
     station = table.find_column(None, _STATION_COLUMNS)
+    has_sensor_ids = sensor is not None and normalize_column_name(sensor.name) == "sensor_id"
     subjects = {}
     for column in table.columns:
         match = LABEL_NAME_PATTERN.fullmatch(normalize_column_name(column.name))
@@ -111,7 +127,8 @@ def find_label_columns(
             or _has_only_names(column)
             or (value_column and _has_no_fraction(table, column))
         ):
-            subjects[column] = get_subject(match)
+            is_attribute = has_sensor_ids and _ATTRIBUTE_NAME_PATTERN.fullmatch(match[0])
+            subjects[column] = ATTRIBUTE_SUBJECT if is_attribute else get_subject(match)
     return LabelColumns(sensor, station, subjects)
 
 
@@ -134,15 +151,19 @@ def validate_other_column(
 ) -> None:
     """Refuse a `column` that looks like a label, and that varies within one of `groups` of rows."""
     name = normalize_column_name(column.name)
+    if METADATA_NAME_PATTERN.search(column.name):
+        return
     is_position = not may_have_readings and _POSITION_NAME_PATTERN.fullmatch(name)
     is_named = _has_label_name(column) or is_position or _QUANTITY_NAME_PATTERN.fullmatch(name)
-    if not is_named and not any(map(_TAG_PATTERN.fullmatch, column.sample_texts()[:1])):
+    if not is_named and not any(map(TAG_PATTERN.fullmatch, column.sample_texts()[:1])):
         return
     encoded = table.convert_to_text(column).combine_chunks().dictionary_encode()
     texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
     is_repetitive = len(texts) <= len(indices) / 2
-    has_tags = all(map(_TAG_PATTERN.fullmatch, texts))
-    if not is_named:
+    has_tags = all(map(TAG_PATTERN.fullmatch, texts))
+    if all(map(_ACQUISITION_PATTERN.fullmatch, texts)):
+        may_be_label = False
+    elif not is_named:
         may_be_label = has_tags
     elif is_position or _has_only_names(column):
         may_be_label = is_repetitive or has_tags or not _ROW_KEY_PATTERN.fullmatch(name)
@@ -150,7 +171,8 @@ def validate_other_column(
         # The numbers in a Campbell table are the variables of the logger's program.
         is_numbered = all(map(str.isdecimal, texts)) and not table.logger.is_campbell
         may_be_label = is_numbered and (
-            name in _NUMBERED_SUBJECTS or (is_repetitive and _has_label_name(column))
+            name in _NUMBERED_SUBJECTS
+            or (is_repetitive and _has_label_name(column) and name not in _FLOW_SUBJECTS)
         )
     for rows in groups if may_be_label else []:
         for row in rows[indices[rows] != indices[rows[0]]][:1]:

@@ -2,11 +2,11 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from itertools import combinations
 
 from rokstad.errors import InvalidInputError
-from rokstad.importer.label_names import AREA_SUBJECTS
+from rokstad.importer.label_names import ATTRIBUTE_SUBJECT, DEVICE_SUBJECTS
 from rokstad.importer.series import Series
 from rokstad.importer.table import format_names
 from rokstad.protocol.spellings import normalize_spelling
@@ -19,44 +19,77 @@ def group_by_sensor(series: list[Series], notes: list[str]) -> dict[str, list[Se
     for part in series:
         prefix = f"{part.logger.station}/" if has_several_stations and part.logger.station else ""
         groups[prefix + part.sensor_id].append(part)
-    by_label = _split_groups(groups, _list_distinct_labels, "labels", notes)
-    by_logger = _split_groups(by_label, _list_concurrent_loggers, "concurrent loggers", notes)
-    for sensor_id, parts in by_logger.items():
-        if len(serial_numbers := sorted({part.logger.serial_number for part in parts} - {""})) > 1:
-            notes.append(
-                f"merged {sensor_id!r} of successive loggers: {format_names(serial_numbers)}"
-            )
-    by_unit = _split_groups(by_logger, lambda parts: [part.unit for part in parts], "units", notes)
+    sensors: dict[str, list[Series]] = groups
+    for list_qualifiers, reason in (
+        (_list_permanent_labels, "labels"),
+        (_list_concurrent_loggers, "concurrent loggers"),
+        (_list_concurrent_devices, "concurrent loggers"),
+        (_list_concurrent_attributes, "labels"),
+        (_list_units, "units"),
+    ):
+        sensors = _split_groups(sensors, list_qualifiers, reason, notes)
+    for sensor_id, parts in sensors.items():
+        for reason, qualifiers in (
+            ("loggers", [part.logger.serial_number for part in parts]),
+            ("loggers", _list_distinct_labels(parts, DEVICE_SUBJECTS)),
+            ("labels", _list_distinct_labels(parts, [ATTRIBUTE_SUBJECT])),
+        ):
+            if len(names := sorted(set(qualifiers) - {""})) > 1:
+                notes.append(f"merged {sensor_id!r} of successive {reason}: {format_names(names)}")
     spellings: dict[tuple[str, ...], str] = {}
-    for sensor_id in by_unit:
+    for sensor_id in sensors:
         key = tuple(map(normalize_spelling, re.split(r"[/(),]", sensor_id)))
         if (other := spellings.setdefault(key, sensor_id)) != sensor_id:
             notes.append(f"{other!r} and {sensor_id!r} look alike, but each is a sensor of its own")
-    return by_unit
+    return sensors
 
 
-def _list_distinct_labels(parts: list[Series]) -> list[str]:
-    """Return the values of each part's labels, without those that all labelled parts share."""
-    label_sets = [set(part.logger.labels) for part in parts if part.logger.labels]
-    shared = set.intersection(*label_sets) if label_sets else set()
-    return [
-        ", ".join(value for _, value in sorted(set(part.logger.labels) - shared)) for part in parts
-    ]
+def _list_distinct_labels(parts: list[Series], subjects: Collection[str]) -> list[str]:
+    """Return each part's values for `subjects`, without those that all labelled parts share."""
+    label_sets = [{each for each in part.logger.labels if each[0] in subjects} for part in parts]
+    shared = set.intersection(*filter(None, label_sets)) if any(label_sets) else set()
+    return [", ".join(value for _, value in sorted(labels - shared)) for labels in label_sets]
+
+
+def _list_permanent_labels(parts: list[Series]) -> list[str]:
+    subjects = {subject for part in parts for subject, _ in part.logger.labels}
+    return _list_distinct_labels(parts, subjects - {*DEVICE_SUBJECTS, ATTRIBUTE_SUBJECT})
 
 
 def _list_concurrent_loggers(parts: list[Series]) -> list[str]:
-    """Return each part's serial number, or none if each logger only replaced the previous one."""
-    serial_numbers = [part.logger.serial_number for part in parts]
-    logger = parts[0].logger
-    is_area = logger.labels and all(name in AREA_SUBJECTS for name, _ in logger.labels)
-    if len(set(serial_numbers)) == 1 or not logger.station or is_area:
-        return serial_numbers
-    spans = [(part.logger.serial_number, part.times.min(), part.times.max()) for part in parts]
-    has_overlap = any(
-        serial != other_serial and start <= other_end and other_start <= end
-        for (serial, start, end), (other_serial, other_start, other_end) in combinations(spans, 2)
+    return _omit_replacements(parts, [part.logger.serial_number for part in parts])
+
+
+def _list_concurrent_devices(parts: list[Series]) -> list[str]:
+    return _omit_replacements(parts, _list_distinct_labels(parts, DEVICE_SUBJECTS))
+
+
+def _list_concurrent_attributes(parts: list[Series]) -> list[str]:
+    attributes = _list_distinct_labels(parts, [ATTRIBUTE_SUBJECT])
+    return attributes if _has_overlap(parts, attributes) else []
+
+
+def _list_units(parts: list[Series]) -> list[str]:
+    return [part.unit for part in parts]
+
+
+def _omit_replacements(parts: list[Series], devices: list[str]) -> list[str]:
+    """Return `devices`, or none if each only replaced the previous one at a named station."""
+    return [] if parts[0].logger.has_station and not _has_overlap(parts, devices) else devices
+
+
+def _has_overlap(parts: list[Series], qualifiers: list[str]) -> bool:
+    """Return whether two of `parts` with different `qualifiers` overlap in time."""
+    if len(set(qualifiers)) == 1:
+        return False
+    spans = [
+        (qualifier, part.times.min(), part.times.max())
+        for qualifier, part in zip(qualifiers, parts, strict=True)
+    ]
+    return any(
+        name != other_name and start <= other_end and other_start <= end
+        for (name, start, end), (other_name, other_start, other_end) in combinations(spans, 2)
     )
-    return serial_numbers if has_overlap else []
 
 
 def _split_groups(

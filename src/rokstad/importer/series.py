@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow.compute as pc
@@ -11,11 +11,17 @@ import pyarrow.compute as pc
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name, unescape_cell
-from rokstad.importer.label_columns import find_label_columns, is_counter, validate_other_column
+from rokstad.importer.label_columns import (
+    LabelColumns,
+    find_label_columns,
+    is_counter,
+    validate_other_column,
+)
+from rokstad.importer.label_names import ATTRIBUTE_SUBJECT
 from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, parse_values
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Column, Logger, Table, format_names
-from rokstad.importer.time_column import extract_time_column
+from rokstad.importer.time_column import TimeColumn, extract_time_column
 
 # The names of a long table's column of readings.
 _VALUE_COLUMNS = ("value", "reading", "measurement")
@@ -51,6 +57,8 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     sensor_ids = _unescape_ids(table, sensor_column)
     time_column = extract_time_column(table, (value_column, *label_columns), options)
     valid_rows = time_column.get_valid_rows()
+    if value_column:
+        labels = _remove_attributes(table, labels, time_column, value_column)
     groups = _group_rows(table, [sensor_column, *labels.subjects], valid_rows)
     labels.validate_groups(table, groups)
     _remove_columns(table, _RECORD_COLUMNS, "record numbers")
@@ -90,6 +98,40 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
                 series.append(Series(sensor_id, row_unit or _get_unit(column), logger, *samples))
     table.columns.clear()
     return series
+
+
+def _remove_attributes(
+    table: Table, labels: LabelColumns, time_column: TimeColumn, value_column: Column
+) -> LabelColumns:
+    """Return `labels` without numbers, such as a radio channel, that vary within one sensor id.
+
+    Such a column remains a label if a sensor would otherwise have two values at one time.
+    """
+    for column, subject in list(labels.subjects.items()):
+        if subject != ATTRIBUTE_SUBJECT or not all(
+            re.fullmatch(r"[+-]?[\d.,]+", text) for text in column.list_distinct_texts()
+        ):
+            continue
+        subjects = {other: name for other, name in labels.subjects.items() if other is not column}
+        groups = _group_rows(table, [labels.sensor, *subjects], time_column.get_valid_rows())
+        varying = [
+            rows
+            for rows in groups.values()
+            if len(table.convert_to_text(column, rows).unique()) > 1
+        ]
+        if varying and not any(_has_conflict(time_column, value_column, rows) for rows in varying):
+            table.notes.append(f"skipped {column.name!r}, which varies within one sensor id")
+            labels = replace(labels, subjects=subjects)
+    return labels
+
+
+def _has_conflict(time_column: TimeColumn, value_column: Column, rows: IntArray) -> bool:
+    """Return whether two of `rows` have one time, outside a repeated hour, and different values."""
+    times, later_times = time_column.candidates[rows].T
+    texts = time_column.table.convert_to_text(value_column, rows).combine_chunks()
+    samples = np.column_stack([times, texts.dictionary_encode().indices.to_numpy()])
+    distinct_samples = np.unique(samples[times == later_times], axis=0)
+    return bool((np.diff(distinct_samples[:, 0]) == 0).any())
 
 
 def _unescape_ids(table: Table, column: Column | None) -> dict[str, str]:

@@ -12,6 +12,7 @@ from rokstad.delivery.schemas import READING_SCHEMA
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name
 from rokstad.formats.readings_file import translate_parquet_errors
+from rokstad.importer.label_names import AREA_SUBJECTS, DEVICE_SUBJECTS, POSITION_SUBJECTS
 
 # The limit of the input, and of the resulting scenario.
 MAX_CELLS = 100_000_000
@@ -50,12 +51,20 @@ class Logger:
     """The device that recorded a table, as far as the file identifies it.
 
     `labels` has every `(name, value)` that identifies a series, such as `("well", "PZ-1")`.
+    `properties` has the other `(key, value)` lines above the table that may do so.
     """
 
     station: str = ""
     serial_number: str = ""
     is_campbell: bool = False
     labels: tuple[tuple[str, str], ...] = ()
+    properties: tuple[tuple[str, str], ...] = ()
+
+    @property
+    def has_station(self) -> bool:
+        """Whether the labels name one position, as opposed to only an area or a device."""
+        subjects = {subject for subject, _ in self.labels} - {*AREA_SUBJECTS, *DEVICE_SUBJECTS}
+        return bool(subjects if self.station else subjects.intersection(POSITION_SUBJECTS))
 
 
 @dataclass

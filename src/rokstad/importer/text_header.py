@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import chain, pairwise
 from pathlib import Path
 
@@ -17,11 +17,20 @@ from rokstad.formats.delimited import (
     read_first_rows,
     unescape_cell,
 )
-from rokstad.importer.label_names import LABEL_NAME, SERIAL_SUBJECT, get_subject
+from rokstad.importer.label_names import (
+    AREA_SUBJECTS,
+    IDENTIFIER_KEY_PATTERN,
+    LABEL_NAME,
+    LABEL_NAME_PATTERN,
+    METADATA_NAME_PATTERN,
+    SERIAL_SUBJECT,
+    TAG_PATTERN,
+    get_subject,
+)
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Logger, is_export_header
 from rokstad.importer.time_text import CLOCK_PATTERN, TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
-from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
+from rokstad.importer.zones import ZONE_LABEL_PATTERN, ZONE_PATTERN, find_zone_statements
 
 # The first cell of a Campbell Scientific table.
 _CAMPBELL_SIGNATURES = ("TOA5", "TOACI1")
@@ -40,6 +49,12 @@ _LABEL_PATTERN = re.compile(
     rf"(?:^|\t)[^\w\t]*{LABEL_NAME} *[:=\t][:=\s]*(?![^\t]*:(?:\t|$))(?P<value>[^\t]+)",
     re.IGNORECASE,
 )
+# Any key and its value.
+_PROPERTY_PATTERN = re.compile(
+    r"(?:^|\t)[^\w\t]*(?P<key>[^\W\d][^:=\t]{0,40})[:=\t][:=\s]*(?P<value>[^\t]+)"
+)
+# Keys that name the instrument if no label does, and if their value is a tag, unlike "Run 2".
+_GENERIC_KEYS = ("name", "id", "navn")
 # The subjects of the labels whose value can precede a sensor id.
 _STATION_SUBJECTS = ("location", "station", "site", "well", "plot title")
 # A line with the unit of the column that the preceding line names.
@@ -86,7 +101,9 @@ def parse_header(
     zone_lines = tuple(find_zone_statements(lines).values())
     if previous:
         notes.append(("read a changed header", name_row.line_number))
-        logger = previous.logger if logger == Logger() else logger
+        if logger == Logger(properties=logger.properties):
+            properties = dict(previous.logger.properties + logger.properties)
+            logger = replace(previous.logger, properties=tuple(properties.items()))
         zone_lines = zone_lines or previous.zone_lines
         if names == previous.names and not any(units):
             units = list(previous.units)
@@ -140,11 +157,36 @@ def parse_logger(lines: Sequence[str]) -> Logger:
     """Return the logger that labels such as "Well: PZ-1" in `lines` identify."""
     matches = chain.from_iterable(map(_LABEL_PATTERN.finditer, lines))
     pairs = [(get_subject(match), match["value"].strip(":= ")) for match in matches]
+    properties = {
+        key: match["value"].strip()
+        for match in chain.from_iterable(map(_PROPERTY_PATTERN.finditer, lines))
+        if _may_identify_series(key := match["key"].strip(), match["value"])
+    }
+    if all(subject in AREA_SUBJECTS for subject, _ in pairs):
+        pairs += [
+            (key.lower(), value)
+            for key, value in properties.items()
+            if key.lower() in _GENERIC_KEYS and TAG_PATTERN.fullmatch(value) and " " not in value
+        ]
     return Logger(
         next((value for subject, value in pairs if subject in _STATION_SUBJECTS), ""),
         ", ".join(value for subject, value in pairs if subject == SERIAL_SUBJECT),
         labels=tuple(pair for pair in pairs if pair[0] != SERIAL_SUBJECT),
+        properties=tuple(properties.items()),
     )
+
+
+def _may_identify_series(key: str, value: str) -> bool:
+    """Return whether a line is neither a known label nor metadata, a time or a measurement."""
+    if LABEL_NAME_PATTERN.fullmatch(key) or METADATA_NAME_PATTERN.search(key):
+        return False
+    if (
+        ZONE_LABEL_PATTERN.search(key)
+        or TIMESTAMP_PATTERN.match(value)
+        or ZONE_PATTERN.fullmatch(value)
+    ):
+        return False
+    return value[0].isalpha() or bool(IDENTIFIER_KEY_PATTERN.search(key))
 
 
 def find_header(path: Path, options: ImportOptions) -> tuple[str, int]:

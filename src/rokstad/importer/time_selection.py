@@ -11,7 +11,13 @@ from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import SAMPLED_CELLS, Column, Table, format_names
 from rokstad.importer.time_arrays import parse_numeric_times
 from rokstad.importer.time_text import CLOCK_PATTERN, TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
-from rokstad.importer.zones import ZONE_LABEL_PATTERN, names_reading_time
+from rokstad.importer.zones import (
+    ORDINARY_WORDS,
+    ZONE_LABEL_PATTERN,
+    ZONE_PATTERN,
+    find_zones,
+    names_reading_time,
+)
 
 # Names that mean the whole time of a row, whatever other columns it has.
 _TIMESTAMP_NAMES = ("timestamp", "tmstamp", "datetime")
@@ -47,7 +53,11 @@ def extract_time_parts(
     parts, cells = [date], table.convert_to_text(date)
     dates = pc.replace_substring_regex(cells, _MIDNIGHT_PATTERN, "")
     if clock is None and _has_only_dates(dates):
-        clock = _select_clock_column(table, columns)
+        if _is_complete_timestamp(table, date, cells, dates):
+            if selected is None:
+                _validate_midnight(table, date, dates, columns)
+        else:
+            clock = _select_clock_column(table, columns)
     if clock:
         parts.append(clock)
         cells = pc.binary_join_element_wise(dates, _format_clocks(table, clock), " ")
@@ -90,6 +100,43 @@ def _has_only_dates(cells: pa.ChunkedArray) -> bool:
     return all(re.fullmatch(r"\d{5}", text) for text in sample)
 
 
+def _has_later_clocks(dates: pa.ChunkedArray) -> bool:
+    """Return whether any of `dates`, from which midnight was removed, has a time of day."""
+    return bool(
+        pc.any(pc.match_substring_regex(dates, r"[T ]\d\d?[:.]\d\d|^\d{5}[.,]0*[1-9]")).as_py()
+    )
+
+
+def _is_complete_timestamp(
+    table: Table, date: Column, cells: pa.ChunkedArray, dates: pa.ChunkedArray
+) -> bool:
+    """Return whether the first `cells` mean midnight. `dates` has them without that clock time."""
+    has_midnight = cells[:SAMPLED_CELLS] != dates[:SAMPLED_CELLS]
+    if _CLOCK_NAME_PATTERN.search(date.name):
+        return has_midnight or table.logger.is_campbell or _has_later_clocks(dates)
+    return has_midnight and _has_later_clocks(dates)
+
+
+def _validate_midnight(
+    table: Table, date: Column, dates: pa.ChunkedArray, columns: list[Column]
+) -> None:
+    """Refuse a clock column in the zone of `date` whose first cells are not at midnight."""
+    is_named = _CLOCK_NAME_PATTERN.search(date.name)
+    if table.logger.is_campbell or (is_named and _has_later_clocks(dates)):
+        return
+    for column in _list_named_clock_columns(columns):
+        texts = column.sample_texts()
+        has_hours = all(re.fullmatch(r"[01]?\d|2[0-4]", text) for text in texts)
+        is_midnight = all(re.fullmatch(r"(?i)[0:.]*|12:00(:00)? ?AM", text) for text in texts)
+        is_same_zone = _describe_zone(column.name) == _describe_zone(date.name)
+        if is_same_zone and not is_midnight and (has_hours or _may_have_clocks(column)):
+            raise _create_clock_error(table, column)
+
+
+def _describe_zone(column_name: str) -> tuple[object, bool]:
+    return find_zones(column_name), "local" in column_name.lower()
+
+
 def _select_date_column(table: Table, columns: list[Column]) -> Column:
     named = [column for column in columns if TIME_COLUMN_PATTERN.match(column.name)]
     dated = [
@@ -112,26 +159,41 @@ def _select_date_column(table: Table, columns: list[Column]) -> Column:
     return candidates[0]
 
 
-def _select_clock_column(table: Table, columns: list[Column]) -> Column | None:
-    """Return the column whose name and cells are both those of clock times."""
-    named = [
+def _list_named_clock_columns(columns: list[Column]) -> list[Column]:
+    """Return the columns with a name such as "Time", or else the clock times under a zone."""
+    return [
         column
         for column in columns
         if _CLOCK_NAME_PATTERN.search(column.name)
         and names_reading_time(column.name)
         and not ZONE_LABEL_PATTERN.match(column.name)
         and (not column.is_text or column.list_distinct_texts())
+    ] or [
+        column
+        for column in columns
+        if ZONE_PATTERN.fullmatch(column.name)
+        and column.name not in ORDINARY_WORDS
+        and _may_have_clocks(column)
     ]
+
+
+def _select_clock_column(table: Table, columns: list[Column]) -> Column | None:
+    """Return the column whose name and cells are both those of clock times."""
+    named = _list_named_clock_columns(columns)
     if len(named) == 1 and any(map(CLOCK_PATTERN.fullmatch, named[0].sample_texts())):
         return named[0]
     for column in named or filter(_may_have_clocks, columns):
-        raise table.create_cell_error(
-            column,
-            0,
-            f"may be the clock time of the date; pass --time-column {column.name!r} if it is, "
-            f"as HH:MM or HHMM, or else --exclude {column.name!r}",
-        )
+        raise _create_clock_error(table, column)
     return None
+
+
+def _create_clock_error(table: Table, column: Column) -> InvalidInputError:
+    return table.create_cell_error(
+        column,
+        0,
+        f"may be the clock time of the date; pass --time-column {column.name!r} if it is, "
+        f"as HH:MM or HHMM, or else --exclude {column.name!r}",
+    )
 
 
 def _may_have_clocks(column: Column) -> bool:

@@ -48,7 +48,19 @@ _READING_TIME_WORD_PATTERN = re.compile(
     r"|universal|readings?|read|sampled?|sampling|measured|measurements?|observed|observation"
     r"|recorded|reported|logged|given|shown|logger|device|station|site|data"
     r"|all|the|and|are|is|in|at|of|note|24h|(yy|mm|dd|hh|ss)+"
-    r"|dato|tid|tider|tidspunkt|kl|klokkeslett|alle|er|i|datum|zeit|zeiten|uhrzeit|heure|hora"
+    r"|dato|tid|tider|tidspunkt|kl|klokk(a|en?|eslett)|klockan|klockslag|alle|er|i|oppgitt"
+    r"|datum|zeit|zeiten|uhrzeit|heure|hora"
+)
+# Words that say which time or notation has a zone, and do not qualify the zone.
+_NEUTRAL_WORD_PATTERN = re.compile(
+    r"(?<![a-z])(start|end|period|interval|iso[ _-]?8601|rfc[ _-]?3339|norsk normaltid"
+    r"|values( are)? in (met(re|er)s|[cm]?m|feet|kpa))(?![a-z])",
+    re.IGNORECASE,
+)
+# A remark that confirms a fixed offset.
+_NO_SUMMER_TIME_PATTERN = re.compile(
+    r"\b(no|without|ingen|uten) (daylight[ -]savings?( time)?|dst|summer ?time|sommertid)\b",
+    re.IGNORECASE,
 )
 # The boundary between two words in camel case.
 _WORD_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])")
@@ -106,6 +118,9 @@ def parse_zone_value(text: str) -> tzinfo | None:
     if not (zones := find_zones(text)):
         zones = set(map(find_timezone, _BARE_OFFSET_PATTERN.findall(text)))
         text = _BARE_OFFSET_PATTERN.sub("", text)
+    text = _NEUTRAL_WORD_PATTERN.sub(" ", text)
+    if all(isinstance(zone, timezone) for zone in zones):
+        text = _NO_SUMMER_TIME_PATTERN.sub(" ", text)
     is_plain = names_reading_time(re.sub(r"\b(h|hours)\b", "", text)) and "?" not in text
     return zones.pop() if len(zones) == 1 and is_plain else None
 
@@ -113,9 +128,12 @@ def parse_zone_value(text: str) -> tzinfo | None:
 def find_header_zones(name: str, unit: str) -> dict[tzinfo | None, str]:
     """Like `find_zone_statements`, for the `name` and `unit` of a time column."""
     header = f"{name} {unit}".strip()
-    if len(find_zones(header)) != 1:
-        return {None: header} if _mentions_zone(header) else {}
-    parts = filter(find_zones, [header, unit, *re.findall(r"[(\[]([^()\[\]]*)[)\]]", name)])
+    if not _mentions_zone(header):
+        return {}
+    spaced = header if find_zones(header) else _WORD_BOUNDARY_PATTERN.sub(" ", header)
+    if len(find_zones(spaced)) != 1:
+        return {None: header}
+    parts = filter(find_zones, [spaced, unit, *re.findall(r"[(\[]([^()\[\]]*)[)\]]", name)])
     return {next(filter(None, map(parse_zone_value, parts)), None): header}
 
 
