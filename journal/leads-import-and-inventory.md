@@ -17,3 +17,5 @@ A rule's `type` and `severity` had to be in lower case, and `South` beside `SOUT
 One difference remains by design: without a final line break, a last cell that may be truncated is skipped, with a note.
 
 **Tests.** `tests/importer/test_ambiguous_files.py`, `tests/importer/test_rule_file.py`, `tests/formats/test_inventory_file.py`.
+
+**Regressions.** A model that tested the fix for `Error bound (m)` found two. `X (UTM32)` was refused as another unit; it is an attribute again, as is a `Z (m)` without the other axes. Such columns were also left out of the inference of the decimal separator, so `1,200` beside `0.05` became 1.2. The inference now uses the same columns as the parser, and that cell is refused as ambiguous.

@@ -140,3 +140,16 @@ def test_kinds_that_differ_only_in_spelling_are_reported():
     sensors = [SensorInfo(kind, "dam", "link", kind) for kind in kinds]
     (warning,) = describe_similar_names(sensors)
     assert "'seepage' and 'Seepage'" in warning
+
+
+def test_coordinates_in_a_named_system_are_attributes(tmp_path):
+    header = "sensor_id,dam,link,kind,X (UTM32),Y (UTM32),Z (m)\n"
+    (sensor,) = parse_inventory(tmp_path, header + "a,d,l,k,1,2,3\n")
+    assert dict(sensor.attributes) == {"X (UTM32)": "1", "Y (UTM32)": "2", "Z (m)": "3"}
+
+
+def test_columns_with_units_determine_the_decimal_separator(tmp_path):
+    header = "sensor_id;dam;link;kind;Error bound (m);Valid max (m)\n"
+    with pytest.raises(InvalidInputError, match="valid_max is ambiguous"):
+        parse_inventory(tmp_path, header + "a;d;l;k;0.05;1,200\n")
+    assert parse_inventory(tmp_path, header + "a;d;l;k;0.05;1.200\n")[0].valid_max == 1.2

@@ -16,7 +16,6 @@ from rokstad.formats.delimited import (
     Row,
     find_header,
     normalize_column_name,
-    select_cells,
 )
 from rokstad.formats.number_text import NumberParser
 from rokstad.protocol.inventory import (
@@ -38,6 +37,8 @@ _INSTRUMENT_COLUMNS = ("error_bound", "interval_seconds", "valid_min", "valid_ma
 _UNIT_SUFFIX_PATTERN = re.compile(r"([^(\[]*)[(\[]([^()\[\]]*)[)\]]")
 # Spellings of the unit of coordinates, which include those for metres above sea level.
 _METRE_UNITS = ("m", "metre", "metres", "meter", "meters", "masl", "moh")
+# Units in which coordinates are refused. With other text, as in "X (UTM32)", they are attributes.
+_OTHER_LENGTH_UNITS = ("mm", "cm", "km", "in", "ft", "feet", "yd")
 # Spellings of the unit of `interval_seconds`.
 _SECOND_UNITS = ("s", "sec", "seconds")
 # The units under which a column named "Interval" is a duration, and not a range of depths.
@@ -48,8 +49,12 @@ def read_inventory(path: Path) -> list[SensorInfo]:
     """Return the sensors in file order, with their addresses assigned."""
     delimiter, header, all_rows = find_header(path, REQUIRED_FIELDS + _AXES)
     rows = list(islice(all_rows, MAX_SENSORS + 1))
-    numbers = NumberParser(select_cells(header, rows, _AXES + _INSTRUMENT_COLUMNS), delimiter)
     column_indices = _index_columns(path, header)
+    numeric_indices = {column_indices.get(name) for name in _AXES + _INSTRUMENT_COLUMNS}
+    numbers = NumberParser(
+        (cell for row in rows for index, cell in enumerate(row.cells) if index in numeric_indices),
+        delimiter,
+    )
     header_units = {
         name: unit
         for name in _AXES + _INSTRUMENT_COLUMNS
@@ -114,8 +119,11 @@ def _index_columns(path: Path, header: Row) -> dict[str, int]:
     """Return the index of each named column. An attribute keeps the header's spelling."""
     names = [normalize_column_name(cell) for cell in header.cells]
     exact_names = set(names)
-    for index, field in enumerate(map(_match_field, header.cells)):
-        if field and field not in exact_names:
+    fields = list(map(_match_field, header.cells))
+    # A position needs all axes, so "Z (m)" alone remains an attribute.
+    has_position = set(_AXES) <= {*exact_names, *fields}
+    for index, field in enumerate(fields):
+        if field and field not in exact_names and (has_position or field not in _AXES):
             names[index] = field
     for name in INVENTORY_COLUMNS:
         count = names.count(name)
@@ -145,6 +153,8 @@ def _match_field(column_name: str) -> str | None:
     name, unit = map(_remove_separators, _split_unit(column_name))
     if name == "interval" and unit in _DURATION_UNITS:
         return "interval_seconds"
+    if name in _AXES and unit not in ("", *_METRE_UNITS, *_OTHER_LENGTH_UNITS):
+        return None
     return {_remove_separators(field): field for field in _AXES + _INSTRUMENT_COLUMNS}.get(name)
 
 
