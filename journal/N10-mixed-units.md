@@ -21,3 +21,5 @@ interval that spans the change. *Expected value* shows only the present unit.
 `test_old_readings_are_plotted_in_their_own_unit`. The finder's `page_cases.py --case unit` exits 0.
 
 **Regression.** A model that tested the fix scheduled a successor with another unit for the next day, and `latest` was null at once. The unit is now that of the last installation that has begun in link time.
+
+**Second regression.** `sensors` still described that successor, so the dashboard showed 2 m3/s as 1.998 l/s until the change. An owner's report now has its link time, and `sensors` omits an installation with another unit until it begins. `test_sensor_keeps_its_unit_until_a_scheduled_successor_begins` covers it.

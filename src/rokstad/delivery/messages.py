@@ -83,7 +83,7 @@ class SurveyRequest(_Message):
 
 
 class SensorReport(_Message):
-    """The state of one installation."""
+    """The state of one installation at the link time `link_second`."""
 
     status: SensorStatus | None
     series_start: int | None
@@ -91,6 +91,7 @@ class SensorReport(_Message):
     is_drifting: bool | None = None
     drift_score: float | None = None
     is_weak: bool = False
+    link_second: int | None = None
 
 
 class LatestReport(_Message):

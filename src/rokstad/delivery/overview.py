@@ -1,7 +1,7 @@
 """Assembly of the JSON response bodies from the owners' reports."""
 
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import fields
 
 import numpy as np
@@ -24,9 +24,12 @@ _GATEWAY_TIMEOUT_SECONDS = 15
 def build_sensor_list(
     sensors: Sequence[SensorInfo], reports: Mapping[str, Mapping[int, SensorReport]], max_age: int
 ) -> views.SensorList:
-    """Return a view per sensor id, which describes the last of its installations."""
+    """Return a view per sensor id, which describes the last of its installations.
+
+    One with another unit is omitted until it begins, so that the unit is that of `latest`.
+    """
     by_id: dict[str, views.SensorView] = {}
-    for sensor in sensors:
+    for sensor in _omit_scheduled_units(sensors, reports):
         view = views.SensorView(
             sensor.sensor_id,
             sensor.dam,
@@ -57,6 +60,25 @@ def build_sensor_list(
             view.is_drifting = earlier.is_drifting or view.is_drifting
         by_id[sensor.sensor_id] = view
     return views.SensorList(list(by_id.values()), _list_unavailable_links(sensors, reports))
+
+
+def _omit_scheduled_units(
+    sensors: Sequence[SensorInfo], reports: Mapping[str, Mapping[int, SensorReport]]
+) -> Iterator[SensorInfo]:
+    """Yield `sensors` without the installations that will change the unit of their id."""
+    units: dict[str, str] = {}
+    # As in `build_latest_list`, the time is that of the link with the newest reading.
+    link_seconds: dict[str, int | None] = {}
+    for sensor in sensors:
+        report = reports.get(sensor.link, {}).get(sensor.address)
+        has_readings = report is not None and report.age is not None
+        if report and (has_readings or sensor.sensor_id not in link_seconds):
+            link_seconds[sensor.sensor_id] = report.link_second
+        second, start = link_seconds.get(sensor.sensor_id), sensor.valid_from
+        if has_readings or start is None or second is None or start <= second + 1:
+            units[sensor.sensor_id] = sensor.unit
+        if units.setdefault(sensor.sensor_id, sensor.unit) == sensor.unit:
+            yield sensor
 
 
 def build_latest_list(

@@ -186,6 +186,7 @@ def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, Senso
             is_drifting=address in served.drift.drifting_since if served.drift else None,
             drift_score=served.drift.get_score(address) if served.drift else None,
             is_weak=address in weak_addresses,
+            link_second=now,
         )
     return reports
 
