@@ -183,3 +183,17 @@ def test_no_link_is_empty_or_too_large(sensor_count, link_count):
     ]
     sizes = np.bincount(LinkAssigner(sensors, RadioSettings(), 60).assign_links(link_count))
     assert len(sizes) == link_count and 1 <= sizes.min() <= sizes.max() <= MAX_LINK_ADDRESSES
+
+
+def test_a_correlated_storm_does_not_hide_a_costlier_one(tmp_path, monkeypatch):
+    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_TRIALS", 0)
+    series = draw_noise(60, 2400)
+    series /= series.std()
+    series *= np.where((np.arange(2400) >= 1700) & (np.arange(2400) < 2300), 20, 0.01)
+    series[:, :1200] += np.random.default_rng(7).normal(0, 40, 1200)
+    path = write_series(tmp_path / "site", series, bytes_per_second=60, loss=0.01)
+    run_command(
+        "plan", path, "--output", tmp_path / "plan", "--seconds", 600, "--radio-profile=scenario"
+    )
+    run_command("simulate", tmp_path / "plan", "--output", tmp_path / "run", "--no-report")
+    assert json.loads((tmp_path / "run/summary.json").read_text())["late_links"] == []

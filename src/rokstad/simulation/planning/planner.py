@@ -64,8 +64,8 @@ class Plan(msgspec.Struct, frozen=True):
     version: int = 2
 
 
-# Returns a runner for the busiest period of the given sensors.
-_RunnerFactory = Callable[[list[SensorInfo]], TrialRunner]
+# Returns a runner for the busiest period of the given sensors, with or without side information.
+_RunnerFactory = Callable[[list[SensorInfo], bool], TrialRunner]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -114,10 +114,13 @@ def _create_runner(
     targets: PlanTargets,
     start_progress: ProgressFactory,
     sensors: list[SensorInfo],
+    uses_neighbours: bool,
 ) -> TrialRunner:
     directory = Path(tempfile.mkdtemp(dir=parent_directory))
     selection = dataclasses.replace(source, sensors=sensors)
-    workload = write_workload(selection, directory, targets.seconds, targets.max_age)
+    workload = write_workload(
+        selection, directory, targets.seconds, targets.max_age, uses_neighbours=uses_neighbours
+    )
     return TrialRunner(workload, targets.max_age, start_progress)
 
 
@@ -131,7 +134,7 @@ def _find_fewest_links(
 
     Return the trials of the latter, beginning with that of the whole dam.
     """
-    runner = create_runner(sensors)
+    runner = create_runner(sensors, False)
     assigner = LinkAssigner(sensors, runner.workload.scenario.radio, targets.max_age)
     failed_count = math.ceil(len(sensors) / MAX_LINK_ADDRESSES) - 1
     best: list[_Trial] | None = None
@@ -153,7 +156,7 @@ def _find_fewest_links(
         links = runner.measure_links(assigned, f"a link count of {link_count}")
         links.sort(key=lambda link: names.index(link.link))
         trials = [_Trial(runner, assigned, links)]
-        if link_count > 1 and all(_meets_targets(link, targets) for link in links):
+        if all(_meets_targets(link, targets) for link in links):
             trials += _measure_link_peaks(trials[0], create_runner)
             links = _merge_trials(trials)
         assigner.update_loads(link_indices, [1 - link.headroom for link in links])
@@ -168,12 +171,19 @@ def _find_fewest_links(
 
 
 def _measure_link_peaks(dam_trial: _Trial, create_runner: _RunnerFactory) -> list[_Trial]:
-    """Return a trial of each link that is busier in another period than in that of its dam."""
+    """Return a trial of each link that is busier in another period than in that of its dam.
+
+    Side information saves between nothing and all that sensors share, so both extremes count.
+    """
     trials = []
     for link in dam_trial.links:
         sensors = [sensor for sensor in dam_trial.sensors if sensor.link == link.link]
-        runner = create_runner(sensors)
-        if not runner.workload.is_busiest_during(dam_trial.runner.workload):
+        simulated = [dam_trial.runner.workload]
+        for uses_neighbours in (False, True):
+            runner = create_runner(sensors, uses_neighbours)
+            if any(map(runner.workload.is_busiest_during, simulated)):
+                continue
+            simulated.append(runner.workload)
             links = runner.measure_links(sensors, f"the busiest period of {link.link}")
             trials.append(_Trial(runner, sensors, links))
     return trials

@@ -19,6 +19,7 @@ from rokstad.formats.scenario import (
     write_scenario,
 )
 from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.simulation.planning.activity import ActivityEstimator
 
 # The duration of a cold start, as a multiple of `max_age`.
 _WARM_UP_AGES = 10
@@ -26,8 +27,6 @@ _WARM_UP_AGES = 10
 _MIN_DURATION_AGES = 4
 # The number of values that are read from the scenario together.
 _BATCH_VALUES = 16_000_000
-# No reading takes more bits than a raw float64.
-_MAX_READING_BITS = 64
 # Periods whose activities differ by less than this share are equally busy.
 _ACTIVITY_TOLERANCE = 0.02
 
@@ -52,8 +51,13 @@ class Workload:
         return bool(self.activity[other.busiest_rows].sum() >= (1 - _ACTIVITY_TOLERANCE) * peak)
 
 
-def write_workload(source: Scenario, directory: Path, seconds: int, max_age: int) -> Workload:
-    """Write the `seconds` of `source` in which the readings change most, after a warm-up."""
+def write_workload(
+    source: Scenario, directory: Path, seconds: int, max_age: int, *, uses_neighbours: bool = False
+) -> Workload:
+    """Write the `seconds` of `source` in which the readings change most, after a warm-up.
+
+    With `uses_neighbours`, changes that other sensors predict do not count.
+    """
     row_interval = read_row_interval(source)
     row_seconds = np.rint(np.arange(source.row_count) * row_interval).astype(np.int64)
     duration = int(row_seconds[-1]) + math.ceil(row_interval)
@@ -62,14 +66,13 @@ def write_workload(source: Scenario, directory: Path, seconds: int, max_age: int
             f"{source.path}: the recording and --seconds must each cover {_MIN_DURATION_AGES} "
             f"times --max-age ({max_age} s), got {duration} s and {seconds} s"
         )
-    activity, sensors = np.zeros(source.row_count), []
+    estimator, sensors = ActivityEstimator(source.row_count, uses_neighbours=uses_neighbours), []
     for sensor, values in _iterate_series(source):
         rows = np.flatnonzero(np.isfinite(values))
-        with np.errstate(over="ignore"):
-            bits = np.log2(2 + np.abs(np.diff(values[rows])) / sensor.error_bound)
-        activity[rows[1:]] += np.minimum(bits, _MAX_READING_BITS)
+        estimator.add_sensor(rows, values[rows], sensor.error_bound)
         sensors.append(_set_recorded_interval(sensor, rows, row_interval))
 
+    activity = estimator.activity
     warm_up_seconds = min(_WARM_UP_AGES * max_age, duration // 3)
     length = min(duration, warm_up_seconds + seconds)
     busiest_rows = _find_busiest_rows(activity, row_seconds, seconds)
