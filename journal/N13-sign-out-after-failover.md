@@ -15,3 +15,13 @@
 **Still open.** A session on a host that is down during the sign-out is valid again if that host returns before a tab moves. If a host dies between its probe and its visit, the browser shows an error, and later hosts are not visited.
 
 **Tests.** The sign-out tests of `tests/monitoring/test_dashboard_sessions.py`. All three cases of `sign_out_leaves_session.py` exit 0.
+
+**Further cases.** A model that tested the fix stopped the visits in three ways.
+
+| Case | Cause | Fix |
+|---|---|---|
+| The restarts after `rotate-radio-key` | The ticket's key came from the whole key file | A ticket has one part per radio key. Only the newest key authorizes an origin outside the configuration, since an earlier one may have leaked. |
+| `https://localhost:PORT` | It was no configured origin | Loopback hosts are accepted on the nodes' ports. Taking the origin from `Host` was rejected: any viewer could get a ticket for another site. |
+| The tab was closed while a silent node was probed | The first visit waited for every probe | Each page goes to the first host that answers, so silent hosts come last. |
+
+The first two also refused a tab that moved. A host that refuses a ticket still stops the visits, because continuing would hide its session from the user. The last two tests of that file cover these cases.

@@ -140,3 +140,42 @@ def test_ticket_of_a_former_node_is_accepted(node_url, origin, clock_offset):
     form = {"ticket": ticket, "key": cookies.key}
     response = TestClient(app).post("/sign-in", data=form, headers={"Origin": origin})
     assert cookies.encrypted_token in response.headers["set-cookie"]
+
+
+def test_sign_out_does_not_wait_for_a_silent_host(page, cluster, urls):
+    tab, other_tab = (open_tab(page, cluster, url) for url in (urls[0], urls[2]))
+    # Without a timeout, this page's probe of the silent host never ends.
+    tab.evaluate("() => { AbortSignal.timeout = () => new AbortController().signal; }")
+    tab.route(f"{urls[1]}/**", lambda route: None)
+    sign_out(tab)
+    expect(other_tab.get_by_label("Access token")).to_be_visible()
+
+
+@pytest.mark.parametrize(
+    ("issuer_key_count", "own_key_count", "origin", "is_accepted"),
+    [
+        (1, 2, "https://own:7000", True),
+        (3, 1, "https://own:7000", True),
+        (1, 1, "https://localhost:7000", True),
+        (1, 1, "https://localhost:1", False),
+        # An earlier radio key may have leaked, so its tickets authorize no further origin.
+        (1, 2, "https://issuer:7000", False),
+    ],
+)
+def test_ticket_is_accepted_during_a_key_rotation_and_from_localhost(
+    issuer_key_count, own_key_count, origin, is_accepted
+):
+    radio_key = bytes(range(96))
+    context = SimpleNamespace(
+        name="own",
+        radio_key=radio_key[: 32 * own_key_count],
+        configuration=SimpleNamespace(nodes={"own": SimpleNamespace(api_url="https://own:7000")}),
+        find_valid_token={"secret": True}.get,
+    )
+    app, cookies = FastAPI(), SessionCookies.encrypt_secret("secret")
+    app.include_router(create_page_router(context))
+    tickets = SessionTickets(radio_key[: 32 * issuer_key_count], "https://issuer:7000")
+    form = {"ticket": tickets.issue_ticket(cookies.encrypted_token), "key": cookies.key}
+    for path in ("/sign-in", "/sign-out"):
+        response = TestClient(app).post(path, data=form, headers={"Origin": origin})
+        assert ("set-cookie" in response.headers) == is_accepted

@@ -178,3 +178,46 @@ def test_old_readings_are_plotted_in_their_own_unit(page, cluster):
 def test_unknown_time_zone_is_reported(page, cluster):
     sign_in(page, cluster, "traveller", route="#nodes?zone=Europe/Olso")
     assert "Europe/Olso" in page.locator("#banner").inner_text()
+
+
+def test_one_missed_sample_is_found_at_any_ratio_of_step_and_interval(page, cluster):
+    list_gap_starts = """async (rows) => {
+      const { removeSamplingPauses } = await import("/dashboard/sampling-gaps.js");
+      return removeSamplingPauses(rows).filter((r) => r.no_reading_count).map((r) => r.start);
+    }"""
+
+    def find_gap_starts(seconds, step, interval):
+        rows = [
+            {"start": index * step, "end": (index + 1) * step, "intervalSeconds": interval}
+            | {"ok_count": count, "no_reading_count": step - count}
+            | {"undecoded_count": 0, "lost_count": 0}
+            for index, count in enumerate(np.bincount(seconds // step).tolist())
+        ]
+        return page.evaluate(list_gap_starts, rows)
+
+    sign_in(page, cluster, "ratios")
+    for step, interval in (300, 90), (300, 240), (900, 240), (900, 600), (300, 7), (300, 60):
+        for phase in (0, interval // 3):
+            seconds = np.arange(phase, 36_000, interval)
+            jitter = np.random.default_rng(1).integers(0, 2, len(seconds))
+            assert find_gap_starts(np.maximum(seconds - jitter, 0), step, interval) == []
+            for index in range(20, 24):
+                expected = [seconds[index] // step * step]
+                assert find_gap_starts(np.delete(seconds, index), step, interval) == expected
+
+
+def test_sensor_keeps_its_unit_until_a_scheduled_successor_begins(cluster, tmp_path):
+    def add_sensor(unit):
+        inventory = tmp_path / "added.csv"
+        inventory.write_text(f"sensor_id,dam,link,kind,unit\nflume,dam-x,x,strain,{unit}\n")
+        run_command("cluster", "add-sensors", cluster.directory, "--sensors", inventory)
+
+    def get_listing():
+        return send_request(cluster, "GET", "sensors")
+
+    add_sensor("m3/s")
+    option = f"--at={format_time(int(time.time()) + 86_400)}"
+    run_command("cluster", "retire-sensors", cluster.directory, "flume", option)
+    add_sensor("l/s")
+    units = {each["sensor_id"]: each["unit"] for each in get_listing()["sensors"]}
+    assert (units["flume"], units["weir"]) == ("m3/s", "l/s")

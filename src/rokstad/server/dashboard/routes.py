@@ -37,7 +37,9 @@ _PLOTLY_FILE = "plotly.min.js"
 _MAX_FORM_BYTES = 100_000
 # The script that is part of the page, so that it runs even if no other file can be loaded.
 _LOADER = (_DIRECTORY / "static" / "loader.js").read_text(encoding="utf-8")
-_SUBMIT_SCRIPT = "document.forms[0].submit()"
+_HOST_PROBES = (_DIRECTORY / "static" / "host-probes.js").read_text(encoding="utf-8")
+# The sign-out page has no session with which to load a file.
+_SUBMIT_SCRIPT = f"{_HOST_PROBES}continueSignOut(document.forms[0]);"
 
 
 def _create_headers(inline_script: str = "") -> dict[str, str]:
@@ -80,8 +82,10 @@ def create_page_router(context: NodeContext) -> APIRouter:
         if (ticket := tickets.redeem_ticket(form.get("ticket", ""))) is None:
             return None
         # Like a browser, httpx converts the host to lower case and omits the default port.
-        origins = {str(httpx.URL(url)) for url in (ticket.node_url, *_list_node_urls(context))}
-        return ticket if origin in origins else None
+        urls = [httpx.URL(url) for url in (ticket.node_url, *_list_node_urls(context))]
+        # A node's certificate is also valid for these hosts.
+        urls += [url.copy_with(host=host) for url in urls for host in ("localhost", "127.0.0.1")]
+        return ticket if origin in set(map(str, urls)) else None
 
     @router.get(SIGN_IN_PATH)
     async def get_sign_in_page() -> Response:
@@ -120,14 +124,13 @@ def create_page_router(context: NodeContext) -> APIRouter:
         """Only a navigation can delete a host's cookies, so the tab visits each host in turn."""
         form = await _read_form(request)
         if verify_ticket(request.headers.get("Origin"), form) is None:
-            error = "Sign out in the dashboard of this node."
+            error = "This host and others may still be signed in. Sign out in its dashboard."
             return render_sign_in(error, status.HTTP_403_FORBIDDEN, action=SIGN_IN_PATH)
-        next_url, _, remaining_urls = form.get("remaining_urls", "").partition(" ")
+        remaining_urls = form.get("remaining_urls", "")
         browser_time, return_url = form.get("time", ""), form.get("return_url", "")
         response = render_sign_in("", status.HTTP_200_OK, "Signed out", SIGN_IN_PATH)
-        if next_url:
+        if remaining_urls or return_url:
             page = sign_out_page.substitute(
-                action=html.escape(next_url + SIGN_OUT_PATH),
                 ticket=tickets.issue_ticket(""),
                 time=html.escape(browser_time),
                 remaining_urls=html.escape(remaining_urls),
@@ -135,8 +138,6 @@ def create_page_router(context: NodeContext) -> APIRouter:
                 script=_SUBMIT_SCRIPT,
             )
             response = HTMLResponse(page, headers=_create_headers(_SUBMIT_SCRIPT))
-        elif return_url:
-            response = RedirectResponse(return_url + SIGN_IN_PATH, status.HTTP_303_SEE_OTHER)
         delete_session_cookies(response, quote(browser_time))
         return response
 

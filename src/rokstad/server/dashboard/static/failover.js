@@ -1,16 +1,10 @@
 // Finds another node for the page when this one is dead or cut off.
 
-const PROBE_TIMEOUT_MS = 3000;
+import { PROBE_TIMEOUT_MS } from "./host-probes.js";
+
 const MIN_FAILURE_MS = 4000;
 
 let failureTime = null;
-
-// Resolves to whether the node at `url` answers, even if it is cut off from the others.
-export function isNodeRunning(url) {
-  const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
-  return fetch(`${url}/healthz`, { signal, cache: "no-store", mode: "no-cors" })
-    .then(() => true, () => false);
-}
 
 async function probeNode(url) {
   const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);

@@ -1,5 +1,8 @@
 // Tells a slow sensor's missed samples from the seconds between its samples.
 
+// The resolution of a phase, which is finer than one second of the longest sampling interval.
+const TICKS_PER_INTERVAL = 2 ** 20;
+
 // Returns the runs of consecutive rows that satisfy `predicate`.
 export function findRuns(rows, predicate) {
   const runs = [];
@@ -16,15 +19,39 @@ function countMissingSamples(row) {
   return (row.ok_count + row.no_reading_count) / row.intervalSeconds - row.ok_count;
 }
 
+// Returns the whole samples that each row lacks on a regular schedule. If the sampling interval does
+// not divide a row, its expected count depends on the schedule's phase, so the best fit is used.
+function countScheduleDeficits(rows) {
+  const edges = [0];
+  for (const row of rows) {
+    const seconds = row.ok_count + row.no_reading_count + row.undecoded_count + row.lost_count;
+    edges.push(edges.at(-1) + seconds / row.intervalSeconds);
+  }
+  const ticks = edges.map((edge) => Math.round(edge * TICKS_PER_INTERVAL));
+  let [bestDeficits, minError] = [[], Infinity];
+  for (const phase of new Set(ticks.map((tick) => tick % TICKS_PER_INTERVAL))) {
+    const countSamples = (index) => Math.ceil((ticks[index] - phase) / TICKS_PER_INTERVAL);
+    const deficits = rows.map((row, index) =>
+      row.undecoded_count + row.lost_count > 0 || 4 * (row.end - row.start) <= row.intervalSeconds
+        ? Math.trunc(countMissingSamples(row))
+        : countSamples(index + 1) - countSamples(index) - row.ok_count
+    );
+    const error = deficits.reduce((sum, deficit) => sum + Math.abs(deficit), 0);
+    if (error < minError) [bestDeficits, minError] = [deficits, error];
+  }
+  return bestDeficits;
+}
+
 // Returns the rows that lack a sample. Jitter only moves samples between rows, so a surplus in the
 // previous or next irregular row explains one.
 function findIncompleteRows(rows) {
-  const irregular = rows.filter((row) => countMissingSamples(row) !== 0);
-  const counts = irregular.map(countMissingSamples);
-  return irregular.filter((_, index) => {
+  const deficits = countScheduleDeficits(rows);
+  const irregular = rows.filter((_, index) => deficits[index] !== 0);
+  const counts = deficits.filter((deficit) => deficit !== 0);
+  return irregular.filter((row, index) => {
     if (counts[index] < 1) return false;
     const surplusIndex = [index - 1, index + 1].find((other) => counts[other] <= -1);
-    if (surplusIndex === undefined) return true;
+    if (surplusIndex === undefined) return countMissingSamples(row) > 0;
     counts[surplusIndex] += 1;
     return counts[index] >= 2;
   });

@@ -12,7 +12,7 @@ import {
   SIGN_OUT_COOKIE,
 } from "./cookies.js";
 import { createElement } from "./dom.js";
-import { isNodeRunning } from "./failover.js";
+import { findRunningNode, isNodeRunning, listOtherHosts } from "./host-probes.js";
 import { getParameter, setParameters } from "./route.js";
 
 // The time within which the destination is expected to have set its cookies.
@@ -90,18 +90,12 @@ export async function endAllSessions(otherNodes) {
   deleteSessionCookies();
   setCookie(SIGN_OUT_COOKIE, time);
   replacePage("Signing out…");
-  const getHost = (url) => new URL(url).hostname;
-  const urls = otherNodes.map(({ url }) => url).filter((url) => getHost(url) !== location.hostname);
-  const [isOwnNodeRunning, ...areRunning] = await Promise.all(
-    [location.origin, ...urls].map(isNodeRunning),
-  );
-  const runningUrls = urls.filter((_, index) => areRunning[index]);
-  const [firstUrl, ...remainingUrls] = new Map(runningUrls.map((url) => [getHost(url), url]))
-    .values();
-  if (firstUrl === undefined) return endSession(otherNodes.slice(0, 3));
+  const urls = listOtherHosts(otherNodes.map(({ url }) => url), location.origin);
+  const firstUrl = await findRunningNode(urls);
+  if (firstUrl === null) return endSession(otherNodes.slice(0, 3));
   submitForm(`${firstUrl}/sign-out`, {
     time,
-    remaining_urls: remainingUrls.join(" "),
-    return_url: isOwnNodeRunning ? location.origin : "",
+    remaining_urls: listOtherHosts(urls, firstUrl).join(" "),
+    return_url: location.origin,
   });
 }
