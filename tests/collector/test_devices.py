@@ -112,6 +112,34 @@ def test_new_flash_takes_over_and_the_former_device_gets_no_more_acknowledgement
     assert run.collector.get_sensor_statuses()[0].has_duplicate_device
 
 
+def test_successor_that_waits_for_its_admission_is_no_duplicate():
+    run = LinkRun(create_values(3, 500), max_age=20).run_until(100)
+    run.field.devices[0].reboot(run.start + 9999)
+    successor = Rival(run, offset=0.0)
+    run.is_replicating = False
+    while not run.collector.scheduler.session.generation:
+        assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 300
+    run.run_until(run.elapsed_seconds + 20).is_replicating = True
+    for second in range(run.elapsed_seconds, 400):
+        assert not run.run_until(second).collector.list_duplicate_addresses()
+    assert successor.sensor.settings.acknowledged_until > run.start + 300
+
+
+@pytest.mark.parametrize("seed", [4, 6])
+def test_concurrent_takeovers_displace_no_successor(seed):
+    run, rng = LinkRun(create_values(8, 1400), seed=seed).run_until(100), random.Random(seed)
+    for round_number in (1, 2, 3):
+        for device in run.field.devices:
+            run.run_until(run.elapsed_seconds + rng.randint(0, 3))
+            device.take_samples(run.field._probes, run.field.second)
+            device.flash = create_memory_flash(rng)
+            device.reboot(run.field.second + 2)
+        for second in range(start := run.elapsed_seconds, start + 400):
+            assert not run.run_until(second).collector.list_duplicate_addresses()
+        assert (run.ages[start : start + 300] >= 0).all()
+        assert run.collector.scheduler.session.generation == 8 * round_number
+
+
 @pytest.mark.parametrize(
     "changes", [{"sensor_key": bytes(32)}, {"error_bound": 0.5}], ids=["key", "bound"]
 )

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import chain, starmap
 
 from rokstad.collector.frames import FrameBuilder
 from rokstad.collector.rate_table import RateState
@@ -66,6 +67,7 @@ class Acknowledger:
         # The renewals of single addresses recur, so they must not displace those of the link.
         has_renewal = False
         for renewals in (self._renewals, self._address_renewals):
+            self._remove_outdated_addresses(renewals)
             if renewals and builder.add_announcement(renewals[-1]):
                 renewals.pop()
                 has_renewal = True
@@ -81,6 +83,18 @@ class Acknowledger:
     def _get_admission_id(self, address: int) -> int:
         rate = self._rows[address].rate
         return 0 if rate.state is RateState.UNKNOWN else rate.active.admission_id
+
+    def _remove_outdated_addresses(self, renewals: list[Renewal]) -> None:
+        """Update the last of `renewals`, which would displace a device that was admitted since."""
+        while renewals:
+            renewal = renewals.pop()
+            ranges: list[Range] = []
+            for address in chain.from_iterable(starmap(range, renewal.ranges)):
+                if self._get_admission_id(address) == renewal.admission_id:
+                    add_range(ranges, address, address + 1)
+            if ranges:
+                renewals += _split_renewal(renewal.admission_id, ranges, len(renewal.ranges))
+                return
 
     def _renew_reported_admissions(self, session: Session) -> None:
         """A sensor that has reported an earlier session's rate gets no lease without a renewal."""
@@ -99,9 +113,9 @@ class Acknowledger:
         if len(addresses[own_id]) > max_ranges:
             del addresses[own_id]
         return [
-            Renewal(admission_id, tuple(ranges[index : index + max_ranges]))
+            renewal
             for admission_id, ranges in addresses.items()
-            for index in range(0, len(ranges), max_ranges)
+            for renewal in _split_renewal(admission_id, ranges, max_ranges)
         ]
 
     def _create_acknowledgement(self, second: int, max_ranges: int) -> Acknowledgement | None:
@@ -140,3 +154,10 @@ class Acknowledger:
                 if ends[address] == until:
                     self._served_ends[address] = until
         return Acknowledgement(until, tuple(ranges))
+
+
+def _split_renewal(admission_id: int, ranges: Sequence[Range], max_ranges: int) -> list[Renewal]:
+    return [
+        Renewal(admission_id, tuple(ranges[index : index + max_ranges]))
+        for index in range(0, len(ranges), max_ranges)
+    ]

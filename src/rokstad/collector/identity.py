@@ -24,7 +24,7 @@ _MAX_BOOT_IDS = 6
 
 
 def get_inheritance_key(address: int) -> str:
-    """Return the key of the empty `StateRecord` of a series that starts with inherited samples."""
+    """Return the key of the empty `StateRecord` of a series that began at another address."""
     return f"collector/inherited/1/{address}"
 
 
@@ -67,6 +67,8 @@ class UnboundDevices:
         self._outlier_seconds: dict[int, int] = {}
         # By address: the reported boot ids of the bound series, without consecutive repeats.
         self._boot_ids: dict[int, list[int]] = {}
+        # The addresses whose successor has sent no packet as the bound device yet.
+        self._new_successors: set[int] = set()
 
     def list_duplicates(self) -> list[int]:
         """Return the addresses that have a duplicate device."""
@@ -78,6 +80,11 @@ class UnboundDevices:
 
     def record_bound_device(self, address: int, second: int) -> None:
         """Note an authentic packet of the device whose readings are stored."""
+        if address in self._new_successors:
+            self._new_successors.remove(address)
+            # Until its admission arrived, the successor itself reported as a displaced device.
+            if not self.has_duplicate(address):
+                self._unbound.pop(address, None)
         if device := self._unbound.get(address):
             device.uncontested_since, device.report_count, device.is_duplicate = second, 0, True
 
@@ -141,6 +148,7 @@ class UnboundDevices:
         if not is_uncontested or device.report_count < _TAKEOVER_REPORTS:
             return Verdict.UNBOUND
         del self._unbound[address]
+        self._new_successors.add(address)
         return Verdict.SUCCESSOR
 
     def list_due(self, second: int) -> list[int]:
