@@ -20,8 +20,34 @@ The C sensor's POSIX host does the same.
 **Cost.** After `mv`, `touch` or a restore, collection resumes only after a takeover: three reports and a block length.
 
 **Still open.** A clone of a whole disk or chip keeps its write mark. Two copies
-also draw the same id with probability 2^-16. Those are still found by their boot ids, within ten minutes.
+also draw the same id with probability 2^-15. Those are still found by their boot ids, within ten minutes.
 `test_undetected_copy_is_never_stored` is marked as expected to fail.
 
 **Tests.** `tests/devices/test_copied_flash.py` and `test_a_copied_flash_takes_a_related_series_id_once`. On real processes,
 none of a copy's 50 samples was stored beside its original, and a moved file delivered its backlog in 33 s (`max_age` 10).
+
+## Regression: a backup from before a takeover could not be restored
+
+**Found by** a model that tested real devices: 0 of 30 new samples were collected, with a false `duplicate_device`.
+
+**Cause.** The copy of a displaced or never admitted flash drew a new id, but kept its own start. If the copied id had taken
+over since, that start overlapped the stored series for ever. Moving the start instead would let a duplicate take over after a `touch`.
+
+**Fix.** Such a copy keeps its id, in the C host too.
+
+**Cost.** Beside its original it is found only by its boot id, as in 0.2.0.
+
+**Test.** `test_backup_from_any_stage_of_a_takeover_can_be_restored`. The script exits 0.
+
+## Open: an original that is touched after its copy took over
+
+It forks, takes over, and is acknowledged samples whose seconds are stored from the copy. Its report equals that of a backup
+which is restored a second time: only the end of the inherited samples differs, and no field has it.
+
+| Option, assessed without building it | Obstacle |
+|---|---|
+| Exempt only a direct copy of the bound id | Refuses the second restore of a backup for ever, which the test above forbids. |
+| Fork only if the inode differs | File systems reuse inode numbers, and equal images have equal ones. |
+| Report that end and the parent's id, and record when each id was superseded | Should be exact, but needs a new radio format. |
+
+`test_copy_of_a_superseded_original_is_not_acknowledged` is marked as expected to fail.

@@ -11,3 +11,8 @@ reports or is given up. Two commands without `--at` in one second no longer leav
 **Cost.** The last device's earlier readings join the series only then.
 
 **Test.** `test_stream_waits_for_the_middle_device_of_two_repeated_replacements`. The script exits 0.
+
+**A touched flash** of the last device brought it back, as a model that tested real devices found: inherited samples wait
+for no middle device. Copies no longer count as such ([L3](L3-redating-hides-readings.md)). A flash with `--reassign-flash` still does not wait,
+since its predecessor is usually the same device. The middle start now stays provisional and passes the abandonment, so
+queries should get its readings, but an open stream may not. That case was read from the code, and not run.

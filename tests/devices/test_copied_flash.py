@@ -12,6 +12,8 @@ from rokstad.collector.identity import get_inheritance_key
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.machine_clocks import derive_clock_id
 from rokstad.protocol.link import MICROSECONDS
+from rokstad.protocol.rates import Epoch
+from rokstad.protocol.records import LinkSummary
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import Flash, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
@@ -88,6 +90,23 @@ def test_moved_or_restored_file_takes_over_with_its_backlog(files, copy_second, 
     assert not run.collector.list_duplicate_addresses()
 
 
+@pytest.mark.parametrize("backup_second", [102, 115, 250])
+@pytest.mark.parametrize("is_moved", [False, True], ids=["new_flash", "moved_flash"])
+def test_backup_from_any_stage_of_a_takeover_can_be_restored(files, backup_second, is_moved):
+    run = files.run.run_until(100)
+    files.stop_original()
+    if is_moved:
+        files.copy_file("original", "successor")
+    Rival(run, offset=0.0, flash=files.open_file("successor"))
+    run.run_until(backup_second)
+    files.copy_file("successor", "backup")
+    for second in (300, 600):
+        files.copy_file("backup", f"restored-{second}")
+        restored = Rival(run.run_until(second), 0.0, files.open_file(f"restored-{second}"))
+        assert (run.run_until(second + 290).ages[second : second + 250, 0] >= 0).all()
+        assert restored.sensor.settings.acknowledged_until > START + second + 200
+
+
 def test_copy_of_an_unrelated_flash_does_not_take_over_stored_seconds(files):
     files.open_file("unrelated").append_symbols(START + 100, np.arange(100))
     run = files.run.run_until(200)
@@ -98,24 +117,47 @@ def test_copy_of_an_unrelated_flash_does_not_take_over_stored_seconds(files):
     assert rival.sensor.settings.acknowledged_until is None
 
 
-def test_reassigned_samples_are_recorded_as_inherited(files):
+@pytest.mark.parametrize("owner", [OWNER, Installation("s0 elsewhere", "s0")])
+def test_only_samples_of_another_address_are_recorded_as_inherited(files, owner):
     files.stop_original()
-    run, former = files.run, files.open_file("former", Installation("s0 elsewhere", "s0"))
+    run, former = files.run, files.open_file("former", owner)
     Sensor(provision_sensors(run.config)[0], former).record_samples(START, run.values[:200, 0])
     files.copy_file("former", "moved")
     Rival(run.run_until(200), offset=0.0, flash=files.open_file("moved"))
     change_installation(run, valid_from=START + 200)
     assert (run.run_until(300).ages[:260, 0] >= 0).all()
-    assert get_inheritance_key(0) in run.summary.states
+    assert (get_inheritance_key(0) in run.summary.states) == (owner != OWNER)
+
+    # A restore removes every record, and the file is copied once more.
+    files.copy_file("moved", "copy")
+    Rival(run, offset=0.0, flash=files.open_file("copy"))
+    run.summary, run.ages[:], run.blocks = LinkSummary(), -1, []
+    run.start_collector(Epoch(9, 1))
+    assert (run.run_until(500).ages[:260, 0] >= 0).all()
+    assert (get_inheritance_key(0) in run.summary.states) == (owner != OWNER)
 
 
 def test_own_start_is_kept_when_the_ring_overwrites_it():
     flash = create_memory_flash(random.Random(1), capacity=100)
     flash.append_symbols(0, np.arange(50))
-    flash.fork_series(random.Random(2), flash.cell_count, b"")
+    flash.fork_series(random.Random(2), b"", is_reassigned=False)
     for end in range(50, 300, 25):
         assert flash.find_own_start() == 50
         flash.append_symbols(end, np.arange(25))
+
+
+@pytest.mark.xfail(strict=True, reason="a report does not state where the inherited samples end")
+def test_copy_of_a_superseded_original_is_not_acknowledged(files):
+    run = files.run.run_until(100)
+    files.original.take_samples(run.field._probes, START + 100)
+    files.stop_original()
+    files.copy_file("original", "copy")
+    Rival(run, offset=0.0, flash=files.open_file("copy"))
+    files.original.take_samples(run.run_until(300).field._probes, START + 300)
+    files.copy_file("original", "touched")
+    touched = Rival(run, offset=0.0, flash=files.open_file("touched"))
+    run.run_until(500)
+    assert touched.sensor.settings.acknowledged_until <= START + 100
 
 
 @pytest.mark.xfail(strict=True, reason="no write mark shows a clone of a whole disk or a chip")

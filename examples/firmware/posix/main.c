@@ -123,18 +123,18 @@ static bool is_acknowledged(const Sensor *sensor) {
 
 /* Gives up the series id and the admission of the original, which may still be running. */
 static void fork_copy(Flash *flash, Settings *settings) {
-    if (settings->admission != ADMISSION_DISPLACED) {
-        /* The samples of a displaced or never admitted copy may differ from the stored ones. */
-        if (settings->rate.admission_id || !flash->inherited_count) {
-            flash->inherited_count = flash->next_index;
-        }
-        settings->rate = INITIAL_RATE;
-        settings->admission = ADMISSION_UNKNOWN;
-    }
-    write_inherited_count(flash->inherited_count);
+    /* The samples of a displaced or never admitted series are stored only if it has taken over
+       since the copy was made. The collector can tell that only by the unchanged series id. */
+    bool is_unadmitted_fork = flash->inherited_count && !settings->rate.admission_id;
+    if (is_unadmitted_fork || settings->admission == ADMISSION_DISPLACED) return;
     uint32_t original_id = flash->series_id;
+    uint32_t reassigned_bit = flash->inherited_count ? original_id & 1 : 0;
+    settings->rate = INITIAL_RATE;
+    settings->admission = ADMISSION_UNKNOWN;
+    flash->inherited_count = flash->next_index;
+    write_inherited_count(flash->inherited_count);
     while (!flash->series_id || flash->series_id == original_id) {
-        flash->series_id = original_id ^ (uint16_t)draw_random_bits();
+        flash->series_id = ((original_id ^ (uint16_t)draw_random_bits()) & ~1u) | reassigned_bit;
     }
     uint8_t bytes[SETTINGS_BYTES];
     pack_settings(settings, bytes);

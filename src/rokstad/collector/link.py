@@ -400,7 +400,7 @@ class LinkCollector:
         if verdict in (Verdict.BOUND, Verdict.SUCCESSOR):
             previous_start = series.start
             records = series.record_bounds(address, report.start, report.oldest_second)
-            if series.start != previous_start and report.start < report.first_second:
+            if series.start != previous_start and report.is_reassigned:
                 key = get_inheritance_key(address)
                 self._records.append(StateRecord(key, self._get_revision(), b""))
             self._add_records(records)

@@ -191,14 +191,15 @@ def _upgrade_label(device: FileDevice) -> None:
 
 def _fork_copy(device: FileDevice, flash: Flash, rng: random.Random) -> None:
     """Give up the series id and the admission of the original, which may still be running."""
-    settings, inherited_count = decode_settings(flash.settings), flash.inherited_count
-    if settings.admission is not Admission.DISPLACED:
-        # The samples of a displaced or never admitted copy may differ from the stored ones.
-        if settings.rate.admission_id or not inherited_count:
-            inherited_count = flash.cell_count
-        settings = replace(settings, rate=INITIAL_RATE, admission=Admission.UNKNOWN)
-    device.write_inherited_count(inherited_count)
-    flash.fork_series(rng, inherited_count, encode_settings(settings) if flash.settings else b"")
+    settings = decode_settings(flash.settings)
+    # The samples of a displaced or never admitted series are stored only if it has taken over since
+    # the copy was made. The collector can tell that only by the unchanged series id.
+    is_unadmitted_fork = flash.inherited_count and not settings.rate.admission_id
+    if is_unadmitted_fork or settings.admission is Admission.DISPLACED:
+        return
+    data = encode_settings(replace(settings, rate=INITIAL_RATE, admission=Admission.UNKNOWN))
+    device.write_inherited_count(flash.cell_count)
+    flash.fork_series(rng, data if flash.settings else b"", is_reassigned=False)
 
 
 def _encode_fork_mark(inherited_count: int) -> bytes:
@@ -273,7 +274,7 @@ def _prepare_replacement(
         )
     flash = _mount_flash(device, rng, start_us)
     device.write_inherited_count(flash.cell_count)
-    flash.fork_series(rng, flash.cell_count, b"")
+    flash.fork_series(rng, b"", is_reassigned=True)
     return flash
 
 

@@ -24,8 +24,10 @@ from rokstad.protocol.uplink import SERIES_ID_BYTES, Identity
 NEVER_SAMPLED = -(1 << 35)
 # The width of a boot id.
 BOOT_ID_BITS = 16
-# A copy of a flash draws this many low bits of its series id again, and keeps the others.
+# A copy of a flash replaces this many low bits of its series id, and keeps the others.
 COPY_ID_BITS = 16
+# Of those bits, this one is set if the flash has inherited samples of another address.
+REASSIGNED_MASK = 1
 # The width of a rate's digest.
 _DIGEST_BITS = 16
 # The tag length of an alert.
@@ -52,6 +54,11 @@ class SeriesReport(msgspec.Struct, frozen=True):
     def start(self) -> int:
         """The first second of the series or of its inherited samples."""
         return min(self.first_second, self.oldest_second)
+
+    @property
+    def is_reassigned(self) -> bool:
+        """Whether the first inherited samples were taken at another address."""
+        return self.start < self.first_second and bool(self.series_id & REASSIGNED_MASK)
 
 
 class RateReport(msgspec.Struct, frozen=True):

@@ -15,7 +15,7 @@ import numpy as np
 from rokstad.arrays import IntArray
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.errors import RokstadError
-from rokstad.protocol.reports import COPY_ID_BITS
+from rokstad.protocol.reports import COPY_ID_BITS, REASSIGNED_MASK
 from rokstad.sensor.cell_ring import SECTOR_CELLS, CellRing, count_ring_sectors
 from rokstad.sensor.journal import Journal
 from rokstad.sensor.nor import MemoryDevice, NorDevice
@@ -154,11 +154,13 @@ class Flash:
         self._settings_journal.append_record(record)
         self.settings = settings
 
-    def fork_series(self, rng: random.Random, inherited_count: int, settings: bytes) -> None:
-        """Take another, related series id together with `settings`, atomically and durably."""
-        original_id, self.inherited_count = self.series_id, inherited_count
+    def fork_series(self, rng: random.Random, settings: bytes, *, is_reassigned: bool) -> None:
+        """Inherit all cells, and take a related series id with `settings` in one durable write."""
+        is_reassigned |= bool(self.inherited_count and self.series_id & REASSIGNED_MASK)
+        original_id, self.inherited_count = self.series_id, self.cell_count
         while self.series_id in (0, original_id):
-            self.series_id = original_id ^ rng.getrandbits(COPY_ID_BITS)
+            random_id = original_id ^ rng.getrandbits(COPY_ID_BITS)
+            self.series_id = random_id & ~REASSIGNED_MASK | is_reassigned * REASSIGNED_MASK
         self.write_settings(settings)
 
     @property
