@@ -21,3 +21,32 @@ The random test found the last of these.
 1,200 seeds of the random test, such a reading replaced a `lost` row that the open stream had delivered.
 
 **Tests.** `tests/delivery/test_register_commands.py`. The script exits 0.
+
+## Regression: a second restore left readings outside their installation
+
+**Found by** a model that tested backups: after an older backup, two repeated replacements and a newer backup, all 21
+readings of the middle device were `lost`.
+
+**Cause.** An abandoned installation did not move back, no start passed a final abandonment, and on a restored link the start
+was fixed before the second restore. The last also hid the readings of a device that had a new flash by then.
+
+**Failed attempt.** Lifting the first two rules alone changed nothing for the script.
+
+**Fix.** On a restored link, no abandonment stops a device's own samples. A restore that keeps the node's configuration
+records the backup's `valid_from` per address, and even a fixed start moves back to it. It still hides no stored reading.
+
+**Cost.** An open stream may have delivered those seconds as `lost`. Inherited samples pass an abandonment only with such a record.
+
+**Tests.** `test_restored_readings_of_an_abandoned_device_join_the_series`, `test_abandoned_device_hides_no_reading_behind_its_gap`.
+
+## Regression: a touched flash was treated as reassigned
+
+**Found by** a model that tested real devices: after a restore, 27 of 27 `ok` rows were `no_reading`.
+
+**Cause.** Copies and reassigned flashes both report inherited samples, but only the latter took them at another address.
+
+**Fix.** The lowest bit of a forked series id tells them apart, and later forks keep it. No released sensor forks.
+
+**Cost.** Two copies draw the same id with probability 2^-15.
+
+**Test.** `test_only_samples_of_another_address_are_recorded_as_inherited`.

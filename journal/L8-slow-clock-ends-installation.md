@@ -16,3 +16,27 @@ Refusing every command while two clocks disagree was considered. It would stop a
 **Cost.** One more round trip per link and command, or 1 s with a voter down.
 
 **Test.** `test_one_wrong_clock_does_not_backdate_an_end`. The script exits 0.
+
+## The command on the slow node's machine
+
+**Found by** a model that tested real devices: 43 of 50 samples were `no_reading`, since one clock voted twice.
+
+**Fix.** The administrator's clock can only widen the range that the nodes' vote gives. Without a tick, a result over 5 s before
+the sensor's stored readings is refused, where it used to be raised to their end. The script's command now exits 2 and changes nothing.
+
+**Cost.** After a failover, a link that `field` has filled into the future needs `--at` until its next tick.
+
+**Still open.** One machine whose gateway has been down for longer than its clock's error has no evidence of that error.
+`test_slow_clock_of_the_only_machine_does_not_backdate_an_end` is marked as expected to fail.
+
+## Regression: a fast clock on the command's machine
+
+**Found by** the same model: the end was 600 s ahead, and the new device's 60 acknowledged samples stayed outside the series.
+
+**Cause.** The redating waited for an overlap that the old device kept extending.
+
+**Fix.** A start after the link's last tick first moves to the end of the overlap, which hides nothing, and stays provisional.
+
+**Cost.** One more change of the configuration.
+
+**Test.** `test_future_start_moves_back_although_the_old_device_stays_ahead`.

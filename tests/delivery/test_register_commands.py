@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from rokstad.codec.quantizer import OVERWRITTEN
+from rokstad.codec.quantizer import MISSING, OVERWRITTEN
 from rokstad.collector.coverage import Series
 from rokstad.collector.identity import get_inheritance_key
 from rokstad.configuration import sensor_changes
@@ -20,7 +20,13 @@ from rokstad.delivery.selection import Catalog, Selection, get_installed_range, 
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.protocol.records import StateRecord
-from rokstad.storage.summary import HORIZON_KEY, RESTORE_RECORD, encode_horizon, get_horizon
+from rokstad.storage.summary import (
+    HORIZON_KEY,
+    RESTORE_RECORD,
+    create_restored_start,
+    encode_horizon,
+    get_horizon,
+)
 from tests.support.configurations import build_configuration
 from tests.support.delivery import DeliveryHarness
 
@@ -70,7 +76,7 @@ class Register:
         records += [StateRecord(get_inheritance_key(sensor.address), (1, 1), b"")] * is_inherited
         self.harness.commit_records(sensor.link, *records)
 
-    def redate_installations(self):
+    def redate_installations(self, link_second=None):
         async def survey_installations(sensors, start):
             return [report_installation(harness.get_series(each), start) for each in sensors]
 
@@ -79,14 +85,19 @@ class Register:
             return reader.read_symbols(harness.store, sensor.link, [plan])
 
         harness = self.harness
-        for link, address in [(s.link, s.address) for s in self.chain if s.is_start_provisional]:
+        for link, address in [
+            (each.link, each.address)
+            for each in self.chain
+            if each.is_start_provisional or harness.get_series(each).find_hidden_start()
+        ]:
             valid_from = self.configuration.links[link][address].valid_from
             earlier = [each for each in self.chain if get_installed_range(each)[0] < valid_from]
             arguments = harness.sources[link], address, earlier, survey_installations, read_symbols
-            if redating := asyncio.run(choose_start(*arguments)):
+            if redating := asyncio.run(choose_start(*arguments, link_second)):
                 configuration = sensor_changes.redate_installation(
                     self.configuration, link, address, redating.second, AUTHOR,
-                    replaces_readings=redating.replaces_readings,
+                    replaces_readings=redating.replaces_readings, is_restored=True,
+                    is_provisional=redating.is_provisional,
                 )  # fmt: skip
                 self.set_configuration(configuration)
 
@@ -163,6 +174,18 @@ def test_redating_never_hides_a_reading_that_the_new_device_lacks(is_inherited):
     assert register.chain[1].valid_from == 20
 
 
+def test_future_start_moves_back_although_the_old_device_stays_ahead():
+    register = Register()
+    register.end_installation(600, is_provisional=True)
+    for now in (30, 40, 50):
+        register.collect_samples(register.chain[0], 0, 0, now)
+        register.collect_samples(register.chain[1], 10, 10, now - 5, 20)
+        expected_seconds = get_values(register.read_query()).keys()
+        register.redate_installations(now)
+        assert get_values(register.read_query()).keys() >= expected_seconds
+    assert list(get_values(register.read_query()).values()) == [1] * 10 + [2] * 35
+
+
 def test_reassigned_flash_supplies_a_backlog_before_the_newest_stored_reading():
     register = Register()
     register.collect_samples(register.chain[0], 0, 0, 5)
@@ -196,6 +219,38 @@ def test_stream_waits_for_the_middle_device_of_two_repeated_replacements():
         register.redate_installations()
         register.read_stream()
     assert [row[3] for row in register.streamed] == ["ok"] * 5 + ["lost"] * 5 + ["ok"] * 50
+
+
+@pytest.mark.parametrize("abandons_first", [False, True])
+@pytest.mark.parametrize("is_last_redated", [False, True])
+def test_restored_readings_of_an_abandoned_device_join_the_series(abandons_first, is_last_redated):
+    register = Register()
+    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    register.collect_samples(register.chain[0], 0, 0, 5)
+    register.end_installation(40, is_provisional=True, abandons_backlog=abandons_first)
+    middle = register.chain[1]
+    register.end_installation(42, is_provisional=True, abandons_backlog=True)
+    register.collect_samples(register.chain[2], 30, 30, 50, 30)
+    if is_last_redated:
+        register.redate_installations()
+        register.harness.commit_records(LINKS[0], create_restored_start(middle.address, 10))
+    register.collect_samples(middle, 10, 10, 25, 20)
+    register.redate_installations()
+    assert list(get_values(register.read_query()).values()) == [1] * 5 + [2] * 15 + [3] * 20
+    register.abandon_backlogs(50)
+    assert register.read_stream() == register.read_query()
+
+
+@pytest.mark.parametrize(("old_symbol", "expected_start"), [(10, 30), (MISSING, 10)])
+def test_abandoned_device_hides_no_reading_behind_its_gap(old_symbol, expected_start):
+    register = Register()
+    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    register.collect_samples(register.chain[0], 0, 0, 30, old_symbol)
+    register.end_installation(40, is_provisional=True)
+    register.collect_samples(register.chain[1], 10, 10, 20, 20)
+    register.end_installation(42, is_provisional=True, abandons_backlog=True)
+    register.redate_installations()
+    assert register.chain[1].valid_from == expected_start
 
 
 @pytest.mark.parametrize("first_after_restore", [10, 45], ids=["same_flash", "new_flash"])
@@ -274,6 +329,9 @@ class RandomRun:
                 sensor, first, start, end, symbol, is_inherited=is_inherited
             )
 
+    def redate_installations(self):
+        self.register.redate_installations(self.now)
+
     def abandon_backlogs(self):
         self.register.abandon_backlogs(self.now)
 
@@ -290,7 +348,7 @@ def test_stream_equals_the_query_after_random_commands(seed):
     run = RandomRun(seed)
     register, stored = run.register, {}
     steps = {
-        run.apply_command: 5, run.collect_samples: 8, register.redate_installations: 4,
+        run.apply_command: 5, run.collect_samples: 8, run.redate_installations: 4,
         register.read_stream: 4, run.abandon_backlogs: 1, run.expire_readings: seed % 2,
     }  # fmt: skip
     for step in run.rng.choices(list(steps), list(steps.values()), k=40):

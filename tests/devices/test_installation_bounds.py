@@ -16,13 +16,14 @@ from tests.support.link import START
 
 SLOW = SensorInfo("slow", "dam", "simulated", "joint", interval_seconds=20)
 EARLY = SensorInfo("early", "dam", "real", "strain", valid_max=100)
-UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "ab"]
+RECENT = SensorInfo("c", "dam", "recent", "strain")
+UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "abd"]
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("bounds") / "cluster"
-    with start_cluster(directory, [SLOW, EARLY, *UNCONNECTED], max_age=6) as started:
+    with start_cluster(directory, [SLOW, EARLY, RECENT, *UNCONNECTED], max_age=6) as started:
         yield started
 
 
@@ -56,19 +57,35 @@ def test_samples_before_a_future_installation_are_stored_outside_the_series(clus
     assert not link.get_alarm_messages("invalid_value")
 
 
-def test_one_wrong_clock_does_not_backdate_an_end(cluster):
-    def replace_sensor(sensor_id, clock_error_seconds, *options):
-        arguments = "cluster", "replace-sensors", cluster.directory, sensor_id, *options
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-        return start_with_wrong_clock(clock_error_seconds, *arguments, **pipes).communicate()[0]
+def replace_sensor(cluster, sensor_id, clock_error_seconds, *options):
+    arguments = "cluster", "replace-sensors", cluster.directory, sensor_id, *options
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    return start_with_wrong_clock(clock_error_seconds, *arguments, **pipes).communicate()[0]
 
-    def parse_end(output):
-        return parse_time("end", re.search(r"from (\S+Z)", output)[1])
 
-    assert int(time.time()) <= parse_end(replace_sensor("a", -600)) <= time.time()
+def parse_end(output):
+    return parse_time("end", re.search(r"from (\S+Z)", output)[1])
+
+
+def restart_with_slow_clock(cluster):
     cluster.kill_nodes("node-00")
     node = start_with_wrong_clock(-600, "node", cluster.directory / "node-00", process_group=0)
     cluster.processes["node-00"] = node
     cluster.wait_until_healthy()
-    assert "needs --at" in replace_sensor("b", 0, "--abandon-backlog")
-    assert int(time.time()) <= parse_end(replace_sensor("b", 0)) <= time.time()
+
+
+def test_one_wrong_clock_does_not_backdate_an_end(cluster, tmp_path):
+    write_scenario(tmp_path, ScenarioSettings(), [RECENT], int(time.time()) - 30, np.ones((1, 20)))
+    options = f"--cluster={cluster.directory}", f"--output={tmp_path}/field", "--speed=500"
+    run_command("field", tmp_path / "scenario.toml", "--links=recent", *options)
+    assert int(time.time()) <= parse_end(replace_sensor(cluster, "a", -600)) <= time.time()
+    restart_with_slow_clock(cluster)
+    assert "correct the clocks" in replace_sensor(cluster, "c", -600)
+    assert "needs --at" in replace_sensor(cluster, "b", 0, "--abandon-backlog")
+    assert int(time.time()) <= parse_end(replace_sensor(cluster, "b", 0)) <= time.time()
+
+
+@pytest.mark.xfail(strict=True, reason="no other clock and no stored reading shows the error")
+def test_slow_clock_of_the_only_machine_does_not_backdate_an_end(cluster):
+    restart_with_slow_clock(cluster)
+    assert int(time.time()) <= parse_end(replace_sensor(cluster, "d", -600))

@@ -94,15 +94,19 @@ def redate_installation(
     author: Author,
     *,
     replaces_readings: bool = True,
+    is_restored: bool = False,
+    is_provisional: bool = False,
 ) -> Configuration:
-    """Fix a provisional start, at `second` if that is earlier. The predecessors end by then.
+    """Fix a start, at `second` if that is earlier. The predecessors end by then.
 
-    With `replaces_readings`, any later readings of theirs leave the sensor's series.
+    With `replaces_readings`, any later readings of theirs leave the sensor's series. Unless
+    `second` `is_restored` from a backup, only a provisional start changes. If `second`
+    `is_provisional`, the start can move again.
     """
     sensor = configuration.links[link][address]
-    if not sensor.is_start_provisional or sensor.valid_from is None:
+    if sensor.valid_from is None or not (sensor.is_start_provisional or is_restored):
         return configuration
-    updated = [replace(sensor, is_start_provisional=False)]
+    updated = [replace(sensor, is_start_provisional=is_provisional)]
     if second < sensor.valid_from:
         updated[0] = log_change(replace(updated[0], valid_from=second), "redated", author)
         chain = index_installations(configuration, [sensor.sensor_id])[sensor.sensor_id]

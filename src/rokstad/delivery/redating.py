@@ -1,7 +1,6 @@
 """How far a provisional start may move back without hiding a stored reading. No I/O of its own."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from itertools import starmap
 from typing import NamedTuple
 
 import msgspec
@@ -14,7 +13,7 @@ from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.series import StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range
 
 # One read compares this many seconds.
@@ -42,6 +41,7 @@ class Redating(NamedTuple):
 
     second: int
     replaces_readings: bool = False
+    is_provisional: bool = False
 
 
 def report_installation(series: StoredSeries, start: int = MIN_SECOND) -> InstallationReport:
@@ -65,19 +65,26 @@ async def choose_start(
         [Sequence[SensorInfo], int], Awaitable[list[InstallationReport]]
     ],
     read_symbols: ReadSymbols,
+    link_second: int | None,
 ) -> Redating | None:
-    """Return how to fix the provisional start of `address`, or None to keep it provisional."""
+    """Return how to fix the start of `address`, or None to leave it as it is for now.
+
+    A start that is already fixed moves back only to that of a restored backup.
+    """
     series = source.get_series(address)
-    valid_from, first_sample = get_installed_range(series.sensor)[0], series.first_sample
-    if first_sample is not None and first_sample < valid_from and not series.sensor.is_abandoned:
-        reports = await survey_installations(predecessors, first_sample)
+    valid_from, start = get_installed_range(series.sensor)[0], series.first_sample
+    is_movable = not series.sensor.is_abandoned or _may_predate_restore(series)
+    if not series.sensor.is_start_provisional:
+        start = series.find_hidden_start()
+    if start is not None and start < valid_from and is_movable:
+        reports = await survey_installations(predecessors, start)
         pairs = list(zip(predecessors, reports, strict=True))
         return await _find_earliest_start(
-            source.get_series(address), first_sample, pairs, read_symbols
+            source.get_series(address), start, pairs, read_symbols, link_second
         )
     # A change restarts the link's collector, so it is made only if a stream may wait for it. After
     # a restore a cursor may, and a link that was added since then shows no restore.
-    has_effect = series.was_restored or any(
+    has_effect = (series.was_restored and is_collectable(series.sensor)) or any(
         each.is_end_provisional or each.link != series.sensor.link for each in predecessors
     )
     return Redating(valid_from) if has_effect and not series.may_start_earlier() else None
@@ -88,10 +95,11 @@ async def _find_earliest_start(
     start: int,
     predecessors: Sequence[tuple[SensorInfo, InstallationReport]],
     read_symbols: ReadSymbols,
+    link_second: int | None,
 ) -> Redating | None:
-    """Return None until the device has sent the seconds that its `predecessors` have stored too."""
+    """Fix no start until the device has sent the seconds that its `predecessors` have stored."""
     sensor, is_inherited = series.sensor, series.has_inherited_samples
-    start = max([start, *starmap(_get_final_end, predecessors)])
+    start = max([start, *(_get_final_end(*each, series) for each in predecessors)])
     if is_inherited:
         # These samples belong to a predecessor, and only supply what that has not delivered.
         undelivered = (report.first_undelivered for _, report in predecessors)
@@ -109,8 +117,11 @@ async def _find_earliest_start(
         for each, report in predecessors
         if (overlap := _find_overlap(each, report, start))
     ]
-    if any(series.plan_span(*each).undecoded for _, each in overlaps):
-        return None
+    if not sensor.is_abandoned and any(series.plan_span(*each).undecoded for _, each in overlaps):
+        # A fast clock has dated the start in the future, and the overlap would grow until then.
+        overlap_end = max(end for _, (_, end) in overlaps)
+        is_future = link_second is not None and max(link_second, overlap_end) < valid_from
+        return Redating(overlap_end, is_provisional=True) if is_future else None
     for predecessor, (first, end) in reversed(overlaps):
         while (page_start := max(start, first, end - _PAGE_SECONDS)) < end:
             old = await read_symbols(predecessor, page_start, end)
@@ -122,10 +133,19 @@ async def _find_earliest_start(
     return Redating(min(start, valid_from), replaces_readings=bool(overlaps) or not is_inherited)
 
 
-def _get_final_end(sensor: SensorInfo, report: InstallationReport) -> int:
+def _may_predate_restore(series: StoredSeries) -> bool:
+    """Return whether samples before `valid_from` may have been the series until a restore.
+
+    A further restore can supply them at any time, so no abandonment makes their seconds final.
+    """
+    is_own = series.was_restored and not series.has_inherited_samples
+    return is_own or series.find_hidden_start() is not None
+
+
+def _get_final_end(sensor: SensorInfo, report: InstallationReport, successor: StoredSeries) -> int:
     """Return the end of the rows that streams deliver although no record has their seconds."""
     valid_until = get_installed_range(sensor)[1]
-    if sensor.is_abandoned and not sensor.is_end_provisional:
+    if sensor.is_abandoned and not (sensor.is_end_provisional or _may_predate_restore(successor)):
         return valid_until
     return MIN_SECOND if report.first_sample is None else min(report.first_sample, valid_until)
 
@@ -147,4 +167,4 @@ def _find_conflicts(old: IntArray, new: IntArray, *, is_inherited: bool) -> Bool
     is_stored = ~np.isin(old, (UNDECODED, LOST))
     if is_inherited:
         return is_stored & np.not_equal(old, new)
-    return is_stored & np.not_equal(old, MISSING) & np.equal(new, LOST)
+    return is_stored & np.not_equal(old, MISSING) & np.isin(new, (UNDECODED, LOST))

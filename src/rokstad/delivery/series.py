@@ -18,7 +18,7 @@ from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary
 from rokstad.storage.coverage import clip_ranges
-from rokstad.storage.summary import RESTORE_RECORD, get_horizon
+from rokstad.storage.summary import RESTORE_RECORD, get_horizon, get_restored_start
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,8 +75,14 @@ class StoredSeries:
 
     @property
     def has_inherited_samples(self) -> bool:
-        """Whether the first samples are from a flash that was copied or reassigned after them."""
+        """Whether the first samples are from a flash that was reassigned after them."""
         return get_inheritance_key(self.sensor.address) in self._summary.states
+
+    def find_hidden_start(self) -> int | None:
+        """Return the `valid_from` of a restored backup, if the present one hides its samples."""
+        start = get_restored_start(self._summary, self.sensor.address)
+        first = self._device_covered[0][0] if self._device_covered else MAX_SECOND
+        return start if max(start, first) < get_installed_range(self.sensor)[0] else None
 
     def clamp_to_start(self, second: int) -> int:
         """Return the first second from `second` on that the series has, or may have."""

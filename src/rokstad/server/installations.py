@@ -33,6 +33,8 @@ from rokstad.server.delivery.service import DeliveryService
 _CHECK_INTERVAL_SECONDS = 2.0
 # Two clocks agree on the time of a command within this, since its request can be repeated.
 _CLOCK_TOLERANCE_SECONDS = 60
+# A clock that is further behind a stored reading is wrong.
+_MAX_CLOCK_LAG_SECONDS = 5
 
 _logger = structlog.get_logger()
 
@@ -53,6 +55,8 @@ class InstallationService:
 
     def __init__(self, context: NodeContext, delivery: DeliveryService) -> None:
         self._context, self._delivery = context, delivery
+        # By link and address: the restored start to which it has moved back as far as it can.
+        self._checked_starts: dict[tuple[str, int], int | None] = {}
         RESOLVE_END.register_handler(context.transport, self._resolve_end)
         _SURVEY_INSTALLATIONS.register_handler(context.transport, self._answer_survey)
 
@@ -67,7 +71,7 @@ class InstallationService:
             for served in list(self._delivery.served.links.values()):
                 for sensor in served.owned.sensors:
                     try:
-                        if sensor.is_start_provisional and served.has_read_quorum:
+                        if self._may_move_start(served, sensor) and served.has_read_quorum:
                             await self._check_start(served, sensor)
                     except UnavailableError as error:
                         _logger.warning(
@@ -108,12 +112,16 @@ class InstallationService:
         )
         # No read quorum is needed, since an end that precedes stored readings does not hide them.
         surveys = await _survey_installations(self._context, installed)
-        votes = [] if request.administrator_second is None else [request.administrator_second]
-        times = (await _vote_link_times(self._context, surveys, votes)).values()
+        times = list((await _vote_link_times(self._context, surveys)).values())
+        if request.administrator_second is not None:
+            # It may be a node's clock again, so the vote with it can only add to the one without.
+            votes = [request.administrator_second]
+            times += (await _vote_link_times(self._context, surveys, votes)).values()
         stored_ends = [surveys[each.link].reports[each.address].stored_end for each in installed]
         # An end that is too early drops samples. One that is too late is redated by the successor.
         now = max([0, *stored_ends, *(latest for _, latest in times)])
         if request.second is None:
+            _validate_clocks(surveys, max((latest for _, latest in times), default=0))
             spread = max((latest - earliest for earliest, latest in times), default=0)
             if request.abandons_backlog and spread > _CLOCK_TOLERANCE_SECONDS:
                 raise InvalidInputError(
@@ -154,12 +162,24 @@ class InstallationService:
             and request.checksums[link] == calls.compute_inventory_checksum(sensors, addresses)
         }
 
+    def _may_move_start(self, served: ServedLink, sensor: SensorInfo) -> bool:
+        if sensor.is_start_provisional or sensor.valid_from is None:
+            return sensor.is_start_provisional
+        hidden_start = served.source.get_series(sensor.address).find_hidden_start()
+        return hidden_start not in (None, self._checked_starts.get((sensor.link, sensor.address)))
+
     async def _check_start(self, served: ServedLink, sensor: SensorInfo) -> None:
+        hidden_start = served.source.get_series(sensor.address).find_hidden_start()
         valid_from = get_installed_range(sensor)[0]
         chain = (await self._delivery.get_catalog()).chains.get(sensor.sensor_id, ())
         earlier = [each for each in chain if get_installed_range(each)[0] < valid_from]
         redating = await choose_start(
-            served.source, sensor.address, earlier, self._survey_predecessors, self._read_symbols
+            served.source,
+            sensor.address,
+            earlier,
+            self._survey_predecessors,
+            self._read_symbols,
+            served.owned.second,
         )
         if redating is None:
             return
@@ -174,9 +194,13 @@ class InstallationService:
                 address=sensor.address,
                 second=redating.second,
                 replaces_readings=redating.replaces_readings,
+                is_provisional=redating.is_provisional,
+                is_restored=not sensor.is_start_provisional,
                 author=Author(self._context.name, int(time.time()), reason),
             )
         )
+        if not sensor.is_start_provisional:
+            self._checked_starts[sensor.link, sensor.address] = hidden_start
 
     async def _survey_predecessors(
         self, sensors: Sequence[SensorInfo], start: int
@@ -209,6 +233,17 @@ async def abandon_backlogs(
         partial(sensor_changes.abandon_backlogs, installations=waiting, author=author)
     )
     return [configuration.links[sensor.link][sensor.address] for sensor in waiting]
+
+
+def _validate_clocks(surveys: Mapping[str, _LinkSurvey], second: int) -> None:
+    """Raise `InvalidInputError` if a link without a tick has readings after the voted `second`."""
+    for link, survey in surveys.items():
+        stored_end = max(report.stored_end for report in survey.reports.values())
+        if survey.second is None and stored_end - second > _MAX_CLOCK_LAG_SECONDS:
+            raise InvalidInputError(
+                f"the clocks show {format_time(second)}, but link {link!r} has readings until "
+                f"{format_time(stored_end)}; correct the clocks, or pass --at"
+            )
 
 
 async def _survey_installations(

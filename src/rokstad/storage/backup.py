@@ -36,7 +36,13 @@ from rokstad.storage.files import (
     create_staging_directory,
     sync_path,
 )
-from rokstad.storage.identities import Identities, IdentityMap, IdentityTable, is_prefix
+from rokstad.storage.identities import (
+    Identities,
+    IdentityMap,
+    IdentityTable,
+    is_prefix,
+    map_addresses,
+)
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, RecordLog
 from rokstad.storage.readdressing import (
     ChunkInspector,
@@ -48,7 +54,7 @@ from rokstad.storage.salvage import WAL_NAME, has_damaged_wal, rebuild_segment, 
 from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, Segment, list_segment_paths
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
-from rokstad.storage.summary import RESTORE_RECORD, find_missing_chunks
+from rokstad.storage.summary import RESTORE_RECORD, create_restored_start, find_missing_chunks
 
 _ENTRIES_PER_TRANSACTION = 2000
 
@@ -68,13 +74,15 @@ class MergeInventories:
     """The identities of addresses according to configurations.
 
     `source` and `destination` apply to the links for which that store has saved none. `target` is
-    from the configuration that the destination has after the merge.
+    from the configuration that the destination has after the merge. `source_starts` has each
+    `valid_from` of a restored backup, by link and its address there.
     """
 
     source: IdentityMap = field(default_factory=dict)
     destination: IdentityMap = field(default_factory=dict)
     target: IdentityMap = field(default_factory=dict)
     inspect_chunk: ChunkInspector = lambda _: MAX_LINK_ADDRESSES
+    source_starts: dict[tuple[str, int], int] = field(default_factory=dict)
 
 
 def merge_store(
@@ -187,7 +195,17 @@ class _Merge:
         for link in restored_links.intersection(store.get_links()):
             # The sensors may have taken other rates since the backup.
             revision = store.get_summary(link).rate_revision
-            store.write({link: [RESTORE_RECORD, StateRecord(UNVERIFIED_RATES_KEY, revision, b"")]})
+            unverified = StateRecord(UNVERIFIED_RATES_KEY, revision, b"")
+            store.write({link: [RESTORE_RECORD, unverified, *self._list_restored_starts(link)]})
+
+    def _list_restored_starts(self, link: str) -> list[StateRecord]:
+        """A repeated command can have dated an installation after its restored readings."""
+        addresses = map_addresses(self._identities[link], self._inventories.target[link])
+        return [
+            create_restored_start(address, start)
+            for source_address, address in addresses.items()
+            if (start := self._inventories.source_starts.get((link, source_address))) is not None
+        ]
 
     def _transfer_links(self, store: Store, targets: IdentityMap, now: float) -> None:
         """Copy links to a temporary store, and from there to the addresses of `targets`."""

@@ -33,6 +33,19 @@ from rokstad.storage.coverage import (
 HORIZON_KEY = "retention/horizon/1"
 # Marks a link that has been restored, so that a change of a device can repeat an undone one.
 RESTORE_RECORD = StateRecord("restore/1", (0, 0), b"")
+# An address follows it in the key of a restored start.
+_RESTORED_START_PREFIX = "restore/start/1/"
+
+
+def create_restored_start(address: int, second: int) -> StateRecord:
+    """Return the record of a backup's `valid_from`. The earliest has the highest revision."""
+    return StateRecord(f"{_RESTORED_START_PREFIX}{address}", (0, MAX_SECOND - second), b"")
+
+
+def get_restored_start(summary: LinkSummary, address: int) -> int:
+    """Return the earliest `valid_from` of `address` in any restored backup, or MAX_SECOND."""
+    record = summary.states.get(f"{_RESTORED_START_PREFIX}{address}")
+    return MAX_SECOND - record.revision[1] if record else MAX_SECOND
 
 
 def encode_horizon(second: int) -> bytes:
