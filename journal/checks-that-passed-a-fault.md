@@ -35,3 +35,5 @@ Seed 7302 reported a missing sample. A killed instrument's last two lines, at 39
 881 simulation seeds passed. So did seeds 7302 and 4111 with 14 of the 31 faults between them, and a fleet of 3,000 sensors with `combined-faults`.
 
 An earlier run of seed 4111 never recovered from `roll_back_replica_set_change`, its first fault: two coordinators made about 490 generations. It preceded the fix of [N25](N25-etcd-divergence.md). With that fix the rolled-back member found that its state differed, and rejoined. So that fault reproduces N25.
+
+Of 2,000 seeds, 1720 fails the new check of collisions. No airtime was granted twice: the radio delayed one copy of a beacon by 1.58 ms, which a sensor cannot tell from drift, and its packet overlapped the next by 0.58 ms. Both were requested again. The check is unchanged, so that seed still fails.
