@@ -13,3 +13,19 @@ After a move, the new link's owner fetches the open runs and the last window of 
 **Cost.** A real step exactly at a replacement raises no rate alarm. What spans a change waits for the old device's last readings, or for their abandonment. A moved alarm gets a new id, and its earlier occurrences stay with the cancelled one. A move restarts the `no_data` timeout.
 
 **Tests.** `tests/alarms/test_series.py`, `test_moves.py`, `test_reference_evaluator.py` and `tests/monitoring/test_moved_sensors.py`. `alarms/device_change_misses_alarms.py` exits 0.
+
+## Found in the fix
+By a model that tested it. The tests are in `test_moves.py` and `test_series.py`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A move during a radio outage left a false critical alarm active on the new link. | The complete handover entered the state before the provisional one, and had no clearing reading. | The seconds before the move stand, in time order, for the provisional runs, one clearing reading per condition, and the final runs. The old link keeps its closed alarms, which supply the true ends. |
+| The upgrade raised the alarms of past moves again. | A release's checkpoint looked as if every handover were outstanding. Its first rate window after each change was uncompared too. | The migration records `legacy_end`. No run or pair of readings before it spans a change. |
+| A reconfiguration shortly before a move hid a rate alarm. | Only the last installation was fetched. | Each earlier installation within the window is fetched from its own link. |
+| A shorter interval raised a false `no_data`, and could raise `dead_link`. | The new interval was applied to the old device's last sample. | The timeout starts at the change, or when a sample was due if that is earlier. |
+| A shelved alarm was sent as `raised` after a move. | The shelf was copied after the event. | That event is silent. |
+| The preview omitted an alarm that a longer timeout cancels. | Only the health evaluator knew of it. | The preview asks that too. |
+
+**Wrong guess.** Correcting the end before applying the clearing reading made an alarm active again that the new device had cleared. A seeded comparison with an unmoved series found that.
+
+**Cost.** A handover is complete only once the old link has every reading since the start of its open runs. Closed alarms of ended installations stay in the checkpoint. If the backlog has several occurrences, the old link's alarm has their exact times and count, and the new one can have only a bound of its first end.

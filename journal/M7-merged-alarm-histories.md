@@ -25,3 +25,18 @@ The alarm state has version 4, and chunks version 3. The checkpoint grows by abo
 
 ## Test
 `tests/alarms/test_branches.py`. The finder's script passes.
+
+## Found in the fix
+By a model that tested it with readings on both sides of a rollback.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With a rolled-back limit, a new crossing was joined to an acknowledged alarm, or never raised. | No second that was evaluated without the limit is decisive. The repaired readings therefore seemed to continue until the limit's return, and nothing was replayed. | The checkpoint has the second at which each threshold came into force. The replay covers all before it, and corrects the own alarm before the union. |
+| With a changed limit, one crossing counted twice. | Its repaired seconds were a new occurrence under the new limit. | The correction subtracts it if the replay spans an occurrence of the former limit. |
+| Backfill after the merge moved a new alarm's start into the closed one before it. | The merge restored only the last alarm. | It restores the closed ones too. |
+
+The seeded test of exact times also showed that backfill under a new threshold could move an alarm's end back to an earlier occurrence, or forward over a known end. `apply_late_excursions` now keeps both.
+
+**Cost.** A rolled-back limit replays the readings of every sensor that has an alarm in the other branch.
+
+**Limit.** A sensor without an alarm in the other branch is not replayed, so a crossing that begins and ends while its limit is rolled back is missed (K7).

@@ -110,6 +110,39 @@ def test_alarm_of_a_rule_that_the_old_disk_lacks_is_restored(
     run_owners(tmp_path, run_scenario)
 
 
+@pytest.mark.parametrize("is_rule_first", [False, True])
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+@pytest.mark.parametrize("first_end", [5, 8])
+@pytest.mark.parametrize("second_end", [12, None])
+def test_merge_replays_the_seconds_that_were_evaluated_without_the_rule(
+    tmp_path, second_end, first_end, is_acknowledged, is_rule_first
+):
+    values = [20 * (2 <= each < first_end or 10 <= each < (second_end or 15)) for each in range(15)]
+
+    async def run_scenario(first, second):
+        await fork_owners(first, second, ())
+        first.rules = RULES
+        await first.add_values(1, values[1:4])
+        if is_acknowledged:
+            await acknowledge_alarms(first)
+        await first.add_values(4, values[4:7])
+        await start_owner(second, 2, ())
+        await second.add_values(7, values[7:])
+        if is_rule_first:
+            second.rules = RULES
+            await second.run_step()
+        await merge_owners(first, second)
+        [alarm] = second.worker.committer.open_alarms
+        assert (alarm.started_at, alarm.occurrence_count) == (
+            (10, 1) if is_acknowledged else (2, 2)
+        )
+        assert (alarm.last_raise.second, alarm.cleared_at) == (10, second_end)
+        assert not alarm.acknowledgement
+        await check_receiver(second)
+
+    run_owners(tmp_path, run_scenario)
+
+
 @pytest.mark.parametrize(
     ("start", "is_acknowledged", "expected"),
     [
@@ -256,6 +289,41 @@ def test_random_branches_merge(tmp_path, seed):
         if seed % 2 == 0 or (seed % 4 == 1 and (start == fork or max(acknowledged_seconds) <= end)):
             assert count == unacknowledged_count
         assert unacknowledged_count <= count <= len(raises)
+
+    run_owners(tmp_path, run_scenario)
+
+
+@pytest.mark.parametrize("seed", range(25))
+@pytest.mark.parametrize("old_limit", [5, 10, 90])
+def test_merge_gives_exact_times_and_counts(tmp_path, old_limit, seed):
+    rng, values = random.Random(seed), [0, 0, 0]
+    while len(values) < 40:
+        values += [20 - values[-1]] * rng.randint(4, 14)
+    values, old_rules = values[:40], (LimitRule(name="high", high=old_limit),)
+    fork, is_acknowledged = 3 if old_limit > 20 else rng.choice([2, 5]), rng.random() < 0.5
+    # These seconds arrive after the merge, and have no transition.
+    gap = next(each for each in range(rng.randint(14, 24), 40) if values[each] == values[each + 3])
+
+    async def run_scenario(first, second):
+        await start_owner(first, 1, old_rules)
+        await first.add_values(0, values[:fork])
+        second.copy_records(first.records)
+        first.rules = RULES
+        await first.add_values(fork, values[fork:7])
+        if is_acknowledged:
+            await acknowledge_alarms(first)
+        await first.add_values(7, values[7 : gap + 1])
+        await start_owner(second, 2, old_rules)
+        await second.add_values(gap + 3, values[gap + 3 :])
+        await merge_owners(first, second)
+        await second.add_values(gap + 1, values[gap + 1 : gap + 3])
+        edges = [index + 1 for index, (old, new) in enumerate(pairwise(values)) if old != new]
+        starts = edges[2 * is_acknowledged :: 2]
+        [alarm] = second.worker.committer.open_alarms
+        actual = alarm.started_at, alarm.last_raise.second, alarm.cleared_at, alarm.occurrence_count
+        assert actual == (starts[0], starts[-1], None if values[-1] else edges[-1], len(starts))
+        assert not alarm.acknowledgement
+        await check_receiver(second)
 
     run_owners(tmp_path, run_scenario)
 

@@ -1,10 +1,15 @@
 """A series that moves to another link keeps its alarms, persistence runs and rate window."""
 
+import random
+
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.alarms.moves import Predecessor
+from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.protocol.inventory import Change
 from tests.alarms.test_series import HIGH, RATE, list_periods
 from tests.support.alarms import NOW, MonitorHarness
@@ -20,14 +25,17 @@ def create_links(rule):
 
 def transfer_series(old, new):
     new.commit_state()
+    new.predecessors = {0: [Predecessor(each) for each in old.sensors]}
     new.fail_over()
-    new.state.predecessors = {0: Predecessor(old.sensors[0])}
     for harness in (old, new):
         harness.set_rules(harness.rules)
         harness.monitor.check_timeouts(MOVE_SECOND, now=NOW)
-    if request := new.monitor.handovers.create_request(0):
-        handover = replace(old.monitor.handovers.export_series(request), blocks=old.blocks)
-        new.monitor.handovers.continue_series(0, handover, now=NOW)
+    for predecessor in new.predecessors[0]:
+        if request := new.monitor.handovers.create_request(0, predecessor):
+            handover = old.monitor.handovers.export_series(request)
+            handover.blocks = [each for each in old.blocks if each.address == request.address]
+            predecessor.add_blocks(handover.blocks, handover.ranges)
+            new.monitor.handovers.continue_series(0, handover, now=NOW)
 
 
 @pytest.mark.parametrize("is_late", [False, True])
@@ -69,3 +77,92 @@ def test_rate_window_spans_the_move():
     transfer_series(old, new)
     new.add_values(150, values[150:])
     assert list_periods(new) == list_periods(unmoved) != []
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+@pytest.mark.parametrize("persistence_seconds", [0, 20])
+def test_backlog_of_the_old_link_clears_the_continued_alarm(persistence_seconds, is_acknowledged):
+    old, new = create_links(replace(HIGH, high_high=18, persistence_seconds=persistence_seconds))
+    old.add_values(0, [0] * 20 + [20] * 80)
+    if is_acknowledged:
+        old.acknowledge_alarms()
+    transfer_series(old, new)
+    old.add_values(149, [0])
+    transfer_series(old, new)
+    assert not new.state.table.active_conditions
+    old.add_values(100, [20] * 10 + [15] * 10 + [0] * 29)
+    old.commit_state()
+    transfer_series(old, new)
+    new.commit_state()
+    alarms = new.state.table.index_known_alarms().values()
+    assert sorted((each.started_at, each.cleared_at) for each in alarms) == [(20, 110), (20, 120)]
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_move_during_a_backlog_gives_the_alarms_of_an_unmoved_series(seed):
+    rng = random.Random(seed)
+    rule = replace(HIGH, high_high=18, persistence_seconds=rng.choice([0, 12]))
+    (old, new), unmoved = create_links(rule), MonitorHarness([rule])
+    values = [0] * 20 + [20] * 85 + np.repeat(rng.choices([0, 9, 15, 20, 20], k=6), 14).tolist()
+    unmoved.add_values(0, values)
+    old.add_values(0, values[:10])
+    old.add_values(30, values[30:100])
+    transfer_series(old, new)
+    parts = [(old, 10, 30), (old, 100, 125), (old, 125, 150), (new, 150, 170), (new, 170, 189)]
+    for harness, start, end in rng.sample(parts, len(parts)):
+        harness.add_values(start, values[start:end])
+        transfer_series(old, new)
+    assert len(new.get_open_alarms()) == 2
+    for condition in ("high", "high_high"):
+        earlier, actual, expected = (
+            each.state.table.find_alarm(0, condition) for each in (old, new, unmoved)
+        )
+        if earlier.occurrence_count > 1 and (expected.cleared_at or 189) < MOVE_SECOND:
+            # The old link's alarm keeps the other occurrences of its backlog.
+            assert actual.cleared_at <= earlier.cleared_at == expected.cleared_at
+            continue
+        assert actual.cleared_at == expected.cleared_at
+        if expected.last_raise.second > 20:
+            assert actual.last_raise.second == expected.last_raise.second
+        if earlier.occurrence_count == 1:
+            assert (actual.started_at, actual.occurrence_count) == (20, expected.occurrence_count)
+
+
+@pytest.mark.parametrize("rule", [HIGH, RATE])
+def test_upgrade_raises_no_alarm_for_an_earlier_move(rule):
+    old, new = create_links(rule)
+    old.add_values(0, [0] * 100 + [20] * 50)
+    new.add_values(150, [0] * 200)
+    for compared in new.state.progress.compared.values():
+        # Version 3 does not compare the first window of an installation.
+        compared.ranges, new.state.progress.boundaries = [(250, 350)], {}
+    _, *fields = msgspec.msgpack.decode(new.state.encode_checkpoint())
+    new.records[CHECKPOINT_KEY] = msgspec.msgpack.encode([3, *fields])
+    new.state = LinkAlarmState("link", new.records)
+    transfer_series(old, new)
+    new.evaluate_stored_blocks()
+    assert new.get_events() == []
+
+
+@pytest.mark.parametrize(("action", "offset"), [("reconfigured", 0), ("replaced", 40)])
+def test_rate_window_spans_a_change_before_the_move(action, offset):
+    old, new = create_links(RATE)
+    values = 0.06 * np.clip(np.arange(300), 100, 200)
+    values[130:] += offset
+    old.add_values(0, values[:130])
+    old.add_values(130, values[130:150], old.reinstall_sensor(0, 130, action))
+    transfer_series(old, new)
+    new.add_values(150, values[150:])
+    [(start, end)] = list_periods(new)
+    assert (start, end) == pytest.approx((184, 217), abs=3)
+
+
+def test_shelved_alarm_is_raised_silently():
+    old, new = create_links(HIGH)
+    old.add_values(0, [20] * 150)
+    shelf = Shelf(Acknowledgement("kari", NOW), NOW + 3600)
+    old.state.table.shelve_alarms([each.id for each in old.get_open_alarms()], shelf)
+    transfer_series(old, new)
+    new.commit_state()
+    events = [(each.type, each.is_silent) for each in new.state.log.get_committed_events()]
+    assert events == [("raised", True), ("shelved", False)]

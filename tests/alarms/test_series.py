@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.rule_effects import check_rule_change
-from rokstad.alarms.rules import DEFAULT_RULES, LimitRule, RateOfChangeRule
+from rokstad.alarms.rules import DEFAULT_RULES, LimitRule, NoDataRule, RateOfChangeRule
 from rokstad.errors import InvalidFieldError
 from tests.alarms.test_health import run_link
 from tests.support.alarms import NOW, MonitorHarness, create_sensors
@@ -122,3 +122,26 @@ def test_rule_change_is_validated_for_a_sensor_whose_retirement_is_scheduled():
     assert check_rule_change([], [rule], sensors, 100) == []
     with pytest.raises(InvalidFieldError):
         check_rule_change([], [rule], sensors, 99)
+
+
+@pytest.mark.parametrize(("others", "condition"), [({1: 0}, "no_data"), ({}, "dead_link")])
+def test_timeout_of_a_shortened_interval_counts_from_the_change(others, condition):
+    harness = MonitorHarness(DEFAULT_RULES, 2, interval_seconds=3600)
+    run_link(harness, 0, 50, {0: 0, 1: 0})
+    harness.reinstall_sensor(0, 1800, "reconfigured", interval_seconds=60)
+    run_link(harness, 50, 1900, others)
+    assert harness.get_events() == []
+    run_link(harness, 1900, 2600, others)
+    assert harness.get_events() == [("raised", condition)]
+
+
+@pytest.mark.parametrize(("timeout_seconds", "count"), [(700, 0), (50_000, 1)])
+def test_preview_lists_the_alarm_that_a_longer_timeout_cancels(timeout_seconds, count):
+    harness = MonitorHarness(DEFAULT_RULES, 2)
+    run_link(harness, 0, 100, {0: 0, 1: 0})
+    run_link(harness, 100, 1000, {0: 0})
+    rules = [NoDataRule(name="slow", timeout_seconds=timeout_seconds)]
+    update, alarms = harness.prepare_update(rules), harness.get_open_alarms()
+    assert len(harness.monitor.find_ending_alarms(update, alarms, now=NOW)) == count
+    harness.set_rules(rules)
+    assert sum(each.is_cancelled for each in harness.get_open_alarms()) == count

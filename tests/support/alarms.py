@@ -37,11 +37,13 @@ class MonitorHarness:
         self.series_starts: dict[int, int] = {}
         self.lost: dict[int, list[tuple[int, int]]] = {}
         self.has_archive, self.chunks = True, {}
+        self.predecessors = {}
         self.fail_over()
 
     def fail_over(self) -> None:
         """Replace the monitor by one that knows only the records and the stored blocks."""
         self.state = LinkAlarmState("link", self.records)
+        self.state.predecessors = self.predecessors
         self._writer = ChunkWriter(lambda: str(next(_CHUNK_NUMBERS)))
         self.monitor = LinkMonitor(
             self.prepare_update(self.rules),

@@ -50,6 +50,48 @@ def merge_alarms(
     return merged
 
 
+def correct_occurrences(
+    own: Sequence[Alarm], replayed: Sequence[Alarm], threshold_start: int, logged: Sequence[Alarm]
+) -> list[Alarm]:
+    """Return `own` with what `replayed` has found in the seconds before `threshold_start`.
+
+    No reading of those seconds was decisive in the own branch, so its last alarm that began in or
+    before them can lack occurrences and end too late. `logged` has the alarms of its events.
+    """
+    alarms = list(own)
+    earlier = [each for each in own if each.started_at < threshold_start]
+    if not earlier:
+        return alarms
+    alarm = earlier.pop()
+    matches = [
+        each
+        for each in replayed
+        if spans_second(alarm, each.started_at) or spans_second(each, alarm.started_at)
+    ]
+    if not matches or (last := matches[-1]).trigger.threshold != alarm.trigger.threshold:
+        return alarms
+    counted = [each for each in earlier if any(_is_overlapping(each, match) for match in matches)]
+    count = sum(a.occurrence_count for a in matches) - sum(a.occurrence_count for a in counted)
+    # An occurrence under the former threshold counts again if its other seconds arrive late.
+    is_counted_twice = any(
+        spans_second(match, each.last_raise.second)
+        for each in logged
+        if each.trigger.threshold != alarm.trigger.threshold
+        for match in matches
+    )
+    own_count = max(alarm.occurrence_count - is_counted_twice, 1)
+    corrected = replace(alarm, occurrence_count=max(own_count, count))
+    if not counted:
+        corrected = replace(corrected, started_at=min(alarm.started_at, matches[0].started_at))
+    if last.cleared_at is None or alarm.last_raise.second < last.cleared_at:
+        end = alarm.cleared_at and (last.cleared_at or alarm.cleared_at)
+        corrected = replace(corrected, last_raise=last.last_raise, cleared_at=end)
+    if count > alarm.occurrence_count or corrected.last_raise.second > alarm.last_raise.second:
+        corrected = replace(corrected, acknowledgement=None)
+    alarms[alarms.index(alarm)] = corrected
+    return alarms
+
+
 def spans_second(alarm: Alarm, second: int) -> bool:
     """Return whether `second` is between the start and the end of `alarm`."""
     is_before_end = alarm.cleared_at is None or second < alarm.cleared_at

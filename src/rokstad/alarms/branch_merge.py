@@ -6,13 +6,14 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from rokstad.alarms.alarm_merge import merge_alarms, spans_second
+from rokstad.alarms.alarm_merge import correct_occurrences, merge_alarms, spans_second
 from rokstad.alarms.branches import DUPLICATE_PREFIX, AlarmKey, Branch, get_alarm_key
 from rokstad.alarms.model import Alarm, AlarmEvent, EventType, LogEntry, Sample, derive_id
 from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.delivery.times import MAX_SECOND
 from rokstad.protocol.ranges import Range
+from rokstad.storage.coverage import MIN_SECOND
 
 
 class BranchMerge:
@@ -39,8 +40,11 @@ class BranchMerge:
         """
         for key in self._other.alarms:
             alarm, own = self._other.list_alarms(key)[-1], self._list_own_alarms(key)
-            second = alarm.last_raise.second
-            is_missed = not any(_is_continuation(each, alarm) for each in own)
+            second, rule_start = alarm.last_raise.second, self._get_threshold_start(alarm)
+            first = alarm.cleared_at or second
+            is_missed = first + 1 < rule_start or not any(
+                _is_continuation(each, alarm) for each in own
+            )
             in_force = self._state.progress.threshold_addresses.get(alarm.trigger.threshold, ())
             # An operator can comment on an alarm that was closed before the branches diverged.
             if (
@@ -49,8 +53,9 @@ class BranchMerge:
                 and not alarm.is_cancelled
                 and (alarm.is_open or self._has_sampled_event(alarm))
             ):
-                starts = (each.started_at for each in own if each.started_at > second)
-                yield alarm, (alarm.cleared_at or second, min(starts, default=MAX_SECOND))
+                known_start = max(second + 1, rule_start)
+                starts = (each.started_at for each in own if each.started_at >= known_start)
+                yield alarm, (first, min(starts, default=MAX_SECOND))
 
     def add_replay(self, replay: LinkAlarmState, keys: Sequence[AlarmKey]) -> None:
         """Take the alarms of `keys` from a state that has evaluated their seconds."""
@@ -94,8 +99,11 @@ class BranchMerge:
             for event in sorted(logged.values(), key=attrgetter("wall_time"))
             if event.type in ("shelved", "unshelved")
         }
+        own_states: dict[AlarmKey, list[Alarm]] = defaultdict(list)
+        for event in own.events.values():
+            own_states[get_alarm_key(event.alarm)].append(event.alarm)
         for key in other.alarms:
-            *closed, alarm = self._merge_key(key, shelf_events.get(key))
+            *closed, alarm = self._merge_key(key, shelf_events.get(key), own_states[key])
             if alarm.trigger.condition == "link_unavailable":
                 continue  # The watchdog has sent the end of each outage.
             alarms = {each.id: each for each in closed}
@@ -107,6 +115,10 @@ class BranchMerge:
                     self._cancel_duplicate(last, alarm, now)
             self._restate_alarm(alarm, [view.get(alarm.id) for view in views], now)
 
+    def _get_threshold_start(self, alarm: Alarm) -> int:
+        """Return the second before which the own branch can have lacked the limit of `alarm`."""
+        return self._state.progress.threshold_starts.get(alarm.trigger.threshold, MIN_SECOND)
+
     def _has_sampled_event(self, alarm: Alarm) -> bool:
         return any(each.sample for each in self._other.events.values() if each.alarm.id == alarm.id)
 
@@ -117,14 +129,18 @@ class BranchMerge:
         closed = [each for each in self._own.list_alarms(key) if not each.is_open]
         return [*(each for each in closed if each.id not in current), *current.values()]
 
-    def _merge_key(self, key: AlarmKey, shelf_event: AlarmEvent | None) -> list[Alarm]:
+    def _merge_key(
+        self, key: AlarmKey, shelf_event: AlarmEvent | None, logged: Sequence[Alarm]
+    ) -> list[Alarm]:
         table, replayed = self._state.table, self._replayed.alarms.get(key, {})
-        others = (self._other.alarms[key] | replayed).values()
-        *closed, alarm = merge_alarms(
-            self._list_own_alarms(key),
-            sorted(others, key=attrgetter("last_raise.second")),
-            replayed,
+        others = sorted(
+            (self._other.alarms[key] | replayed).values(), key=attrgetter("last_raise.second")
         )
+        own = self._list_own_alarms(key)
+        if replayed:
+            start = self._get_threshold_start(others[-1])
+            own = correct_occurrences(own, others, start, logged)
+        *closed, alarm = merge_alarms(own, others, replayed)
         if shelf_event and alarm.shelf:
             # The newest request decides, unless the severity has risen since.
             rank, shelved_rank = (
@@ -135,7 +151,7 @@ class BranchMerge:
         if alarm.is_active and not table.is_active(*key) and alarm.address in in_force:
             # As under a new threshold, the next `RuleUpdate` compares it with the newest reading.
             in_force.remove(alarm.address)
-        table.restore_alarm(alarm)
+        table.restore_alarm(alarm, closed)
         return [*closed, alarm]
 
     def _restate_alarm(self, alarm: Alarm, stated: Sequence[Alarm | None], now: float) -> None:

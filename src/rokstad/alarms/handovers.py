@@ -2,20 +2,32 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from rokstad.alarms.history import get_pairing_tolerance
-from rokstad.alarms.model import Alarm
-from rokstad.alarms.moves import Handover, HandoverRequest, OpenRun, is_unreported
+from rokstad.alarms.model import Alarm, AlarmEvent, Condition, Sample
+from rokstad.alarms.moves import Handover, HandoverRequest, OpenRun, Predecessor, is_unreported
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.series import StoredRanges, has_ended
 from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers
 from rokstad.alarms.values import ValueEvaluator
+from rokstad.delivery.selection import get_installed_range
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
-from rokstad.storage.coverage import MIN_SECOND
+from rokstad.storage.coverage import MIN_SECOND, clip_ranges
 
-# The runs enter the new link's state in the seconds this far before the move: first those that
-# have raised an alarm, and then all, once the old link has its last readings.
-_FIRST_OFFSET, _COMPLETE_OFFSET = 1, 2
+_CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
+# The old link's state enters the new link's as the seconds this far before the move. Each is
+# evaluated once, and they have the order of the readings that they stand for. From the last:
+# no reading, so that the `no_data` timeout starts at the move;
+_MOVE_OFFSET = 1
+# the runs that last until the move, once the old link has all their readings;
+_COMPLETE_OFFSET = 2
+# for each condition, the reading of the backlog that has cleared its provisional run;
+_CLEAR_OFFSETS = {each: _COMPLETE_OFFSET + 1 + index for index, each in enumerate(_CONDITIONS)}
+# the provisional runs, which have raised an alarm while the old link has a backlog.
+_PROVISIONAL_OFFSET = max(_CLEAR_OFFSETS.values()) + 1
 
 
 class SeriesHandovers:
@@ -25,26 +37,25 @@ class SeriesHandovers:
         self._update, self._stored, self._values = update, stored, values
         self._state, self._progress = update.state, update.state.progress
 
-    def create_request(self, address: int) -> HandoverRequest | None:
-        """Return what the moved installation `address` still needs from its predecessor."""
-        sensor, predecessor = self._update.sensors[address], self._state.predecessors[address]
+    def create_request(self, address: int, predecessor: Predecessor) -> HandoverRequest | None:
+        """Return what the moved installation `address` still needs from `predecessor`."""
+        sensor = self._update.sensors[address]
         if (end := sensor.valid_from) is None or end > self._update.second or is_unreported(sensor):
             return None
-        triggers, missing = self._update.triggers[address], list[Range]()
-        start = (
-            end - 1 - max((t.persistence_seconds for t in list_value_triggers(triggers)), default=0)
-        )
-        if trigger := triggers.get("rate_of_change"):
-            reach = trigger.window_seconds + get_pairing_tolerance(sensor)
-            uncompared = find_gaps(self._progress.compared[address].ranges, end, end + reach)
-            if subtract_ranges(uncompared, self._stored.find_empty_ranges(sensor)):
-                missing = find_gaps(predecessor.known_ranges, end - reach, end)
-        if not missing and self._is_evaluated(address, end - _COMPLETE_OFFSET):
+        installed = get_installed_range(predecessor.sensor)
+        required = clip_ranges(self._find_required_ranges(address, end), *installed)
+        missing, start = subtract_ranges(required, predecessor.known_ranges), None
+        if predecessor is self._state.predecessors[address][-1] and self._is_pending(sensor):
+            triggers = list_value_triggers(self._update.triggers[address])
+            start = end - 1 - max((each.persistence_seconds for each in triggers), default=0)
+            continued = self._find_continued_alarms(address, end).values()
+            start = min([start, *(each.started_at - 1 for each in continued)])
+        if not missing and start is None:
             return None
-        return HandoverRequest(predecessor.sensor.address, end, start, missing)
+        return HandoverRequest(predecessor.sensor.address, installed[1], start, missing)
 
     def export_series(self, request: HandoverRequest) -> Handover | None:
-        """Return the handover without its blocks, or None if the series has not ended here."""
+        """Return the handover without its blocks, or None if the installation has not ended."""
         address, update = request.address, self._update
         if (
             address >= len(update.sensors)
@@ -53,40 +64,121 @@ class SeriesHandovers:
             or address in self._state.waiting_addresses
         ):
             return None
-        empty = self._stored.find_empty_ranges(sensor)
-        known = list(self._progress.evaluated.get(address, ()))
+        series, empty, known = update.series[address], list[Range](), list[Range]()
+        for each in series:
+            evaluated = self._progress.evaluated.get(each.address, [])
+            add_ranges(known, clip_ranges(evaluated, *get_installed_range(each)))
+            add_ranges(empty, self._stored.find_empty_ranges(each))
         add_ranges(known, empty)
-        add_range(known, MIN_SECOND, sensor.valid_from or MIN_SECOND)
+        if not self._is_pending(series[0]):
+            add_range(known, MIN_SECOND, get_installed_range(series[0])[0])
         missing = request.missing_ranges
-        return Handover(
-            request,
-            list(self._find_open_runs(address, request.end, empty)),
-            not find_gaps(known, request.start, request.end),
-            subtract_ranges(missing, subtract_ranges(missing, known)),
-        )
+        ranges = subtract_ranges(missing, subtract_ranges(missing, known))
+        if request.start is None:
+            return Handover(request, [], [], False, ranges)
+        runs = list(self._find_open_runs(address, request.end, empty))
+        start = min([request.start, *(r.run.samples[0].second - 1 for r in runs if r.run.samples)])
+        alarms = [a for each in _CONDITIONS for a in self._state.table.list_alarms(address, each)]
+        return Handover(request, runs, alarms, not find_gaps(known, start, request.end), ranges)
 
     def continue_series(self, address: int, handover: Handover, *, now: float) -> None:
-        """Apply `handover` to the installation `address`. A repeated one has no effect."""
-        end = handover.request.end
-        if end != self._update.sensors[address].valid_from:
+        """Apply the runs of `handover` to installation `address`. A repetition has no effect."""
+        sensor, end = self._update.sensors[address], handover.request.end
+        if (
+            handover.request.start is None
+            or end != sensor.valid_from
+            or not self._is_pending(sensor)
+        ):
             return
-        self._state.predecessors[address].add_blocks(handover.blocks, handover.ranges)
-        raised = [each for each in handover.runs if each.alarm]
-        steps = [(end - _FIRST_OFFSET, raised), (end - _COMPLETE_OFFSET, handover.runs)]
-        for second, runs in steps[: 1 + handover.is_complete]:
-            if not self._is_evaluated(address, second):
-                self._values.continue_runs(address, second, runs, now=now)
-                for each in runs if runs is raised else ():
-                    self._copy_responses(address, each.alarm, now)
+        self._add_runs(address, end - _MOVE_OFFSET, [], now)
+        runs = handover.runs
+        if self._is_evaluated(address, end - _PROVISIONAL_OFFSET):
+            runs = self._correct_provisional_runs(address, handover, now)
+        if handover.is_complete:
+            self._add_runs(address, end - _COMPLETE_OFFSET, runs, now)
+        elif raised := [each for each in runs if each.alarm]:
+            self._add_runs(address, end - _PROVISIONAL_OFFSET, raised, now)
+
+    def _is_pending(self, sensor: SensorInfo) -> bool:
+        """Return whether `sensor` has moved here, and lacks the complete handover of its runs."""
+        start = get_installed_range(sensor)[0]
+        return (
+            sensor.address in self._state.predecessors
+            and start >= self._progress.legacy_end
+            and not self._is_evaluated(sensor.address, start - _COMPLETE_OFFSET)
+        )
+
+    def _find_required_ranges(self, address: int, end: int) -> list[Range]:
+        """Return the seconds before the move at `end` on which uncompared readings depend."""
+        required: list[Range] = []
+        for sensor in self._update.series[address]:
+            if trigger := self._update.triggers[sensor.address].get("rate_of_change"):
+                reach = trigger.window_seconds + get_pairing_tolerance(sensor)
+                first, last = get_installed_range(sensor)
+                gaps = find_gaps(self._progress.compared[sensor.address].ranges, end, end + reach)
+                uncompared = clip_ranges(gaps, max(first, self._progress.legacy_end), last)
+                if subtract_ranges(uncompared, self._stored.find_empty_ranges(sensor)):
+                    add_range(required, end - reach, end)
+        return required
+
+    def _add_runs(self, address: int, second: int, runs: list[OpenRun], now: float) -> None:
+        if self._is_evaluated(address, second):
+            return
+        log, start = self._state.log, self._state.log.next_sequence
+        self._values.continue_runs(address, second, runs, now=now)
+        for each in runs:
+            self._copy_responses(address, each.alarm, now)
+        # A copied shelf also suppresses the event that has raised its alarm.
+        for event in log.take_new_entries(start):
+            assert isinstance(event, AlarmEvent)
+            alarm = self._state.table.find_alarm(address, event.alarm.trigger.condition)
+            is_shelved = bool(alarm and alarm.shelf and alarm.id == event.alarm.id and event.sample)
+            log.append_event(replace(event, is_silent=event.is_silent or is_shelved))
+
+    def _find_continued_alarms(self, address: int, end: int) -> dict[Condition, Alarm]:
+        """Return the alarms that began before the move at `end`."""
+        return {
+            condition: alarm
+            for condition in _CONDITIONS
+            for alarm in self._state.table.list_alarms(address, condition)
+            if alarm.started_at < end
+        }
+
+    def _correct_provisional_runs(
+        self, address: int, handover: Handover, now: float
+    ) -> list[OpenRun]:
+        """Apply what the backlog has shown of the provisional runs, and return the other runs."""
+        end, table = handover.request.end, self._state.table
+        runs = {each.trigger.condition: each for each in handover.runs}
+        continued = self._find_continued_alarms(address, end)
+        for condition, offset in _CLEAR_OFFSETS.items():
+            clear_seconds: dict[Condition, int] = {}
+            if alarm := continued.get(condition):
+                if (second := _find_clear_second(handover, alarm)) is not None:
+                    clear_seconds[condition] = second
+                    if alarm.occurrence_count == 1 and self._is_evaluated(address, end - offset):
+                        table.correct_end(alarm, second, now=now)
+                else:
+                    runs.pop(condition, None)
+            is_decided = clear_seconds or handover.is_complete
+            if is_decided and not self._is_evaluated(address, end - offset):
+                self._values.continue_runs(
+                    address, end - offset, (), now=now, clear_seconds=clear_seconds
+                )
+        continued = self._find_continued_alarms(address, end)
+        for old in handover.alarms:
+            alarm = continued.get(old.trigger.condition)
+            if alarm and old.last_raise.second <= alarm.started_at < (old.cleared_at or end):
+                table.correct_start(alarm, old.last_raise, _get_last_peak(old), now=now)
+        return list(runs.values())
 
     def _find_open_runs(self, address: int, end: int, empty: list[Range]) -> Iterator[OpenRun]:
-        for condition in (*VALUE_CONDITIONS, "invalid_value"):
+        for condition in _CONDITIONS:
             alarm = self._state.table.find_alarm(address, condition)
             runs = self._progress.runs.get(address, {}).get(condition)
             trigger = self._update.triggers[address].get(condition)
             if alarm and (alarm.cleared_at or end) >= end:
-                first = alarm.last_raise
-                peak = alarm.peak if alarm.peak.second >= first.second else first
+                first, peak = alarm.last_raise, _get_last_peak(alarm)
                 yield OpenRun(alarm.trigger, Run(end, end, (first, peak, peak), True), alarm)
             elif trigger and runs and not find_gaps(empty, runs[-1].end, end):
                 yield OpenRun(trigger, runs[-1])
@@ -103,3 +195,23 @@ class SeriesHandovers:
 
     def _is_evaluated(self, address: int, second: int) -> bool:
         return not find_gaps(self._progress.evaluated.get(address, ()), second, second + 1)
+
+
+def _get_last_peak(alarm: Alarm) -> Sample:
+    """Return the known peak of the last occurrence of `alarm`."""
+    return alarm.peak if alarm.peak.second >= alarm.last_raise.second else alarm.last_raise
+
+
+def _find_clear_second(handover: Handover, continued: Alarm) -> int | None:
+    """Return the second by which the first occurrence of `continued` had ended on the old link."""
+    condition, end = continued.trigger.condition, handover.request.end
+    alarms = [each for each in handover.alarms if each.trigger.condition == condition]
+    # The alarm stays active until the complete handover raises the next occurrence.
+    if not handover.is_complete and any((each.cleared_at or end) >= end for each in alarms):
+        return None
+    # An alarm has only the end of its last occurrence, and that one's start bounds the others.
+    seconds = (
+        each.cleared_at if each.cleared_at and each.cleared_at < end else each.last_raise.second
+        for each in alarms
+    )
+    return min((each for each in seconds if continued.started_at < each < end), default=None)

@@ -1,13 +1,14 @@
 """Evaluation of the dead-link and no-data rules."""
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Trigger
+from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Trigger
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.series import find_installation
+from rokstad.alarms.series import find_installation, has_ended
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import list_triggers, select_triggers
 from rokstad.arrays import FloatArray
@@ -16,6 +17,9 @@ from rokstad.protocol.ranges import find_gaps
 
 # Takes the role of the dead-link rule on a link that still delivers older readings.
 _LATE_LINK_TRIGGER = Trigger("late_link", "warning", BUILT_IN_RULE)
+
+# (interval_seconds, valid_until) of a series' former installations that had a longer interval.
+_LongerIntervals = tuple[tuple[int, int], ...]
 
 
 class HealthEvaluator:
@@ -31,6 +35,9 @@ class HealthEvaluator:
         # The dams of a shared link can have different rules.
         self._dead_link_triggers: list[Trigger] = []
         self._no_data_triggers: dict[int, Trigger] = {}
+        self._longer_intervals: dict[int, _LongerIntervals] = {}
+        # The distinct ones, each with the excess of its series' interval over the link's shortest.
+        self._link_schedules: set[tuple[int, _LongerIntervals]] = set()
         # A longer pause between the link's blocks is an outage.
         self._max_pause_seconds = 2 * max_age
         # The first and the last checked second of each clock, by `is_link_time`.
@@ -45,6 +52,29 @@ class HealthEvaluator:
 
     def apply_update(self, update: RuleUpdate, *, second: int, now: float) -> None:
         """Adopt the timeouts at link time `second`, extended for `max_age` and the intervals."""
+        self._set_triggers(update)
+        if self._dead_link_triggers:
+            self._revise_alarm(LINK_ADDRESS, self._dead_link_triggers, second, now)
+        for address, trigger in self._no_data_triggers.items():
+            self._revise_alarm(address, [trigger], second, now)
+
+    def find_ending_alarms(
+        self, update: RuleUpdate, alarms: Iterable[Alarm], second: int
+    ) -> list[Alarm]:
+        """Return those of `alarms` that the timeouts of `update` cancel at link time `second`."""
+        preview = HealthEvaluator(update.state, self._max_age)
+        preview._set_triggers(update)
+        return [each for each in alarms if each.is_active and preview._is_ending(each, second)]
+
+    def _is_ending(self, alarm: Alarm, second: int) -> bool:
+        address, condition = self._table.get_key(alarm.address, alarm.trigger.condition)
+        if condition == "no_data" and address in self._no_data_triggers:
+            return not _select_due_triggers(alarm, [self._no_data_triggers[address]], second)
+        return condition == "dead_link" and not _select_due_triggers(
+            alarm, self._dead_link_triggers, second
+        )
+
+    def _set_triggers(self, update: RuleUpdate) -> None:
         self._update = update
         # By the newest address of each series that is in service.
         self._intervals = {
@@ -68,10 +98,18 @@ class HealthEvaluator:
         ]
         self._max_pause_seconds = 2 * self._max_age + interval - 1
         self._next_silence_check = None
-        if self._dead_link_triggers:
-            self._revise_alarm(LINK_ADDRESS, self._dead_link_triggers, second, now)
-        for address, trigger in self._no_data_triggers.items():
-            self._revise_alarm(address, [trigger], second, now)
+        self._longer_intervals = {
+            address: tuple(
+                (each.interval_seconds, get_installed_range(each)[1])
+                for each in update.series[address]
+                if each.interval_seconds > current_interval and has_ended(each, update.second)
+            )
+            for address, current_interval in self._intervals.items()
+        }
+        self._link_schedules = {
+            (self._intervals[address] - interval, longer)
+            for address, longer in self._longer_intervals.items()
+        }
 
     def observe_newest_end(self, end: int) -> None:
         """Record that a block of the link ends at second `end`."""
@@ -137,8 +175,7 @@ class HealthEvaluator:
         if alarm is None or alarm.trigger in triggers:
             return
         since = alarm.last_raise.second
-        silence = max(second - since - 1, _get_timeout(alarm.trigger))
-        if due := [each for each in triggers if _get_timeout(each) <= silence]:
+        if due := _select_due_triggers(alarm, triggers, second):
             self._table.raise_most_severe(address, due, triggers, since, now=now)
         else:
             self._table.clear_alarm(address, condition, second, now=now, is_cancelled=True)
@@ -166,6 +203,12 @@ class HealthEvaluator:
             silent_since = min(first_second, second - overdue_seconds - elapsed)
             if not table.is_active(LINK_ADDRESS, "dead_link"):
                 self._progress.overdue_seconds = overdue_seconds + elapsed
+        else:
+            starts = (
+                _compute_timeout_start(newest_end, longer) + excess
+                for excess, longer in self._link_schedules
+            )
+            silent_since = min(starts, default=newest_end)
         silent_since = max(silent_since, self._service_start)
         if second - silent_since <= timeout:
             if newest_end is not None and newest_end != self._checked_end:
@@ -212,6 +255,7 @@ class HealthEvaluator:
 
         A short outage does so only if the sensor was not yet overdue. Later long ones pause it.
         """
+        since = _compute_timeout_start(since, self._longer_intervals[address])
         deadline, is_restarted = max(since, self._progress.resumed_at) + timeout, False
         overdue_second = since + 2 * self._max_age + self._intervals[address]
         for start, end, was_dead in self._progress.outages:
@@ -223,6 +267,16 @@ class HealthEvaluator:
             elif is_long:
                 deadline += end - start
         return deadline
+
+
+def _select_due_triggers(alarm: Alarm, triggers: list[Trigger], second: int) -> list[Trigger]:
+    silence = max(second - alarm.last_raise.second - 1, _get_timeout(alarm.trigger))
+    return [each for each in triggers if _get_timeout(each) <= silence]
+
+
+def _compute_timeout_start(since: int, longer: _LongerIntervals) -> int:
+    """Return the second until which a former interval explains a silence from `since`."""
+    return max([since, *(min(since + interval - 1, end) for interval, end in longer)])
 
 
 def _get_timeout(trigger: Trigger) -> int:

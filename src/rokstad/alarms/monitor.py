@@ -10,7 +10,7 @@ from rokstad.alarms.findings import Finding, apply_findings
 from rokstad.alarms.handovers import SeriesHandovers
 from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory
-from rokstad.alarms.model import LINK_ADDRESS, Condition
+from rokstad.alarms.model import LINK_ADDRESS, Alarm, Condition
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.series import StoredRanges, has_ended
 from rokstad.alarms.triggers import compute_critical_indices
@@ -68,12 +68,7 @@ class LinkMonitor:
         self._sensors, self._triggers = update.sensors, update.triggers
         # The limits whose crossing each sensor reports at once, by address.
         self.critical_indices = compute_critical_indices(self._sensors, self._triggers)
-        second = self._second
-        if second is None:
-            # The newest reading of a dead link is no estimate of its time.
-            is_dead = self._state.table.is_active(LINK_ADDRESS, "dead_link")
-            second = int(now) if is_dead else update.second
-        second = max(second, update.second)
+        second = self._estimate_second(update, now)
         update.apply_to_state(series_starts, second=second, now=now)
         self._update, self._stored = update, StoredRanges(series_starts, self._covered, self._lost)
         self._values = ValueEvaluator(update, self._stored)
@@ -84,6 +79,13 @@ class LinkMonitor:
         self._retired_addresses = {
             each.address for each in self._sensors if has_ended(each, update.second)
         }
+
+    def find_ending_alarms(
+        self, update: RuleUpdate, alarms: Sequence[Alarm], *, now: float
+    ) -> list[Alarm]:
+        """Return those of `alarms` that `apply_update` would cancel."""
+        ending = self._health.find_ending_alarms(update, alarms, self._estimate_second(update, now))
+        return list(dict.fromkeys([*update.find_ending_alarms(alarms), *ending]))
 
     def find_unevaluated_ranges(self, covered: Mapping[int, list[Range]]) -> Iterator[SensorRange]:
         """Yield the `covered` ranges, by address, whose readings or changes are unevaluated."""
@@ -197,6 +199,15 @@ class LinkMonitor:
             self._second = max(second, self._progress.newest_end or second)
             self._update_service(self._second, now)
         self._health.check_timeouts(second, now=now, is_link_time=is_link_time)
+
+    def _estimate_second(self, update: RuleUpdate, now: float) -> int:
+        """Return the link time at which `update` takes effect."""
+        second = self._second
+        if second is None:
+            # The newest reading of a dead link is no estimate of its time.
+            is_dead = self._state.table.is_active(LINK_ADDRESS, "dead_link")
+            second = int(now) if is_dead else update.second
+        return max(second, update.second)
 
     def _replace_newest_readings(
         self, readings: Sequence[NewestReading], records: Sequence[SymbolRecord]

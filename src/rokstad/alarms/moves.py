@@ -4,7 +4,7 @@ The new link cannot evaluate the old one's readings. It gets the runs that last 
 the readings of the last rate window.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -25,8 +25,8 @@ from rokstad.protocol.records import Block
 class LinkMoves(NamedTuple):
     """The moves to and from one link."""
 
-    # The preceding installation on another link, by address.
-    predecessors: dict[int, SensorInfo]
+    # For each address that a move has begun: the earlier installations of its series, in order.
+    predecessors: dict[int, list[SensorInfo]]
     # The addresses whose alarms stay active, because their successor has not yet reported.
     waiting_addresses: frozenset[int]
 
@@ -36,8 +36,8 @@ class HandoverRequest(msgspec.Struct, frozen=True):
 
     address: int
     end: int
-    # The first second that can affect a persistence time or a rate window after the move.
-    start: int
+    # The first second that can affect a run after the move. None asks only for readings.
+    start: int | None
     # The seconds whose readings the successor lacks.
     missing_ranges: list[Range]
 
@@ -55,7 +55,9 @@ class Handover(msgspec.Struct):
 
     request: HandoverRequest
     runs: list[OpenRun]
-    # Whether no block is outstanding from `request.start` on.
+    # The alarms of the series' readings, with those that ended before the move.
+    alarms: list[Alarm]
+    # Whether no block is outstanding from `request.start` on, or within `runs`.
     is_complete: bool
     ranges: list[Range]
     blocks: list[Block] = []
@@ -82,15 +84,19 @@ def find_moves(configuration: Configuration, link: str) -> LinkMoves:
         for each in configuration.links[link]
         if (each.valid_from, each.valid_until) != (None, None)
     }
-    chains = index_installations(configuration, sensor_ids).values() if sensor_ids else ()
+    chains = index_installations(configuration, sensor_ids) if sensor_ids else {}
     moves = [
         (old, new)
-        for chain in chains
+        for chain in chains.values()
         for old, new in pairwise(chain)
         if old.link != new.link and is_successor(old, new)
     ]
     return LinkMoves(
-        {new.address: old for old, new in moves if new.link == link},
+        {
+            new.address: _list_predecessors(chains[new.sensor_id], new)
+            for _, new in moves
+            if new.link == link
+        },
         frozenset(old.address for old, new in moves if old.link == link and is_unreported(new)),
     )
 
@@ -98,3 +104,10 @@ def find_moves(configuration: Configuration, link: str) -> LinkMoves:
 def is_unreported(sensor: SensorInfo) -> bool:
     """Return whether the start of a current installation waits for its device's first report."""
     return sensor.is_start_provisional and sensor.valid_until is None
+
+
+def _list_predecessors(chain: Sequence[SensorInfo], sensor: SensorInfo) -> list[SensorInfo]:
+    start = end = chain.index(sensor)
+    while start and is_successor(chain[start - 1], chain[start]):
+        start -= 1
+    return list(chain[start:end])

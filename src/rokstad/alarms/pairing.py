@@ -30,14 +30,14 @@ class SeriesPairing:
         self, sensor: SensorInfo, series: Series, state: LinkAlarmState, stored: StoredRanges
     ) -> None:
         self._sensor, self._progress, self._stored = sensor, state.progress, stored
-        self._predecessor = state.predecessors.get(series[0].address)
+        self._predecessors = state.predecessors.get(series[0].address, [])
         self._compared = state.progress.compared[sensor.address]
         self._window, self._tolerance = self._compared.window_seconds, get_pairing_tolerance(sensor)
         earlier = series[: series.index(sensor)]
         # Each installation with its seconds. A device can have stored readings after its end.
         self._parts = [(each, *get_installed_range(each)) for each in earlier]
         self._parts.append((sensor, get_installed_range(sensor)[0], MAX_SECOND))
-        moved = [self._predecessor.sensor] if self._predecessor else []
+        moved = [each.sensor for each in self._predecessors]
         # The step at each replacement, by its second. None until the readings around it are known.
         self._steps: dict[int, float | None] = {
             get_installed_range(new)[0]: None
@@ -94,10 +94,10 @@ class SeriesPairing:
     def _find_known_ranges(self, covered: _Coverage) -> list[Range]:
         """Return the seconds of the series that are `covered`, or that will have no reading."""
         known: list[Range] = []
-        if self._predecessor:
-            known += self._predecessor.known_ranges
-        else:
-            add_range(known, MIN_SECOND, self._parts[0][1])
+        first = self._predecessors[0].sensor if self._predecessors else self._parts[0][0]
+        add_range(known, MIN_SECOND, get_installed_range(first)[0])
+        for predecessor in self._predecessors:
+            add_ranges(known, predecessor.known_ranges)
         for sensor, start, end in self._parts:
             if start < end:
                 add_ranges(known, clip_ranges(covered.get(sensor.address, []), start, end))
@@ -112,6 +112,9 @@ class SeriesPairing:
         shifted: list[Range] = []
         for start, end in known:
             add_range(shifted, start + self._window - margin, end + self._window + margin)
+        if (second := self._sensor.valid_from) is not None and second < self._progress.legacy_end:
+            legacy_range = second, min(second + self._window, self._progress.legacy_end)
+            shifted = subtract_ranges(shifted, [legacy_range])
         for second, step in self._steps.items():
             if step is None:
                 shifted = subtract_ranges(shifted, [self._get_spanning_range(second)])
@@ -158,10 +161,12 @@ class SeriesPairing:
 
     def _get_values(self, history: BlockHistory, start: int, end: int) -> FloatArray:
         values = np.full(end - start, np.nan)
-        if self._predecessor and start < (last := min(end, self._parts[0][1])):
-            values[: last - start] = self._predecessor.history.get_values(0, start, last)
-        for sensor, part_start, part_end in self._parts:
+        sources = [
+            (each.history, 0, *get_installed_range(each.sensor)) for each in self._predecessors
+        ]
+        sources += [(history, sensor.address, first, last) for sensor, first, last in self._parts]
+        for source, address, part_start, part_end in sources:
             if (first := max(start, part_start)) < (last := min(end, part_end)):
-                part = history.get_values(sensor.address, first, last)
+                part = source.get_values(address, first, last)
                 values[first - start : last - start] = part
         return values

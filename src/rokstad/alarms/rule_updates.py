@@ -212,6 +212,14 @@ class RuleUpdate:
                     for each in (series if is_kept else ())
                     for run in previous_runs.get(each.address, {}).get(condition, ())
                 ]
+        starts = progress.threshold_starts | {
+            trigger.threshold: progress.newest_end or MIN_SECOND
+            for (address, _), trigger in self._new_triggers.items()
+            if progress.evaluated.get(address)
+        }
+        progress.threshold_starts = {
+            each: start for each, start in starts.items() if each in progress.threshold_addresses
+        }
         previous, progress.compared = progress.compared, {}
         for address, trigger in select_triggers(self.triggers, "rate_of_change").items():
             compared = previous.get(address)

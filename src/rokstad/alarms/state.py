@@ -20,6 +20,7 @@ from rokstad.alarms.persistence import Run
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Revision
+from rokstad.storage.coverage import MIN_SECOND
 
 CHECKPOINT_KEY = "alarms/checkpoint"
 _PAGE_KEY_PREFIX = "alarms/log/"
@@ -63,6 +64,10 @@ class Progress(msgspec.Struct, array_like=True):
     outages: list[tuple[int, int, bool]] = []
     # For how long owners have observed that the link is overdue, without raising `dead_link`.
     overdue_seconds: int = 0
+    # The `newest_end` of the last checkpoint before version 4. No alarm spans an earlier change.
+    legacy_end: int = MIN_SECOND
+    # For each threshold: the `newest_end` when it last came into force for evaluated sensors.
+    threshold_starts: dict[Threshold, int] = {}
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""
@@ -147,10 +152,11 @@ class LinkAlarmState:
         )
         if checkpoint.version < 4:
             self.chunks.legacy_sequence = self.log.next_sequence
+            self.progress.legacy_end = self.progress.newest_end or MIN_SECOND
         # The first timestamp of each address for which it is known. It is not encoded.
         self.series_starts: Mapping[int, int] = {}
         # See `LinkMoves`. They follow from the configuration, and are not encoded either.
-        self.predecessors: dict[int, Predecessor] = {}
+        self.predecessors: dict[int, list[Predecessor]] = {}
         self.waiting_addresses: frozenset[int] = frozenset()
         self.table = AlarmTable(link, checkpoint.alarms, self.log)
 

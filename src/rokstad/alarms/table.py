@@ -43,7 +43,7 @@ class AlarmTable:
     def __init__(self, link: str, alarms: Iterable[Alarm], log: EventLog) -> None:
         self._link = link
         self._log = log
-        # For each address of a series with several installations: its newest address.
+        # For each address of a series with several installations or an end: its newest address.
         self._newest_addresses: dict[int, int] = {}
         self._index_alarms(alarms)
 
@@ -52,7 +52,7 @@ class AlarmTable:
         self._newest_addresses = {
             address: series[-1].address
             for address, series in enumerate(series_by_address)
-            if len(series) > 1
+            if series[0].valid_until is not None
         }
         self._index_alarms(self.get_alarms())
 
@@ -141,6 +141,13 @@ class AlarmTable:
         if alarm.cleared_at is not None and second < alarm.cleared_at:
             self._correct_alarm(alarm, replace(alarm, cleared_at=second), now)
 
+    def correct_start(self, alarm: Alarm, first: Sample, peak: Sample, *, now: float) -> None:
+        """Extend the first occurrence of `alarm` back to the reading `first`, and over `peak`."""
+        last_raise = first if alarm.occurrence_count == 1 else alarm.last_raise
+        peak = alarm.trigger.select_peak(alarm.peak, peak)
+        corrected = replace(alarm, started_at=first.second, last_raise=last_raise, peak=peak)
+        self._correct_alarm(alarm, corrected, now)
+
     def change_trigger(self, alarm: Alarm, trigger: Trigger, *, now: float) -> None:
         """Continue the active `alarm` under `trigger`, with its start, peak and acknowledgement."""
         changed = _inherit_urgency(alarm, replace(alarm, trigger=trigger))
@@ -204,7 +211,8 @@ class AlarmTable:
         alarm again and withdraws its acknowledgement, which covered only what was known.
         `is_series_end` says that `following` is no reading, so it cancels instead of clearing.
         """
-        is_cancelled = is_series_end and excursions[-1].end is None
+        last = excursions[-1]
+        is_cancelled = is_series_end and last.end is None
         excursions = join_following_reading(excursions, following)
         is_known = is_continued or following.value is not None
         added = self._create_alarm(address, trigger, excursions)
@@ -225,9 +233,22 @@ class AlarmTable:
             self._record_event("raised", added, excursions[0].first, now)
             return
         alarm = _merge_occurrences(previous, added)
-        if len(excursions) > is_continued and previous.last_raise.second <= following.second:
+        # The boundaries lack the occurrences of a former threshold, and those that a merge found.
+        is_last = added.cleared_at is None or previous.last_raise.second < added.cleared_at
+        if (
+            is_last
+            and len(excursions) > is_continued
+            and previous.last_raise.second <= following.second
+        ):
             alarm = replace(alarm, last_raise=added.last_raise)
-        if previous.cleared_at is not None and previous.cleared_at <= following.second:
+        end = previous.cleared_at
+        is_end_known = (
+            last.end is None
+            and last.peak.second < (end or 0) < following.second
+            and previous.trigger.threshold == trigger.threshold
+            and not previous.is_cancelled
+        )
+        if is_last and end is not None and end <= following.second and not is_end_known:
             is_cancelled |= previous.is_cancelled and added.cleared_at == previous.cleared_at
             alarm = replace(alarm, cleared_at=added.cleared_at, is_cancelled=is_cancelled)
         # A closed alarm is no longer displayed, so its new peak would go unnoticed.
@@ -274,15 +295,16 @@ class AlarmTable:
                 replace(alarm, acknowledgement=acknowledgement, later_comments=comments)
             )
 
-    def restore_alarm(self, alarm: Alarm) -> None:
+    def restore_alarm(self, alarm: Alarm, closed: Sequence[Alarm] = ()) -> None:
         """Make `alarm` the newest of its address and condition, without an event.
 
-        It replaces the newest alarm, and all that are open.
+        It replaces the newest alarm, and all that are open. Backfill can extend those of `closed`.
         """
         alarms = self.list_alarms(alarm.address, alarm.trigger.condition)
+        earlier = {each.id: each for each in (*alarms[:-1], *closed)}.values()
         alarms[:] = [
             each
-            for each in alarms[:-1]
+            for each in sorted(earlier, key=lambda each: each.last_raise.second)
             if not each.is_open and each.id != alarm.id and each.started_at < alarm.started_at
         ]
         self._put_alarm(alarm)
@@ -322,7 +344,7 @@ class AlarmTable:
     def remove_closed_alarms(self, is_retained: Callable[[Alarm], bool]) -> None:
         """Forget the closed alarms for which `is_retained` is false.
 
-        Those of readings stay if another installation's backlog can extend them.
+        Those of readings stay if another installation's backlog or a handover can need them.
         """
         self._index_alarms(
             [

@@ -1,14 +1,20 @@
 """Evaluation of the limits, the rates of change and the validity of readings."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
 
 from rokstad.alarms.boundaries import Boundary, RangeBoundaries
-from rokstad.alarms.excursions import Signal, classify_values, find_boundary, find_excursions
+from rokstad.alarms.excursions import (
+    Excursion,
+    Signal,
+    classify_values,
+    find_boundary,
+    find_excursions,
+)
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import BUILT_IN_RULE, Condition, Sample, Trigger
 from rokstad.alarms.moves import OpenRun
@@ -108,9 +114,18 @@ class ValueEvaluator:
             self._apply_signal(address, trigger, classify_values(trigger, start, changes), now)
 
     def continue_runs(
-        self, address: int, second: int, runs: Sequence[OpenRun], *, now: float
+        self,
+        address: int,
+        second: int,
+        runs: Sequence[OpenRun],
+        *,
+        now: float,
+        clear_seconds: Mapping[Condition, int] | None = None,
     ) -> None:
-        """Evaluate `second`, which has no reading, as the end of the `runs` of another link."""
+        """Evaluate `second`, which has no reading, as the end of the `runs` of another link.
+
+        For each condition of `clear_seconds`, it stands for the reading that cleared it there.
+        """
         by_threshold = {each.trigger.threshold: each for each in runs}
         validity = Trigger("invalid_value", "warning", BUILT_IN_RULE)
         if invalid := by_threshold.get(validity.threshold):
@@ -121,7 +136,14 @@ class ValueEvaluator:
             add_range(self._progress.get_ranges(address, trigger.condition), second, second + 1)
             each = by_threshold.get(trigger.threshold)
             run = replace(each.run, start=second, end=second) if each else None
-            self._apply_signal(address, trigger, signal, now, run)
+            if (clear_second := (clear_seconds or {}).get(trigger.condition)) is None:
+                self._apply_signal(address, trigger, signal, now, run)
+                continue
+            by_condition = self._progress.runs.get(self._series[address][-1].address, {})
+            if known_runs := by_condition.get(trigger.condition):
+                known_runs[:] = [known for known in known_runs if known.end > second]
+            clearing = signal._replace(is_decisive=np.ones(1, bool))
+            self._apply_signal(address, trigger, clearing, now, clear_second=clear_second)
 
     def join_runs(self, *, now: float) -> None:
         """Join the runs around each gap for which it has become known that no block will arrive."""
@@ -193,6 +215,7 @@ class ValueEvaluator:
         signal: Signal,
         now: float,
         preceding: Run | None = None,
+        clear_second: int | None = None,
     ) -> None:
         """Apply `signal`, whose range has just been added to the progress."""
         condition = trigger.condition
@@ -221,6 +244,9 @@ class ValueEvaluator:
         if runs:
             excursions = extend_excursions(excursions, runs)
             following = following and correct_following_reading(following, runs, end)
+        if clear_second is not None and excursions:
+            last = Sample(clear_second - 1)
+            excursions = [Excursion(last, last, clear_second)]
         if following is None:
             self._table.apply_newest_excursions(address, trigger, excursions, now=now)
         elif excursions:

@@ -15,7 +15,7 @@ from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_range
+from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.records import ChunkHeader
 from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.log_reader import LogReader
@@ -143,11 +143,12 @@ class BranchMerger:
         update = RuleUpdate(replay, sensors, rules)
         # It checks no timeouts, so `max_age` has no effect.
         monitor = LinkMonitor(update, max_age=1, series_starts={}, now=time.time())
+        evaluated = self._state.progress.evaluated
         for alarm, (first, last) in items:
             ranges = [
                 (sensor.address, *each)
                 for sensor in update.series[alarm.address]
-                for each in self._state.progress.evaluated.get(sensor.address, ())
+                for each in evaluated.get(sensor.address, ())
             ]
             for address, start, end in ranges:
                 start, end = max(start, first - alarm.trigger.window_seconds), min(end, last)
@@ -156,6 +157,15 @@ class BranchMerger:
                     blocks = await self._feed.read_blocks([part])
                     history = await self._feed.read_blocks(monitor.find_history_ranges(blocks))
                     monitor.evaluate_blocks(blocks, history, now=time.time())
+            newest = [
+                reading
+                for sensor in update.series[alarm.address]
+                if (reading := self._owned.summary.newest.get(sensor.address))
+                and first <= reading.second < last
+                and not find_gaps(evaluated.get(sensor.address, ()), reading.start, reading.end)
+            ]
+            history = await self._feed.read_blocks(monitor.find_history_ranges(newest))
+            monitor.evaluate_blocks(newest, history, now=time.time())
         return replay
 
     def _find_unknown_headers(self) -> set[ChunkHeader]:

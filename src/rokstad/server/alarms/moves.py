@@ -15,6 +15,9 @@ from rokstad.server.context import NodeContext
 # The least time between two requests for the same handover.
 _POLL_SECONDS = 2.0
 
+# A request with the successor's address.
+_PendingRequest = tuple[int, Predecessor, HandoverRequest]
+
 
 class HandoverFetcher:
     """Requests run in `group`, so that an unavailable link delays no alarm of another."""
@@ -26,8 +29,8 @@ class HandoverFetcher:
         self._inventory: object = None
         self._moves = LinkMoves({}, frozenset())
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        # The answers that are not yet applied, by the successor's address.
-        self._received: dict[int, Handover] = {}
+        # The answers that are not yet applied, each with the successor's address.
+        self._received: list[tuple[int, Predecessor, Handover]] = []
 
     def update_moves(self) -> bool:
         """Give the state the moves of the current inventory, and return whether they changed."""
@@ -38,27 +41,37 @@ class HandoverFetcher:
         if self._moves == previous:
             return False
         sensors, self._state.waiting_addresses = self._moves
-        self._state.predecessors = {address: Predecessor(each) for address, each in sensors.items()}
+        self._state.predecessors = {
+            address: list(map(Predecessor, each)) for address, each in sensors.items()
+        }
         return True
 
     def poll_handovers(self, handovers: SeriesHandovers) -> bool:
         """Apply the answers, request what is missing, and return whether readings have arrived."""
-        received, self._received = self._received, {}
-        requests: dict[str, dict[int, HandoverRequest]] = defaultdict(dict)
-        for address, predecessor in self._state.predecessors.items():
-            if handover := received.get(address):
-                handovers.continue_series(address, handover, now=time.time())
-            if request := handovers.create_request(address):
-                requests[predecessor.sensor.link][address] = request
-        for link, by_address in requests.items():
+        received, self._received = self._received, []
+        for address, predecessor, handover in received:
+            predecessor.add_blocks(handover.blocks, handover.ranges)
+            handovers.continue_series(address, handover, now=time.time())
+        requests: dict[str, list[_PendingRequest]] = defaultdict(list)
+        for address, predecessors in self._state.predecessors.items():
+            for predecessor in predecessors:
+                if request := handovers.create_request(address, predecessor):
+                    requests[predecessor.sensor.link].append((address, predecessor, request))
+        for link, pending in requests.items():
             if link not in self._tasks or self._tasks[link].done():
-                self._tasks[link] = self._group.create_task(self._fetch_handovers(link, by_address))
-        return any(each.ranges for each in received.values())
+                self._tasks[link] = self._group.create_task(self._fetch_handovers(link, pending))
+        return any(handover.ranges for _, _, handover in received)
 
-    async def _fetch_handovers(self, link: str, requests: dict[int, HandoverRequest]) -> None:
-        successors = {request.address: address for address, request in requests.items()}
+    async def _fetch_handovers(self, link: str, pending: list[_PendingRequest]) -> None:
+        by_address: dict[int, list[_PendingRequest]] = defaultdict(list)
+        for address, predecessor, request in pending:
+            by_address[request.address].append((address, predecessor, request))
         with suppress(UnavailableError):
-            directory = AlarmDirectory(self._context)
-            for handover in await directory.fetch_handovers(link, list(requests.values())):
-                self._received[successors[handover.request.address]] = handover
+            requests = [request for _, _, request in pending]
+            for handover in await AlarmDirectory(self._context).fetch_handovers(link, requests):
+                self._received += [
+                    (address, predecessor, handover)
+                    for address, predecessor, request in by_address[handover.request.address]
+                    if request == handover.request
+                ]
         await asyncio.sleep(_POLL_SECONDS)

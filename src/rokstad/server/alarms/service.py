@@ -159,8 +159,7 @@ class AlarmService:
         alarms = {link: worker.committer.open_alarms for link, worker in workers.items()}
         for link, worker in workers.items():
             if operation.ended_by is not None and alarms[link]:
-                update = await worker.prepare_update(operation.ended_by)
-                alarms[link] = update.find_ending_alarms(alarms[link])
+                alarms[link] = await worker.find_ending_alarms(operation.ended_by, alarms[link])
         inventory = self._context.configuration.links
         result = list_alarms(alarms, inventory, operation.selection, operation.limit)
         for worker in workers.values():

@@ -12,6 +12,7 @@ from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.findings import Finding, apply_findings
 from rokstad.alarms.model import (
     ActionEvent,
+    Alarm,
     AlarmEvent,
     Condition,
     LogEntry,
@@ -85,6 +86,15 @@ class LinkWorker(LinkEvaluator):
             blocks = await self.feed.read_blocks(update.find_newest_ranges())
             update.set_newest_blocks([*blocks, *self.owned.summary.newest.values()])
         return update
+
+    async def find_ending_alarms(
+        self, rules: Sequence[Rule], alarms: Sequence[Alarm]
+    ) -> list[Alarm]:
+        """Return those of `alarms` that `rules` would cancel."""
+        update = await self.prepare_update(rules)
+        if self._monitor is None:
+            return update.find_ending_alarms(alarms)
+        return self._monitor.find_ending_alarms(update, alarms, now=time.time())
 
     async def export_series(self, requests: Iterable[HandoverRequest]) -> list[Handover]:
         """Return the state and the last readings of series that have moved to another link."""
