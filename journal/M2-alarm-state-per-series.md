@@ -25,6 +25,7 @@ By a model that tested it. The tests are in `test_moves.py` and `test_series.py`
 | A shorter interval raised a false `no_data`, and could raise `dead_link`. | The new interval was applied to the old device's last sample. | The timeout starts at the change, or when a sample was due if that is earlier. |
 | A shelved alarm was sent as `raised` after a move. | The shelf was copied after the event. | That event is silent. |
 | The preview omitted an alarm that a longer timeout cancels. | Only the health evaluator knew of it. | The preview asks that too. |
+| Without a gateway, an owner's fast clock cancelled the alarm of a sensor that retires later. | The owner's wall clock stood for link time. | The lower median of the nodes' clocks decides. A cluster of one node still has only its own. |
 
 **Wrong guess.** Correcting the end before applying the clearing reading made an alarm active again that the new device had cleared. A seeded comparison with an unmoved series found that.
 

@@ -37,6 +37,8 @@ By a model that tested it with readings on both sides of a rollback.
 
 The seeded test of exact times also showed that backfill under a new threshold could move an alarm's end back to an earlier occurrence, or forward over a known end. `apply_late_excursions` now keeps both.
 
+**Failed attempt.** Restoring the closed alarms alone let backfill reopen one: its next decisive reading seemed to be the one at the limit's return. The rerun of the finder's script showed that. The transitions that the table knows now count as decisive too.
+
 **Cost.** A rolled-back limit replays the readings of every sensor that has an alarm in the other branch.
 
 **Limit.** A sensor without an alarm in the other branch is not replayed, so a crossing that begins and ends while its limit is rolled back is missed (K7).

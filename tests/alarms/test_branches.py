@@ -328,6 +328,25 @@ def test_merge_gives_exact_times_and_counts(tmp_path, old_limit, seed):
     run_owners(tmp_path, run_scenario)
 
 
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_backfill_after_a_merge_ends_the_earlier_occurrence(tmp_path, is_acknowledged):
+    async def run_scenario(first, second):
+        await fork_owners(first, second, ())
+        first.rules = RULES
+        await first.add_values(1, [20, 20])
+        if is_acknowledged:
+            await acknowledge_alarms(first)
+        await start_owner(second, 2, ())
+        await second.add_values(6, [0, 0, 20, 20, 20])
+        await merge_owners(first, second)
+        await second.add_values(3, [20, 0, 0])
+        [alarm] = second.worker.committer.open_alarms
+        assert (alarm.last_raise.second, alarm.occurrence_count) == (8, 2 - is_acknowledged)
+        await check_receiver(second)
+
+    run_owners(tmp_path, run_scenario)
+
+
 def test_channel_that_the_old_disk_lacks_gets_the_events_since_its_creation(tmp_path):
     async def run_scenario(owner, _):
         owner.rules = RULES

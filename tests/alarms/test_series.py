@@ -1,6 +1,8 @@
 """Alarms across replacements, reconfigurations and retirements, now or scheduled."""
 
 import math
+from dataclasses import replace as replace_fields
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -11,6 +13,7 @@ from rokstad.alarms.rule_effects import check_rule_change
 from rokstad.alarms.rules import DEFAULT_RULES, LimitRule, NoDataRule, RateOfChangeRule
 from rokstad.errors import InvalidFieldError
 from tests.alarms.test_health import run_link
+from tests.support.alarm_owner import run_owners
 from tests.support.alarms import NOW, MonitorHarness, create_sensors
 
 HIGH = LimitRule(name="high", high=10, hysteresis=2)
@@ -145,3 +148,20 @@ def test_preview_lists_the_alarm_that_a_longer_timeout_cancels(timeout_seconds, 
     assert len(harness.monitor.find_ending_alarms(update, alarms, now=NOW)) == count
     harness.set_rules(rules)
     assert sum(each.is_cancelled for each in harness.get_open_alarms()) == count
+
+
+@pytest.mark.parametrize(("voted_second", "is_active"), [(100, True), (2000, False)])
+def test_wall_clock_of_one_node_ends_no_installation(
+    tmp_path, monkeypatch, voted_second, is_active
+):
+    async def run_scenario(owner, _):
+        owner.rules, owner.sensors = (HIGH,), create_sensors(1, valid_until=1000)
+        await owner.take_over(1)
+        await owner.add_values(0, [20] * 10)
+        owner.worker._resources = replace_fields(owner.worker._resources, get_second=lambda _: 2000)
+        await owner.run_step()
+        assert [each.is_active for each in owner.worker.committer.open_alarms] == [is_active]
+
+    vote = AsyncMock(return_value=(voted_second, 2000))
+    monkeypatch.setattr("rokstad.server.alarms.worker.vote_link_time", vote)
+    run_owners(tmp_path, run_scenario)

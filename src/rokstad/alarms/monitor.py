@@ -188,15 +188,24 @@ class LinkMonitor:
             retired_addresses=self._retired_addresses,
         )
 
-    def check_timeouts(self, second: int, *, now: float, is_link_time: bool = True) -> None:
+    def is_change_due(self, second: int) -> bool:
+        """Return whether other installations are in service at link time `second`."""
+        changes = self._change_seconds
+        return bisect_right(changes, second) != bisect_right(changes, self._update.second)
+
+    def check_timeouts(
+        self, second: int, *, now: float, is_link_time: bool = True, voted_second: int | None = None
+    ) -> None:
         """Begin and end scheduled installations, and raise and clear the alarms of silence.
 
-        `second` is link time, or wall-clock time until the gateway has connected.
+        `second` is link time, or wall-clock time until the gateway has connected. `voted_second`
+        replaces it in deciding which installations are in service.
         """
         if not is_link_time and self._first_wall_second is None:
             self._first_wall_second = second
         if is_link_time or second - (self._first_wall_second or 0) >= _LINK_TIME_TIMEOUT_SECONDS:
-            self._second = max(second, self._progress.newest_end or second)
+            estimate = second if voted_second is None else voted_second
+            self._second = max(estimate, self._progress.newest_end or estimate)
             self._update_service(self._second, now)
         self._health.check_timeouts(second, now=now, is_link_time=is_link_time)
 
@@ -242,8 +251,7 @@ class LinkMonitor:
 
     def _update_service(self, second: int, now: float) -> None:
         """Apply the rules again if other installations are in service at link time `second`."""
-        changes = self._change_seconds
-        if bisect_right(changes, second) != bisect_right(changes, self._update.second):
+        if self.is_change_due(second):
             self._progress.service_second = second
             update = RuleUpdate(self._state, self._sensors, self._update.rules)
             self.apply_update(update, series_starts=self._stored.series_starts, now=now)

@@ -211,8 +211,11 @@ class AlarmTable:
         alarm again and withdraws its acknowledgement, which covered only what was known.
         `is_series_end` says that `following` is no reading, so it cancels instead of clearing.
         """
-        last = excursions[-1]
-        is_cancelled = is_series_end and last.end is None
+        alarms = self.list_alarms(address, trigger.condition)
+        transition = _find_transition(alarms, trigger, excursions, is_continued)
+        if transition and transition.second < following.second:
+            following, is_series_end = transition, False
+        is_cancelled = is_series_end and excursions[-1].end is None
         excursions = join_following_reading(excursions, following)
         is_known = is_continued or following.value is not None
         added = self._create_alarm(address, trigger, excursions)
@@ -222,7 +225,6 @@ class AlarmTable:
             is_backfilled=True,
             is_cancelled=is_cancelled,
         )
-        alarms = self.list_alarms(address, trigger.condition)
         if is_known:
             second = added.started_at if is_continued else following.second
             candidates = [each for each in reversed(alarms) if each.started_at <= second] or alarms
@@ -241,14 +243,7 @@ class AlarmTable:
             and previous.last_raise.second <= following.second
         ):
             alarm = replace(alarm, last_raise=added.last_raise)
-        end = previous.cleared_at
-        is_end_known = (
-            last.end is None
-            and last.peak.second < (end or 0) < following.second
-            and previous.trigger.threshold == trigger.threshold
-            and not previous.is_cancelled
-        )
-        if is_last and end is not None and end <= following.second and not is_end_known:
+        if is_last and previous.cleared_at is not None and previous.cleared_at <= following.second:
             is_cancelled |= previous.is_cancelled and added.cleared_at == previous.cleared_at
             alarm = replace(alarm, cleared_at=added.cleared_at, is_cancelled=is_cancelled)
         # A closed alarm is no longer displayed, so its new peak would go unnoticed.
@@ -501,6 +496,25 @@ class AlarmTable:
 def select_most_severe(triggers: Iterable[Trigger]) -> Trigger:
     """Return the first of the most severe `triggers`."""
     return max(triggers, key=lambda trigger: SEVERITY_RANKS[trigger.severity])
+
+
+def _find_transition(
+    alarms: Sequence[Alarm], trigger: Trigger, excursions: Sequence[Excursion], is_continued: bool
+) -> Sample | None:
+    """Return the first decisive reading after `excursions` that follows from `alarms`.
+
+    The boundaries lack it if a merge has found it in seconds that were evaluated without `trigger`.
+    """
+    last, transitions = excursions[-1], list[Sample]()
+    is_new = last.end is None and len(excursions) > is_continued
+    for alarm in alarms:
+        if alarm.trigger.threshold == trigger.threshold:
+            # Only a new excursion can be the start of a later occurrence. Any other ends before it.
+            transitions.append(alarm.last_raise if is_new else Sample(alarm.last_raise.second))
+            if alarm.cleared_at is not None and not alarm.is_cancelled:
+                transitions.append(Sample(alarm.cleared_at))
+    later = (each for each in transitions if each.second > (last.end or last.peak.second))
+    return min(later, key=lambda each: each.second, default=None)
 
 
 def _is_repeated_request(

@@ -38,9 +38,11 @@ from rokstad.server.alarms.moves import HandoverFetcher
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.alarms.settings import AlarmSettingsHandle
+from rokstad.server.clocks import vote_link_time
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.link_evaluation import DEFAULT_WAKEUP_COUNT, LinkEvaluator
+from rokstad.storage.coverage import MIN_SECOND
 
 # Returns all current findings of a condition on a link, or None while they are unknown.
 ConditionSource = Callable[[OwnedLink], Iterable[Finding] | None]
@@ -179,8 +181,13 @@ class LinkWorker(LinkEvaluator):
         # Stored blocks that are still unevaluated would look like silence.
         if is_caught_up:
             second, has_time = self._resources.get_second(owned), owned.second is not None
+            voted_second = None
+            if not has_time and monitor.is_change_due(second):
+                voted_second = await self._vote_service_second()
             period_count = self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS
-            monitor.check_timeouts(second, now=time.time(), is_link_time=has_time)
+            monitor.check_timeouts(
+                second, now=time.time(), is_link_time=has_time, voted_second=voted_second
+            )
             if self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS > period_count:
                 # Silent gateways take turns, and each turn ends the ownership.
                 self.committer.request_commit()
@@ -197,6 +204,13 @@ class LinkWorker(LinkEvaluator):
         with self._merger.omit_repeats():
             self._acknowledgements.restore_acknowledgements(self.state)
         return not has_more
+
+    async def _vote_service_second(self) -> int:
+        """Return a second that link time has reached, even if this node's clock is wrong."""
+        try:
+            return (await vote_link_time(self._context, self._link, None))[0]
+        except UnavailableError:
+            return self.state.progress.service_second or MIN_SECOND
 
     async def _commit_results(self) -> None:
         failures = self._resources.list_failures(self.owned)
