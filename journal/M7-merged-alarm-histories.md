@@ -41,4 +41,4 @@ The seeded test of exact times also showed that backfill under a new threshold c
 
 **Cost.** A rolled-back limit replays the readings of every sensor that has an alarm in the other branch.
 
-**Limit.** A sensor without an alarm in the other branch is not replayed, so a crossing that begins and ends while its limit is rolled back is missed (K7).
+**Limit.** A sensor without an alarm in the other branch is not replayed, so a crossing that begins and ends while its limit is rolled back is missed (K7). Repaired readings from before the rule was set are evaluated under it, so a merged alarm can start at an earlier reading beyond the limit than it first did.
