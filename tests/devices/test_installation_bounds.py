@@ -17,7 +17,7 @@ from tests.support.link import START
 SLOW = SensorInfo("slow", "dam", "simulated", "joint", interval_seconds=20)
 EARLY = SensorInfo("early", "dam", "real", "strain", valid_max=100)
 RECENT = SensorInfo("c", "dam", "recent", "strain")
-UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "abd"]
+UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "abde"]
 
 
 @pytest.fixture(scope="module")
@@ -72,6 +72,11 @@ def restart_with_slow_clock(cluster):
     node = start_with_wrong_clock(-600, "node", cluster.directory / "node-00", process_group=0)
     cluster.processes["node-00"] = node
     cluster.wait_until_healthy()
+
+
+@pytest.mark.xfail(strict=True, reason="of two clocks that disagree, the later one is used")
+def test_fast_administrator_clock_does_not_postdate_an_end(cluster):
+    assert parse_end(replace_sensor(cluster, "e", 600)) <= time.time()
 
 
 def test_one_wrong_clock_does_not_backdate_an_end(cluster, tmp_path):
