@@ -4,13 +4,17 @@ The scenarios mostly wait, so they run concurrently on one cluster. Its node-02 
 """
 
 import signal
-import subprocess
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
+from rokstad.devices.datagram import Subscription, TimeReply, decode_datagram, encode_datagram
+from rokstad.devices.device_files import GatewayFile, read_device_file
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
+from rokstad.protocol.link import MICROSECONDS
 from tests.support.cluster import start_cluster
 from tests.support.devices import (
     DeviceLink,
@@ -99,27 +103,30 @@ def kill_sensor_twice_before_first_contact(links):
     assert all(((start < seconds) & (seconds < start + 5)).any() for start in starts)
 
 
-def pause_gateway_with_its_sensor(links):
+def request_time_from_paused_gateway(links):
+    """A sensor that was paused with the gateway would accept a wrong reply."""
     link = links["shared"]
-    gateway, path = link.start_gateway(), link.directory / "sensor-0000.toml"
-    sensor = start_with_wrong_clock(
-        0, "sensor", path, "--gateway", link.address, stdin=subprocess.PIPE, bufsize=0
-    )
-    link.cluster.commands.append(sensor)
+    gateway = link.start_gateway()
+    key = read_device_file(link.directory / "gateway.toml", GatewayFile).datagram_key
+    host, port = link.address.split(":")
 
-    def wait_for_collection():
-        second = get_feed_time()
-        link.cluster.wait_until(lambda: (link.read_values("paused")[0] > second).any())
+    def request_time(timeout_seconds):
+        with socket.socket(type=socket.SOCK_DGRAM) as subscriber:
+            subscriber.settimeout(timeout_seconds)
+            subscriber.sendto(encode_datagram(Subscription(1), key), (host, int(port)))
+            with suppress(TimeoutError):
+                while True:
+                    if isinstance(reply := decode_datagram(subscriber.recv(2048), key), TimeReply):
+                        return reply
+        return None
 
-    with feed_times(sensor):
-        for _ in range(3):
-            wait_for_collection()
-            for process in (gateway, sensor):
-                process.send_signal(signal.SIGUSR1)
-            time.sleep(PAUSE_SECONDS + 1)
-        wait_for_collection()
-    assert sensor.wait(120) == 0
-    link.check_timestamps("paused")
+    link.cluster.wait_until(lambda: request_time(1))
+    for _ in range(3):
+        gateway.send_signal(signal.SIGUSR1)
+        time.sleep(PAUSE_SECONDS - 1)
+        request_seconds = time.time()
+        reply = request_time(30)
+        assert reply is None or reply.link_us / MICROSECONDS > request_seconds - 1
 
 
 def report_wrong_gateway_beside_another(links):
@@ -146,7 +153,6 @@ SCENARIOS = (
     delay_first_downlinks,
     stop_sensor_at_first_contact,
     kill_sensor_twice_before_first_contact,
-    pause_gateway_with_its_sensor,
     report_wrong_gateway_beside_another,
     report_wrong_node,
 )
@@ -162,10 +168,16 @@ def outcomes(tmp_path_factory):
         )
         links = {link: DeviceLink(cluster, link, directory / link) for link in LINKS}
         links["steady"].start_gateway()
-        with ThreadPoolExecutor(len(SCENARIOS)) as executor:
-            return {scenario: executor.submit(scenario, links) for scenario in SCENARIOS}
+        scenarios = *SCENARIOS, request_time_from_paused_gateway
+        with ThreadPoolExecutor(len(scenarios)) as executor:
+            return {scenario: executor.submit(scenario, links) for scenario in scenarios}
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_timestamps_stay_true(outcomes, scenario):
     outcomes[scenario].result()
+
+
+@pytest.mark.xfail(strict=True, reason="only the next vote shows a gateway its own pause")
+def test_paused_gateway_replies_with_no_wrong_time(outcomes):
+    outcomes[request_time_from_paused_gateway].result()

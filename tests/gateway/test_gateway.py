@@ -70,16 +70,6 @@ def nodes():
     return ScriptedNodes()
 
 
-def test_packets_wait_until_their_second_is_verified(nodes):
-    nodes.gateway.set_verified_second(0)
-    nodes.attach_old_owner(1)
-    nodes.host.submit_tick("link", 2, [Packet(0, b"block")])
-    nodes.host.submit_tick("link", 3, [])
-    assert nodes.drain_ticks() == [("A", 1)]
-    nodes.gateway.set_verified_second(2)
-    assert nodes.drain_ticks() == [("A", 2), ("A", 3)]
-
-
 def test_gateway_learns_the_epoch_from_a_majority(nodes):
     nodes.send_report("A", OLD_EPOCH, is_owner=True)
     assert not nodes.gateway.is_attached

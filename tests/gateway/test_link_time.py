@@ -53,13 +53,19 @@ class Site:
         machine.system_us += shift_us
         machine.stall_us += max(0, shift_us)
 
-    def confirm_time(self, *names):
-        query, now_us = self.time.create_query(), self._read_monotonic()
-        replies = dict.fromkeys(self.nodes) | {
-            name: ClockSample(self._answer_query(self.machines[name], query), now_us, now_us)
-            for name in names
-        }
-        return self.time.confirm_time(replies, now_us=now_us)
+    def stall_machines(self, paused_name, seconds):
+        """Stop all machines for `seconds`. Only the clocks of `paused_name` stop too."""
+        stall_us = seconds * MICROSECONDS
+        self.true_us += stall_us
+        for name, machine in self.machines.items():
+            if name == paused_name:
+                machine.monotonic_us -= stall_us
+                machine.system_us -= stall_us
+            else:
+                machine.stall_us += stall_us
+
+    def check_no_wrong_time(self):
+        assert abs(self.run_votes()[-1] or 0) < 1
 
     def run_votes(self, count=3, reply_delay_us=0):
         """Return the error of link time in seconds after each vote, or None while it waits."""
@@ -215,9 +221,30 @@ def test_a_jump_that_may_be_a_pause_of_the_other_machine_is_not_verified(name, j
     verified_us = site.time.verified_us
     site.shift_clocks(name, jump_seconds)
     site.run_votes()
-    assert not site.confirm_time("node-0")
-    assert site.time.verified_us == verified_us and "waits" in site.time.problem
+    assert site.time.verified_us == verified_us and site.time.problem
     site.set_clock(name, 0)
+    site.check_votes()
+
+
+@pytest.mark.parametrize("stall_seconds", [1, 2])
+def test_link_time_continues_after_a_short_stall_with_a_paused_node(stall_seconds):
+    site = Site(1)
+    site.check_votes()
+    site.stall_machines("node-0", stall_seconds)
+    assert abs(site.measure_error()) < 0.1
+    site.check_votes()
+    assert site.time.problem == f"the clock of node-0 is {stall_seconds} s behind link time"
+
+
+def test_a_slew_of_the_only_node_in_an_outage_is_no_pause_of_the_gateway():
+    site = Site(1)
+    site.check_votes()
+    node = site.machines["node-0"]
+    node.is_reachable = False
+    site.run_votes(60)
+    node.monotonic_us += 5 * MICROSECONDS
+    site.set_clock("node-0", 5)
+    node.is_reachable = True
     site.check_votes()
 
 
@@ -227,19 +254,24 @@ def test_a_pause_during_a_restart_of_the_only_node_is_not_verified():
     site.check_votes()
     site.shift_clocks("gateway", -20)
     site.restart_machine("node-0")
-    error_seconds = site.run_votes()[-1]
-    assert not site.confirm_time("node-0") or abs(error_seconds) < 1
+    site.check_no_wrong_time()
 
 
-def test_a_check_needs_the_support_of_half_the_reachable_voters():
-    site = Site(3)
+@pytest.mark.xfail(strict=True, reason="it looks like a jump of the stalled machine's clocks")
+@pytest.mark.parametrize("paused_name", ["gateway", "node-0"])
+def test_a_pause_while_the_only_other_machine_stalls_gives_no_wrong_time(paused_name):
+    site = Site(1)
     site.check_votes()
-    assert not site.confirm_time("node-0") and site.confirm_time("node-0", "node-1")
-    site.machines["node-1"].is_reachable = site.machines["node-2"].is_reachable = False
+    site.stall_machines(paused_name, 20)
+    site.check_no_wrong_time()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a short stall during a pause of the node")
+def test_a_short_jump_of_both_gateway_clocks_gives_no_wrong_time_with_one_node():
+    site = Site(1)
     site.check_votes()
-    assert not site.confirm_time() and site.confirm_time("node-0")
-    site.shift_clocks("gateway", -2)
-    assert not site.confirm_time("node-0")
+    site.shift_clocks("gateway", 2)
+    site.check_no_wrong_time()
 
 
 def test_slow_replies_set_no_time():

@@ -3,7 +3,7 @@
 import random
 from collections import deque
 from collections.abc import Sequence
-from itertools import islice, takewhile
+from itertools import islice
 
 from rokstad.gateway.discovery import OwnerDiscovery
 from rokstad.protocol.link import Packet, RadioBudget
@@ -53,8 +53,6 @@ class Gateway:
         # The incarnations that have neither answered the ticks nor reported their epoch's end.
         self._silent_owners: set[int] = set()
         self._newest_second: int | None = None
-        # The packets of later ticks wait. None if link time needs no verification.
-        self._verified_second: int | None = None
         self._open_grants: OpenGrants | None = None
         # The last reply with beacons. A duplicate of it must not go on air.
         self._beacon_reply: messages.TickReply | None = None
@@ -101,11 +99,6 @@ class Gateway:
         self._unanswered.append(messages.Tick(second, list(arrivals)))
         self._send_ticks()
 
-    def set_verified_second(self, second: int) -> None:
-        """Send the packets of the ticks up to `second`, and hold those of later ones."""
-        self._verified_second = second
-        self._send_ticks()
-
     def receive_reply(self, node: str, reply: messages.GatewayReply) -> list[Packet]:
         """Return the beacons to transmit."""
         if reply.session != self._session:
@@ -145,9 +138,7 @@ class Gateway:
         if is_searching and self._query_timer.poll_expiry():
             # The random nodes reveal a replica set that has changed completely.
             others = self._rng.sample(nodes, min(len(nodes), 2))
-            is_held = bool(self._unanswered) and not self._can_send(self._unanswered[0])
-            is_stalled = waiting_seconds >= _STALLED_AFTER_SECONDS and not is_held
-            self._send_queries(others, is_stalled=is_stalled)
+            self._send_queries(others, is_stalled=waiting_seconds >= _STALLED_AFTER_SECONDS)
 
     def _receive_report(self, node: str, report: messages.OwnerReport) -> None:
         discovery = self._discovery
@@ -187,14 +178,9 @@ class Gateway:
         for node in dict.fromkeys((*self.replicas, *others)):
             self._outbox.add_message(node, self._link, query)
 
-    def _can_send(self, tick: messages.Tick) -> bool:
-        verified_second = self._verified_second
-        return not tick.arrivals or verified_second is None or tick.second <= verified_second
-
     def _send_ticks(self) -> None:
         first = self._sent_count
-        window = islice(self._unanswered, first, messages.TICK_WINDOW)
-        if ticks := list(takewhile(self._can_send, window)):
+        if ticks := list(islice(self._unanswered, first, messages.TICK_WINDOW)):
             self._sent_count += len(ticks)
             self._send_batch(self._unanswered[first - 1].second if first else None, ticks)
 

@@ -22,8 +22,10 @@ _MIN_VOTERS = 3
 _TOLERANCE_US = 500_000
 # A running link follows a step of all system clocks up to this size, such as a leap second.
 _MAX_FOLLOWED_STEP_US = 5 * MICROSECONDS
-# The driver reads the time every second. After a longer interval, the clock may have jumped.
+# After a longer interval between two reads, the clock may have jumped.
 _MAX_READ_INTERVAL_US = 3 * MICROSECONDS
+# The largest rate error of a monotonic clock, which a time daemon may be slewing.
+_MAX_SLEW_PERCENT = 10
 # The name of the gateway's own system clock. No node's name contains a space.
 _GATEWAY = "the gateway"
 # The limit of an alarm message.
@@ -75,8 +77,8 @@ class LinkTime:
     """The time of one link. The clocks of one machine alone never set or step it."""
 
     def __init__(self, link: str, *, now_us: int, gateway_name: str = "") -> None:
-        # The monotonic time at which the newest successful vote or check began.
-        self.verified_until_us = now_us
+        # The link time at which the newest successful vote began.
+        self.verified_us = 0
         # How often link time was set or stepped.
         self.step_count = 0
         self.problem: str | None = None
@@ -90,15 +92,8 @@ class LinkTime:
         self._verified_stall_us = 0
         self._node_stalls_us: dict[int, int] = {}
         self._node_offsets_us: dict[int, int] = {}
-        # The voters that did not reply to the last vote.
-        self._absent_voters: set[str] = set()
         # Each system clock minus link time, as last measured.
         self._errors_us: dict[str, int] = {}
-
-    @property
-    def verified_us(self) -> int:
-        """The link time at `verified_until_us`, or 0 before the first successful vote."""
-        return 0 if self._offset_us is None else self.verified_until_us + self._offset_us
 
     def read_time(self, now_us: int) -> int | None:
         """Return link time, or None while it awaits a vote. Call it every `POLL_INTERVAL_SECONDS`.
@@ -115,51 +110,35 @@ class LinkTime:
         """Return the query of the next vote."""
         return ClockQuery(self._link, self._node_offsets_us, self.problem, self._gateway_name)
 
-    def confirm_time(self, replies: Mapping[str, ClockSample | None], *, now_us: int) -> bool:
-        """Advance `verified_us` if half the reachable voters support link time. Never step it.
-
-        A voter whose reply is still awaited has None. Return whether link time is confirmed.
-        """
-        if (link_us := self.read_time(now_us)) is None:
-            return False
-        samples = self._select_samples(replies, now_us)
-        supporters = _find_supporters(*_measure_clocks(samples), link_us - now_us)
-        reachable = (replies.keys() - self._absent_voters) | samples.keys()
-        if not supporters or 2 * len(supporters) < len(reachable):
-            return False
-        self._record_verification(samples.values())
-        return True
-
     def count_votes(
         self, replies: Mapping[str, ClockSample | None], *, system_us: int, now_us: int
     ) -> None:
         """Apply the reply of each voter. `system_us` is the gateway's system clock at `now_us`."""
         self.read_time(now_us)
-        samples = self._select_samples(replies, now_us)
-        self._absent_voters = {node for node, sample in replies.items() if sample is None}
-        if 2 * len(samples) < len(replies):
-            return
-        clocks, established = _measure_clocks(samples)
-        clocks[_GATEWAY] = measure_offset(system_us, now_us, now_us)
-        stalls_us = {
-            node: each.report.stall_us - self._node_stalls_us.get(each.report.incarnation, 0)
-            for node, each in samples.items()
-        }
-        if reference := self._choose_reference(clocks, established, stalls_us, len(replies)):
-            self._adopt_reference(reference, samples.values())
-        problem = self._describe_problem(clocks, replies, is_verified=reference is not None)
-        self.problem = problem[:MAX_PROBLEM_LENGTH]
-
-    def _select_samples(
-        self, replies: Mapping[str, ClockSample | None], now_us: int
-    ) -> dict[str, ClockSample]:
-        return {
+        samples = {
             node: sample
             for node, sample in replies.items()
             if sample
             and self._continuous_since_us <= sample.sent_us <= sample.received_us <= now_us
             and sample.received_us - sample.sent_us <= MAX_ROUND_TRIP_US
         }
+        if 2 * len(samples) < len(replies):
+            return
+        clocks = {node: each.measure_clock(each.report.system_us) for node, each in samples.items()}
+        clocks[_GATEWAY] = measure_offset(system_us, now_us, now_us)
+        established = {
+            node: each.measure_clock(each.report.established_us)
+            for node, each in samples.items()
+            if each.report.established_us is not None
+        }
+        stalls_us = {
+            node: each.report.stall_us - self._node_stalls_us.get(each.report.incarnation, 0)
+            for node, each in samples.items()
+        }
+        reference = self._choose_reference(clocks, established, stalls_us, len(replies), now_us)
+        if reference:
+            self._adopt_reference(reference, samples.values())
+        self.problem = self._describe_problem(clocks, replies)[:MAX_PROBLEM_LENGTH]
 
     def _choose_reference(
         self,
@@ -167,6 +146,7 @@ class LinkTime:
         established: Mapping[str, Offset],
         stalls_us: Mapping[str, int],
         voter_count: int,
+        now_us: int,
     ) -> Offset | None:
         """Return the verified bounds of link time's offset, if there are any."""
         majority = _find_majority(clocks, voter_count)
@@ -174,7 +154,10 @@ class LinkTime:
             current = Offset(self._offset_us, self._offset_us)
             if majority and majority.compute_distance(current) <= _MAX_FOLLOWED_STEP_US:
                 return majority
-            supporters = _find_supporters(clocks, established, self._offset_us)
+            supporters = {
+                *_select_agreeing(clocks, current),
+                *_select_agreeing(established, current),
+            }
             is_unopposed = _GATEWAY in supporters and not established and not majority
             if is_unopposed or 2 * len(supporters - {_GATEWAY}) >= len(clocks) - 1:
                 return current
@@ -186,16 +169,19 @@ class LinkTime:
         reference = compute_median_offset(candidates.values())
         if self._offset_us is not None:
             # A clock can pause unnoticed, but a forward jump shows as a stall. So of two
-            # continuations of one verified time, the later is right unless it has stalled.
+            # continuations of one verified time, the later is right unless its stalls and its
+            # rate error can explain the difference.
             current = Offset(self._offset_us, self._offset_us)
-            excess_us = reference.compute_distance(current) - _TOLERANCE_US
+            slew_us = abs(now_us + self._offset_us - self.verified_us) * _MAX_SLEW_PERCENT // 100
+            excess_us = reference.compute_distance(current) - _TOLERANCE_US - slew_us
             if reference.low_us > self._offset_us:
-                if excess_us <= min(stalls_us[node] for node in candidates):
-                    return None
-            elif excess_us > self._stalls.total_us - self._verified_stall_us:
-                reference = current
-            elif self._is_running:
-                return None
+                later, stall_us = reference, min(stalls_us[node] for node in candidates)
+            else:
+                later, stall_us = current, self._stalls.total_us - self._verified_stall_us
+            if excess_us > stall_us and _select_agreeing(clocks, later):
+                return later
+        if self._is_running:
+            return None
         return reference if _select_agreeing(clocks, reference) else None
 
     def _adopt_reference(self, reference: Offset, samples: Collection[ClockSample]) -> None:
@@ -205,7 +191,7 @@ class LinkTime:
             offset_us = reference.midpoint_us
             self.step_count += 1
         self._offset_us, self._is_running = offset_us, True
-        self._record_verification(samples)
+        self.verified_us = offset_us + min(sample.sent_us for sample in samples)
         self._verified_stall_us = self._stalls.total_us
         self._node_stalls_us = {each.report.incarnation: each.report.stall_us for each in samples}
         self._node_offsets_us = {
@@ -214,13 +200,8 @@ class LinkTime:
             for each in samples
         }
 
-    def _record_verification(self, samples: Collection[ClockSample]) -> None:
-        self.verified_until_us = max(self.verified_until_us, min(each.sent_us for each in samples))
-
-    def _describe_problem(
-        self, clocks: Mapping[str, Offset], voters: Collection[str], *, is_verified: bool
-    ) -> str:
-        if self._offset_us is None or not is_verified:
+    def _describe_problem(self, clocks: Mapping[str, Offset], voters: Collection[str]) -> str:
+        if self._offset_us is None or not self._is_running:
             errors_us = _measure_errors(clocks, clocks[_GATEWAY].low_us)
             details = _describe_errors(errors_us, "that of the gateway")
             return f"collection waits until a majority of the clocks agree; {details}".rstrip("; ")
@@ -228,26 +209,6 @@ class LinkTime:
         kept = {node: error_us for node, error_us in self._errors_us.items() if node in voters}
         self._errors_us = kept | _measure_errors(clocks, self._offset_us)
         return _describe_errors(self._errors_us, "link time")
-
-
-def _measure_clocks(
-    samples: Mapping[str, ClockSample],
-) -> tuple[dict[str, Offset], dict[str, Offset]]:
-    """Return the offsets of the nodes' system clocks, and of their established times."""
-    clocks = {node: each.measure_clock(each.report.system_us) for node, each in samples.items()}
-    established = {
-        node: each.measure_clock(each.report.established_us)
-        for node, each in samples.items()
-        if each.report.established_us is not None
-    }
-    return clocks, established
-
-
-def _find_supporters(
-    clocks: Mapping[str, Offset], established: Mapping[str, Offset], offset_us: int
-) -> set[str]:
-    current = Offset(offset_us, offset_us)
-    return {*_select_agreeing(clocks, current), *_select_agreeing(established, current)}
 
 
 def _select_agreeing(offsets: Mapping[str, Offset], reference: Offset) -> dict[str, Offset]:
