@@ -1,25 +1,41 @@
 # N21: wrong timestamps after a pause of a gateway and its sensor
 
+**Partly fixed.**
+
 **Found by** a model that tested the core. Both stopped with their clocks for 20 s, three times. With one node, 114 of 142 `ok` rows were 20 to 60 s early; with three, 5 of 145.
 
 **Causes.**
 1. Without a majority, a running gateway ignored the established time, so with one node it never recovered.
-2. Between votes, and while no voter was reachable, it vouched for a time that nobody had verified. A sensor that was paused with it saw no contradiction.
+2. Between votes, and while no voter is reachable, it vouches for a time that nobody has verified. A sensor that was paused with it sees no contradiction.
 
 **Fix.**
-1. A pause is invisible to its machine, but a forward jump shows as a stall. Gateways and nodes now count their stalls (`gateway/stalls.py`). Of two continuations of a verified time, the later is right unless it has stalled that long. In that case nothing is verified until the system clocks agree, and the alarm says so.
-2. Time replies and ticks with packets wait for a check that began after them. The sensor then treats the samples after a pause as unverified (K16).
+1. A pause is invisible to its machine, but a forward jump shows as a stall. Gateways and nodes count their stalls (`gateway/stalls.py`). Of two continuations of a verified time, the later is right unless its stalls and a slew of 10% can explain the difference. Otherwise the vote decides as in release 9348237.
+2. The gateway's part is open. The sensor treats the samples since the last vote as unverified (K16), which helps only while they are not yet collected.
 
-**Rejected.**
-- Always stepping to a later established time. A forward jump of the only node's clocks would move link time, and timestamps never go back.
-- Waiting for a whole vote. One silent voter delays it by 1 s, and a sensor waits 0.4 s. A check ends with the first sufficient replies.
-- Requiring half of all voters for a check. A link with one replica would stop when the two other nodes are down.
-- Submitting no unverified tick. Unanswered ticks are what makes a gateway look for a new replica set.
+**Undone.** For cause 2, time replies and packets at first waited for a *check*, a confirmation by the voters that began after them. A model that tested this found three regressions, under more ordinary conditions than the bug:
+- While the nodes were down, a sensor got no time and could not see its own pause. It lost the whole outage, and a sensor of the release stored wrong timestamps.
+- The check counted against the sensor's round trip limit of 0.4 s, so a slow network collected nothing.
+- With one node, a short stall during a pause of the node cannot be verified, which stopped collection for good.
 
-**Cost.** From the code, not measured: one check a second, about three with synchronized sensors and at most 20, each a small request per voter. While no voter is reachable, sensors get no time, so a pause of a sensor then loses that outage's samples. With one node, a jump of both of a machine's clocks can stop collection until its system clock is corrected. The clock query has version 2.
+**Results** of that model's `gateway_faults.py`, with one node and one run each:
 
-**Remains.** If the only node restarts during the pause, it has no established time, and the two clocks cannot be told from a node that booted with a wrong one. The alarm is raised, but names the node.
+| Arguments | Release | With checks | Now |
+|---|---|---|---|
+| `outage --pause 2` | 3 lost | 72 lost | 3 lost |
+| The same, sensor of the release | 3 lost, 0 wrong | 24 wrong | 3 lost, 0 wrong |
+| `slow-start`, 260 + 160 ms | Collected | Nothing | Collected |
+| `node-pause --pause 2` | 0 wrong | Stopped | 0 wrong |
+| `node-pause --pause 20` | 18 wrong | 38 wrong | 18 wrong with a sensor of the release |
+| `gateway-pause --pause 5` | 55 wrong | Not run | 0 wrong |
 
-**Tests.** `tests/gateway/test_link_time.py`, `test_packets_wait_until_their_second_is_verified`, and `pause_gateway_with_its_sensor` in `tests/devices/test_clock_processes.py`.
+**Rejected.** Always stepping to a later established time. A forward jump of the only node's clocks would move link time, and timestamps never go back.
 
-**Script.** `sensor_clock_in_outage.py --mode machine` shows 0 wrong rows of 149 with one node, and 0 of 146 with three.
+**Cost.** Gateways and nodes read their clocks five times a second. The clock query has version 2.
+
+**Open,** as in the release, each with a strict xfail test:
+- Cause 2: `test_paused_gateway_replies_with_no_wrong_time` in `tests/devices/test_clock_processes.py`. It replaces a scenario that compared the stored rows, whose outcome without checks depends on the phases of the vote and the slots. Untried: reply at once, but hold packets until a vote.
+- With one node, in `tests/gateway/test_link_time.py`: one machine pauses while the other stalls or restarts, or the gateway's clocks jump by up to 3 s. Each gives the same clock readings as a fault of the other machine, so no rule is right for both. Stopping collection would avoid the wrong timestamps, but was the third regression. The alarm is raised, and names the correct clock.
+
+**Tests.** In `tests/gateway/test_link_time.py`: `test_link_time_is_verified_after_pauses_of_one_machine`, and the tests of a short stall and of a slew.
+
+**Script.** `sensor_clock_in_outage.py --mode machine` shows 0 wrong rows of 142 with one node.
