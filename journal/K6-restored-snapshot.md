@@ -8,6 +8,8 @@
 
 **Still open.** If nothing was collected after the snapshot, the flash, the file system and the cluster are exactly as after a power loss at the snapshot's time. Reporting both as `lost` would break the promise that downtime is `no_reading`. A marker of a clean shutdown does not help, since a snapshot can contain it. A snapshot with unverified or unstamped samples that is restored without a reboot is not detected either, because its run continues.
 
+**A second start.** A model that tested this fix restarted the sensor before its first beacon, and got `no_reading` again, since the doubt was only in memory. A start now also doubts the gap before an earlier process's unstamped samples (`test_snapshot_is_detected_after_a_second_start_without_link_time`). If the second start closes that run, after over 496 s of downtime or once it has link time, the restore is still missed.
+
 **Cost.** One standing packet after each start is sent again by a single grant.
 
 **Tests.** The two snapshot tests of `tests/devices/test_unverified_samples.py`, of which one is expected to fail, and `test_downtime_is_withheld_until_it_is_requested_or_acknowledged`. On real processes, with an older image under a valid mark, both sensors reported the 21 uncollected seconds as `lost`.

@@ -6,10 +6,18 @@ from copy import deepcopy
 import numpy as np
 import pytest
 
-from rokstad.devices.datagram import TimeReply
+from rokstad.devices.datagram import TimeReply, decode_datagram, encode_datagram
 from rokstad.devices.radio_clock import RadioClock
-from rokstad.sensor.flash import Flash
-from tests.devices.test_sensor_host import DAY, MICROSECONDS, VirtualLink
+from rokstad.devices.sensor_host import SensorHost
+from rokstad.devices.unverified_samples import UnverifiedSamples
+from rokstad.gateway.offsets import Offset
+from rokstad.sensor.flash import Flash, create_memory_flash
+from rokstad.sensor.provisioning import provision_sensors
+from tests.devices.test_sensor_host import CONFIG, DAY, KEY, MICROSECONDS, VirtualLink
+
+SHORT_PAUSE_XFAIL = pytest.mark.xfail(
+    strict=True, reason="a pause of up to 5 s changes the offset as a step of link time does"
+)
 
 
 def run_outage(link, seconds):
@@ -27,7 +35,7 @@ def start_outage(seed=1):
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
-@pytest.mark.parametrize("pause_seconds", [1.5, 20, 700])
+@pytest.mark.parametrize("pause_seconds", [pytest.param(1.5, marks=SHORT_PAUSE_XFAIL), 6, 20, 700])
 def test_pause_in_an_outage_makes_only_the_samples_of_that_outage_lost(pause_seconds, has_restart):
     link = start_outage()
     paused_us = link.true_us
@@ -97,11 +105,15 @@ def test_power_loss_in_an_outage_keeps_the_samples_that_had_link_time(has_restar
     assert set(states[:end]) == {"ok"} and "hidden" not in states
 
 
-def restore_snapshot(link, snapshot):
+def restore_snapshot(link, snapshot, second_downtime_seconds=0):
     """Return the states of the last 25 samples before the restore."""
     run_outage(link, 30)
     link.flash, end = Flash(snapshot), len(link.samples)
     link.reboot_sensor(keeps_clock=False)
+    if second_downtime_seconds:
+        run_outage(link, 10)
+        link.run_seconds(second_downtime_seconds, is_sensor_stopped=True, downlink_delay=np.inf)
+        link.reboot_sensor(keeps_clock=True)
     link.run_seconds(30)
     states = link.collect_states()
     assert set(states[end:]) == {"ok"}
@@ -131,3 +143,88 @@ def test_clock_is_never_ahead_with_a_slow_uplink_and_a_fast_oscillator():
         reply = TimeReply(clock.create_subscription(sent_us).nonce, link_us, link_us)
         clock.receive_reply(reply, sent_us + 351_000)
         assert not second or expected_us - 1000 <= clock.offset_us <= expected_us
+
+
+def test_snapshot_is_detected_after_a_second_start_without_link_time():
+    link = VirtualLink()
+    link.run_seconds(20)
+    snapshot = deepcopy(link.flash.device)
+    link.run_seconds(30)
+    assert set(restore_snapshot(link, snapshot, second_downtime_seconds=3)) == {"lost"}
+
+
+@pytest.mark.xfail(strict=True, reason="only the gap before the open run is verified")
+def test_snapshot_is_detected_after_a_second_downtime_that_closes_the_run():
+    link = VirtualLink()
+    link.run_seconds(20)
+    snapshot = deepcopy(link.flash.device)
+    link.run_seconds(30)
+    assert set(restore_snapshot(link, snapshot, second_downtime_seconds=600)) == {"lost"}
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("step_seconds", [-5, -1, 1, 5])
+def test_step_of_link_time_in_an_outage_keeps_the_backlog(step_seconds, has_restart):
+    link = start_outage()
+    end = len(link.samples)
+    run_outage(link, 10)
+    if has_restart:
+        link.reboot_sensor(keeps_clock=True)
+        run_outage(link, 0.01)
+    link.true_us += step_seconds * MICROSECONDS
+    link.sensor_offset_us -= step_seconds * MICROSECONDS
+    link.verified_us += step_seconds * MICROSECONDS
+    link.run_times.clear()
+    link.run_seconds(20)
+    assert set(link.collect_states()[:end]) == {"ok"}
+
+
+@pytest.mark.parametrize("jump_seconds", [1.3, 1.4])
+def test_short_forward_jump_in_an_outage_makes_no_sample_lost(jump_seconds):
+    link = start_outage()
+    link.sensor_offset_us += round(jump_seconds * MICROSECONDS)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert "lost" not in link.collect_states()
+
+
+def measure_cold_start_error(offset_us):
+    """Return the first sample's timestamp minus its time, with a downlink delay of 0.35 s."""
+    rng, (provisioning,) = random.Random(1), provision_sensors(CONFIG)
+    flash = create_memory_flash(rng)
+    host = SensorHost(provisioning, flash, lambda *_: 1.0, rng=rng, clock_id=1, now_us=0)
+    while flash.bounds is None:
+        (data,) = host.poll_subscription(now_us := host.get_deadline())
+        reply = TimeReply(decode_datagram(data, KEY).nonce, now_us + offset_us, now_us + offset_us)
+        host.receive_datagram(encode_datagram(reply, KEY), now_us=now_us + 350_000)
+        host.advance_time(now_us + 350_000)
+    return (flash.bounds.first_second - 1) * MICROSECONDS - offset_us
+
+
+@pytest.mark.parametrize(
+    "max_error_us",
+    [
+        675_000,
+        pytest.param(
+            500_000, marks=pytest.mark.xfail(strict=True, reason="a delay's direction is unknown")
+        ),
+    ],
+)
+def test_cold_start_error_with_a_slow_downlink_is_bounded(max_error_us):
+    """A line of input can be another 0.5 s from its sample."""
+    for offset_us in range(10_030_000, 11_000_000, 50_000):
+        assert abs(measure_cold_start_error(offset_us)) <= max_error_us
+
+
+@pytest.mark.parametrize(
+    "outage_seconds",
+    [8000, pytest.param(80, marks=pytest.mark.xfail(strict=True, reason="exceeds 200 ppm"))],
+)
+def test_gain_of_over_half_a_second_is_corrected(outage_seconds):
+    flash = create_memory_flash(random.Random(1))
+    unverified = UnverifiedSamples(flash, 1)
+    unverified.add_sample(0, 0)
+    flash.append_symbols(0, np.arange(outage_seconds))
+    unverified.unstamp_samples()
+    unverified.resolve_samples(outage_seconds, Offset(-800_000, -800_000))
+    assert flash.read_block(outage_seconds - 2, outage_seconds - 1) == [outage_seconds - 1]

@@ -171,3 +171,23 @@ def test_pause_in_an_outage_makes_its_samples_lost_and_a_future_flash_exits(
             assert process.returncode == 1 and b"after link time" in process.stderr.read()
         finally:
             process.kill()
+
+
+def test_step_of_link_time_in_an_outage_keeps_the_backlog(start_sensor, gateway_socket, tmp_path):
+    def read_stamped_symbols(offset_seconds):
+        answer_subscriptions(gateway_socket, 3, offset_seconds)
+        with shutil.copy(path, tmp_path / "copy").open("r+b") as file:
+            flash = Flash(FileDevice(file))
+            if flash.bounds and not flash.has_unstamped_samples:
+                return flash.read_block(*flash.bounds).tolist()
+        return None
+
+    with start_sensor(path := tmp_path / "flash", gateway_socket) as process:
+        try:
+            wait_until(lambda: read_stamped_symbols(1000), 60)
+            for _ in range(3):
+                process.stdin.write(b"0\n")
+                answer_subscriptions(gateway_socket, 1, None)
+            assert 0 in wait_until(lambda: read_stamped_symbols(999), 60)
+        finally:
+            process.kill()

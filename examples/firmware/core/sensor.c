@@ -26,7 +26,8 @@ void record_sample(Sensor *sensor, uint64_t clock_id, int64_t second, double val
 }
 
 void doubt_downtime(Sensor *sensor) {
-    sensor->boot_index = sensor->flash.next_index;
+    /* No beacon has verified the downtime before the unstamped samples of an earlier process. */
+    sensor->boot_index = sensor->flash.clock_id == LINK_CLOCK_ID ? sensor->flash.next_index : 0;
     sensor->is_downtime_doubted = true;
 }
 

@@ -19,7 +19,7 @@ typedef struct {
     /* The seconds in which the standing grant is valid. */
     int64_t lease_start, lease_end;
     int32_t biases[4];
-    /* The flash's `next_index` at the boot, while `is_downtime_doubted`. */
+    /* The lowest first cell of a run with doubted downtime, while `is_downtime_doubted`. */
     uint32_t boot_index;
     bool is_downtime_doubted;
     uint16_t boot_id;

@@ -17,8 +17,6 @@
 #define MAX_SILENCE_US (500 * MICROSECONDS)
 /* A subscription that is later than this shows a stall. */
 #define MIN_STALL_US 300000
-/* An oscillator that is 200 ppm fast gains less than this in a 72-hour outage. */
-#define MAX_REPEATED_SECONDS 60
 
 typedef struct {
     uint64_t clock_id;
@@ -84,7 +82,10 @@ static void follow_clock(Flash *flash, Timer *timer, const RadioClock *clock) {
         unstamp_unverified_samples(flash);
         return;
     }
-    int64_t link_second = compute_shift(get_sample_time(timer) + clock->offset_us);
+    /* The input of an unstamped sample is centred, so a lower bound would stamp it early. */
+    int64_t midpoint_us = (clock->low_us + clock->high_us) / 2;
+    int64_t estimate_us = was_synchronized ? clock->offset_us : midpoint_us;
+    int64_t link_second = compute_shift(get_sample_time(timer) + estimate_us);
     if (!was_synchronized) {
         if (get_next_second(flash) > link_second + MAX_REPEATED_SECONDS) {
             errx(1, "the flash holds timestamps up to %lld s after link time; if the nodes' clocks "

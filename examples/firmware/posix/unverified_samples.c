@@ -8,6 +8,8 @@
 #define CLOCK_MARK_ADDRESS 4000
 /* A timestamp stays if it is certainly within this time of its sample. */
 #define MAX_ERROR_US 900000
+/* The largest step of link time that a running gateway makes, plus the measurement error. */
+#define MAX_LINK_STEP_US (5 * MICROSECONDS + MAX_ROUND_TRIP_US)
 /* The `trusted_end` while the samples are stored with link time. */
 #define NO_END (INT64_C(1) << 62)
 
@@ -78,8 +80,19 @@ static bool is_drift(int64_t end, const RadioClock *clock) {
     return compute_magnitude(clock->low_us - mark.offset_us) <= max_drift_us + MAX_ROUND_TRIP_US;
 }
 
+/* Whether a step of link time is plausible. The local clock cannot decrease the offset without a
+ * stall. */
+static bool is_link_step(const RadioClock *clock) {
+    int64_t step_us = clock->low_us - mark.offset_us;
+    int64_t max_decrease_us =
+        mark.stall_seconds ? MAX_LINK_STEP_US : MAX_REPEATED_SECONDS * MICROSECONDS;
+    return -max_decrease_us <= step_us && step_us <= MAX_LINK_STEP_US;
+}
+
 void record_contradiction(int64_t end, const RadioClock *clock) {
-    if (mark.clock_id && !is_close(clock) && !is_drift(end, clock)) mark.trusted_end = mark.start;
+    if (mark.clock_id && !is_link_step(clock) && !is_drift(end, clock)) {
+        mark.trusted_end = mark.start;
+    }
     save_mark();
 }
 
@@ -95,7 +108,10 @@ void unstamp_unverified_samples(Flash *flash) {
 void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
     if (!mark.clock_id) return;
     int64_t shift_seconds = compute_shift(mark.offset_us), step_us = clock->low_us - mark.offset_us;
-    if (is_close(clock)) {
+    int64_t min_error_us = select_max(step_us, mark.offset_us - clock->high_us);
+    /* A forward jump looks like a stall of about its length. */
+    int64_t jump_seconds = select_max(compute_shift(-step_us) - 1, 1);
+    if (is_close(clock) && !(is_drift(end, clock) && min_error_us > MICROSECONDS / 2)) {
         stamp_samples_before(flash, end, shift_seconds);
     } else if (is_drift(end, clock)) {
         int64_t drift_us = compute_magnitude(step_us);
@@ -104,13 +120,18 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
             stamp_samples_before(flash, part_end, shift_seconds);
             shift_seconds += step_us > 0 ? 1 : -1;
         }
-    } else {
-        /* A forward jump looks like a stall of about its length. */
-        int64_t jump_seconds = compute_shift(-step_us) - 1;
-        if (mark.other_stall_seconds < jump_seconds && jump_seconds <= mark.stall_seconds) {
-            stamp_samples_before(flash, mark.stall_start + 1, shift_seconds);
-            end = mark.stall_start + mark.stall_seconds - 1;
+        stamp_samples_before(flash, end, shift_seconds);
+    } else if (step_us < 0 && mark.other_stall_seconds < jump_seconds &&
+               jump_seconds <= mark.stall_seconds) {
+        stamp_samples_before(flash, mark.stall_start + 1, shift_seconds);
+        if (!is_link_step(clock)) abandon_samples(flash, mark.stall_start + mark.stall_seconds - 1);
+    } else if (is_link_step(clock)) {
+        stamp_samples_before(flash, select_min(end - 1, mark.trusted_end), shift_seconds);
+        if (step_us > 0 && end <= mark.trusted_end) {
+            /* Without an outage, a pause of the clock is adjacent to the last sample. */
+            abandon_samples(flash, end);
         }
+    } else {
         abandon_samples(flash, end);
     }
     clear_clock_mark();

@@ -5,6 +5,9 @@
 
 #include "udp_radio.h"
 
+/* An oscillator that is 200 ppm fast gains less than this in a 72-hour outage. */
+#define MAX_REPEATED_SECONDS 60
+
 /* `offset_us`, rounded to whole seconds. */
 int64_t compute_shift(int64_t offset_us);
 

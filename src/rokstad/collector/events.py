@@ -149,6 +149,8 @@ class PacketRefused(_Event, frozen=True):
 
     address: int
     reason: Refusal
+    # The block of a message with a wrong tag.
+    block: BlockId | None = None
 
 
 ReceiverEvent = (

@@ -69,8 +69,9 @@ class RateController:
         # None until the alarms have stated them. Until then, every sensor keeps its own.
         self._limits: Sequence[Limits] | None = None
         self._records: list[RateRecord] = []
-        # The sensors whose last message had a wrong tag. The symbol before it may be overwritten.
-        self._refused: set[int] = set()
+        # By address, the latest start of a message with a wrong tag. The symbol before such a
+        # message may be overwritten, so no block up to that start is requested as a continuation.
+        self._refused_starts: dict[int, int] = {}
         self._reserve_alert_cells()
 
     def drain_records(self) -> list[RateRecord]:
@@ -101,10 +102,10 @@ class RateController:
                     self._unverified_counts[block.address] = 0
                 if rate and rate is table.entries[block.address].pending:
                     self._publish_record(table.adopt_rate(block.address, rate))
-                self._refused.discard(block.address)
                 self._learn_block(event)
-            case events.PacketRefused(reason=events.Refusal.WRONG_TAG):
-                self._refused.add(event.address)
+            case events.PacketRefused(reason=events.Refusal.WRONG_TAG, block=BlockId() as block):
+                if self._allows_continuation(block):
+                    self._refused_starts[block.address] = block.start
             case events.ReportVerified(report=RateReport() as report):
                 self._unverified_counts[event.address] = 0
                 self._publish_record(table.adopt_report(event.address, report))
@@ -197,13 +198,17 @@ class RateController:
         kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION
         if (
             is_bound
-            and address not in self._refused
+            and self._allows_continuation(block)
             and self._side_information.anchors.get_previous(address, block.start) is not None
         ):
             kind = GrantKind.CONTINUATION
         # A series whose start is unknown has probably begun with this collector.
         first = max(block.start, self._first_second if start is None else start)
         return self._planner.plan_message(block, max(block.end - first, 1), context, kind)
+
+    def _allows_continuation(self, block: BlockId) -> bool:
+        refused_start = self._refused_starts.get(block.address)
+        return refused_start is None or block.start > refused_start
 
     def _publish_record(self, record: RateRecord | None) -> None:
         if record:

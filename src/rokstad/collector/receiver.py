@@ -304,7 +304,7 @@ class Receiver:
             if symbols is not None:
                 yield self._finish_block(block, symbols, *self._side_information.find_group(block))
                 return
-            yield events.PacketRefused(block.address, Refusal.WRONG_TAG)
+            yield events.PacketRefused(block.address, Refusal.WRONG_TAG, block)
         yield from self._report_progress(block)
 
     def _can_verify(self, block: BlockId, reception: Reception) -> bool:

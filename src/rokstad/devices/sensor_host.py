@@ -20,7 +20,7 @@ from rokstad.devices.datagram import (
 )
 from rokstad.devices.radio_clock import RadioClock
 from rokstad.devices.sample_input import ReadSample
-from rokstad.devices.unverified_samples import UnverifiedSamples
+from rokstad.devices.unverified_samples import MAX_REPEATED_SECONDS, UnverifiedSamples
 from rokstad.errors import RokstadError
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.reports import BOOT_ID_BITS
@@ -40,8 +40,6 @@ _INPUT_MARGIN_US = 100_000
 _MAX_SILENCE_US = 500 * MICROSECONDS
 # A subscription that is later than this shows a stall.
 _MIN_STALL_US = 300_000
-# An oscillator that is 200 ppm fast gains less than this in a 72-hour outage.
-_MAX_REPEATED_SECONDS = 60
 
 
 class SensorHost:
@@ -163,7 +161,9 @@ class SensorHost:
                 unverified.record_contradiction(contradicted_second, clock.measured)
             unverified.unstamp_samples()
             return
-        link_second = round((self._get_sample_time() + offset_us) / MICROSECONDS)
+        # The input of an unstamped sample is centred, so a lower bound would stamp it early.
+        estimate_us = offset_us if was_synchronized else clock.measured.midpoint_us
+        link_second = round((self._get_sample_time() + estimate_us) / MICROSECONDS)
         if not was_synchronized:
             self._validate_series_end(link_second)
             unverified.resolve_samples(contradicted_second, clock.measured)
@@ -177,7 +177,7 @@ class SensorHost:
     def _validate_series_end(self, link_second: int) -> None:
         """Refuse to discard samples for as long as the flash already has their seconds."""
         bounds = self._flash.bounds
-        if bounds and bounds.next_second - link_second > _MAX_REPEATED_SECONDS:
+        if bounds and bounds.next_second - link_second > MAX_REPEATED_SECONDS:
             raise RokstadError(
                 f"the flash holds timestamps up to {bounds.next_second - link_second:,} s after "
                 "link time, so new samples cannot be stored; if the nodes' clocks are right, run "

@@ -13,12 +13,17 @@ from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.flash import Flash
 from rokstad.sensor.nor import CHECKSUM_BYTES, ERASED_BYTE, NorDevice, compute_checksum
 
+# An oscillator that is 200 ppm fast gains less than this in a 72-hour outage.
+MAX_REPEATED_SECONDS = 60
+
 # The fields of `ClockMark`.
 _MARK = struct.Struct("<Q6q")
 # The byte offset of the mark in sector 0.
 _MARK_OFFSET = 4000
 # A timestamp stays if it is certainly within this time of its sample.
 _MAX_ERROR_US = 900_000
+# The largest step of the nodes' clocks that a running gateway follows, plus the measurement error.
+_MAX_LINK_STEP_US = 5 * MICROSECONDS + MAX_ROUND_TRIP_US
 # The `trusted_end` while the samples are stored with link time.
 _NO_END = 1 << 62
 
@@ -86,7 +91,8 @@ class UnverifiedSamples:
 
     def record_contradiction(self, end: int, offset: Offset) -> None:
         """Note an `offset` before the second `end` that the nodes have not verified yet."""
-        if (mark := self.mark) and not (_is_close(mark, offset) or _is_drift(mark, end, offset)):
+        mark = self.mark
+        if mark and not (_is_link_step(mark, offset) or _is_drift(mark, end, offset)):
             self._save_mark(mark._replace(trusted_end=mark.start))
 
     def unstamp_samples(self) -> None:
@@ -102,19 +108,28 @@ class UnverifiedSamples:
         if (mark := self.mark) is None:
             return
         flash, step_us = self._flash, offset.low_us - mark.offset_us
-        if _is_close(mark, offset):
+        is_drift = _is_drift(mark, end, offset)
+        min_error_us = offset.compute_distance(Offset(mark.offset_us, mark.offset_us))
+        # A forward jump looks like a stall of about its length.
+        jump_seconds = max(round(-step_us / MICROSECONDS) - 1, 1)
+        if _is_close(mark, offset) and not (is_drift and min_error_us > MICROSECONDS // 2):
             flash.stamp_samples_before(end, mark.shift_seconds)
-        elif _is_drift(mark, end, offset):
+        elif is_drift:
             direction = 1 if step_us > 0 else -1
             for count, error_us in enumerate(range(MICROSECONDS // 2, abs(step_us), MICROSECONDS)):
                 part_end = mark.start + (end - mark.start) * error_us // abs(step_us)
                 flash.stamp_samples_before(part_end, mark.shift_seconds + direction * count)
+            flash.stamp_samples_before(end, mark.shift_seconds + round(step_us / MICROSECONDS))
+        elif step_us < 0 and mark.other_stall_seconds < jump_seconds <= mark.stall_seconds:
+            flash.stamp_samples_before(mark.stall_start + 1, mark.shift_seconds)
+            if not _is_link_step(mark, offset):
+                flash.abandon_samples(mark.stall_start + mark.stall_seconds - 1)
+        elif _is_link_step(mark, offset):
+            flash.stamp_samples_before(min(end - 1, mark.trusted_end), mark.shift_seconds)
+            if step_us > 0 and end <= mark.trusted_end:
+                # Without an outage, a pause of the clock is adjacent to the last sample.
+                flash.abandon_samples(end)
         else:
-            # A forward jump looks like a stall of about its length.
-            jump_seconds = round(-step_us / MICROSECONDS) - 1
-            if mark.other_stall_seconds < jump_seconds <= mark.stall_seconds:
-                flash.stamp_samples_before(mark.stall_start + 1, mark.shift_seconds)
-                end = mark.stall_start + mark.stall_seconds - 1
             flash.abandon_samples(end)
         self.clear_mark()
 
@@ -130,6 +145,17 @@ class UnverifiedSamples:
 
 def _is_close(mark: ClockMark, offset: Offset) -> bool:
     return all(abs(bound_us - mark.offset_us) <= _MAX_ERROR_US for bound_us in offset)
+
+
+def _is_link_step(mark: ClockMark, offset: Offset) -> bool:
+    """Return whether a step of link time is a plausible cause of the change to `offset`.
+
+    The local clock cannot decrease the offset without a stall.
+    """
+    max_decrease_us = (
+        _MAX_LINK_STEP_US if mark.stall_seconds else MAX_REPEATED_SECONDS * MICROSECONDS
+    )
+    return -max_decrease_us <= offset.low_us - mark.offset_us <= _MAX_LINK_STEP_US
 
 
 def _is_drift(mark: ClockMark, end: int, offset: Offset) -> bool:

@@ -125,7 +125,7 @@ class Sensor:
         self._lease_start = self._lease_end = 0
         self._biases = [0] * (1 << BIAS_GROUP_BITS)
         self._turns: Sequence[Turn] = ()
-        # The flash's `cell_count` at the boot, until the collector has verified the downtime.
+        # The lowest first cell of a run with doubted downtime, until the collector verifies that.
         self._boot_index: int | None = None
 
     @property
@@ -139,7 +139,8 @@ class Sensor:
         An acknowledgement of the downtime's first second proves that, and makes it OVERWRITTEN.
         A request for that second shows that the collector has nothing newer than the flash.
         """
-        self._boot_index = self._flash.cell_count
+        # No beacon has verified the downtime before the unstamped samples of an earlier process.
+        self._boot_index = 0 if self._flash.has_unstamped_samples else self._flash.cell_count
 
     def record_samples(self, start: int, values: FloatArray, clock_id: int = LINK_CLOCK_ID) -> None:
         """Store one sample per second of the clock `clock_id` from `start`. NaN means no sample."""
