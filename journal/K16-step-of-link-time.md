@@ -6,6 +6,8 @@
 
 **Fix.** A change of up to 5 s, which a gateway follows, keeps the timestamps. So does a decrease of up to 60 s without a stall, which the sensor's clock cannot cause. A jump requires a stall of at least 1 s. Drift is now corrected from 0.5 s, not 0.9 s, since a centred input adds another 0.5 s.
 
+A gateway without voters also cost 10 s of samples from before each pause of a sensor. Its replies now count as verification (`test_replies_of_a_gateway_without_voters_verify_samples`).
+
 **Rejected.** Reporting steps in the time reply needs a new datagram format, and a restarted gateway does not know them. The sensor's system clock is no witness: NTP steps it after a pause too.
 
 **Cost.** This undoes K16 for pauses of up to 5 s in an outage: the later samples of that outage are early by the pause, as in 0.2.0. That affects one machine by seconds, whereas a leap second would lose the backlog of every sensor. A gain of 0.5 to 0.9 s that is too fast for drift also stays uncorrected.

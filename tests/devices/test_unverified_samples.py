@@ -228,3 +228,11 @@ def test_gain_of_over_half_a_second_is_corrected(outage_seconds):
     unverified.unstamp_samples()
     unverified.resolve_samples(outage_seconds, Offset(-800_000, -800_000))
     assert flash.read_block(outage_seconds - 2, outage_seconds - 1) == [outage_seconds - 1]
+
+
+def test_replies_of_a_gateway_without_voters_verify_samples():
+    clock = RadioClock(random.Random(1), now_us=0)
+    for now_us in range(0, 30 * MICROSECONDS, MICROSECONDS):
+        nonce = clock.create_subscription(now_us).nonce
+        clock.receive_reply(TimeReply(nonce, now_us, min(now_us, 5 * MICROSECONDS)), now_us)
+    assert clock.voted_us == clock.sent_us

@@ -132,8 +132,8 @@ static bool is_plausible(int64_t offset_us) {
 
 static void confirm_offset(int64_t estimate_us, int64_t verified_us) {
     radio.clock.offset_us = clamp_offset(estimate_us);
-    radio.clock.voted_us =
-        select_max(verified_us - radio.clock.offset_us, radio.clock.sent_us - MAX_VOTE_AGE_US);
+    int64_t voted_us = verified_us - radio.clock.offset_us, sent_us = radio.clock.sent_us;
+    radio.clock.voted_us = sent_us - voted_us <= MAX_VOTE_AGE_US ? voted_us : sent_us;
     radio.has_offset = radio.clock.is_confirmed = true;
     radio.clock.is_contradicted = false;
 }

@@ -97,5 +97,6 @@ class RadioClock:
             self._confirm_offset(measured.clamp_estimate(proposal[0].low_us), reply)
 
     def _confirm_offset(self, offset_us: int, reply: TimeReply) -> None:
-        self.voted_us = max(reply.verified_us - offset_us, self.sent_us - _MAX_VOTE_AGE_US)
+        voted_us = reply.verified_us - offset_us
+        self.voted_us = voted_us if self.sent_us - voted_us <= _MAX_VOTE_AGE_US else self.sent_us
         self._offset_us, self._is_confirmed, self._proposal = offset_us, True, None
