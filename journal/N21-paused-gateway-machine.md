@@ -10,7 +10,7 @@
 
 **Fix.**
 1. A pause is invisible to its machine, but a forward jump shows as a stall. Gateways and nodes count their stalls (`gateway/stalls.py`). Of two continuations of a verified time, the later is right unless its stalls and a slew of 10% can explain the difference. Otherwise the vote decides as in release 9348237.
-2. The gateway's part is open. The sensor treats the samples since the last vote as unverified (K16), which helps only while they are not yet collected.
+2. The gateway's part is open. The sensor treats the samples since the last vote as unverified (K16), which helps only for pauses over 5 s, and while those samples are not yet collected.
 
 **Undone.** For cause 2, time replies and packets at first waited for a *check*, a confirmation by the voters that began after them. A model that tested this found three regressions, under more ordinary conditions than the bug:
 - While the nodes were down, a sensor got no time and could not see its own pause. It lost the whole outage, and a sensor of the release stored wrong timestamps.
@@ -25,8 +25,9 @@
 | The same, sensor of the release | 3 lost, 0 wrong | 24 wrong | 3 lost, 0 wrong |
 | `slow-start`, 260 + 160 ms | Collected | Nothing | Collected |
 | `node-pause --pause 2` | 0 wrong | Stopped | 0 wrong |
-| `node-pause --pause 20` | 18 wrong | 38 wrong | 18 wrong with a sensor of the release |
-| `gateway-pause --pause 5` | 55 wrong | Not run | 0 wrong |
+| `node-pause --pause 20` | 18 of 51 wrong | 38 of 51 | 19 of 54; all rows after the step, as in the release |
+| `gateway-pause --pause 5` | 55 wrong | Not run | 2 wrong |
+| The same, three nodes | 2 wrong | Not run | 2 wrong |
 
 **Rejected.** Always stepping to a later established time. A forward jump of the only node's clocks would move link time, and timestamps never go back.
 
@@ -38,4 +39,4 @@
 
 **Tests.** In `tests/gateway/test_link_time.py`: `test_link_time_is_verified_after_pauses_of_one_machine`, and the tests of a short stall and of a slew.
 
-**Script.** `sensor_clock_in_outage.py --mode machine` shows 0 wrong rows of 142 with one node.
+**Script.** `sensor_clock_in_outage.py --mode machine` shows 0 wrong rows of 136 with one node. With three it showed 0 of 144, before sensors kept their samples across steps of up to 5 s.
