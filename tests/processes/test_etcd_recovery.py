@@ -22,7 +22,7 @@ def test_nodes_replace_etcd_members_that_have_no_live_majority(tmp_path, monkeyp
         cluster.start_nodes("node-00", "node-01")
         with Administrator(tmp_path, timeout_seconds=120) as administrator:
             administrator.execute_command(ChangeSettings(replica_count=2), is_forced=True)
-        run_command("cluster", "remove-node", cluster.directory, "node-02")
+        run_command("cluster", "remove-node", cluster.directory, "node-02", "--force")
         cluster.wait_until_healthy()
         assert cluster.read_configuration("node-00").voters == {"node-00", "node-01"}
 
