@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import time
 from collections import defaultdict
 from functools import cache
 
@@ -58,6 +59,8 @@ def test_a_cluster_collects_from_the_c_sensor_through_a_real_gateway(tmp_path):
         link = DeviceLink(cluster, "link", tmp_path)
         link.start_gateway()
         command = ["./sensor", "sensor-0000.toml", "flash", *link.address.split(":")]
+        # The replay begins at the first whole second after the start-up, which takes time too.
+        time.sleep(1.05 - time.time() % 1)
         start = get_feed_time()
         with open_recording(values) as recording:
             subprocess.run(command, stdin=recording, cwd=tmp_path, check=True, timeout=240)
