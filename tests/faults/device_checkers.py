@@ -27,6 +27,23 @@ def check_timestamps(history: History) -> Iterator[str]:
             yield f"{description} has the value {value}, which none of its devices sampled"
         elif min(abs(each - second) for each in times) > MAX_TIMESTAMP_ERROR_SECONDS:
             yield f"{description} was sampled at {times[0]:.2f}"
+    for audit in history.audits:
+        yield from _find_misordered_samples(history, audit.readings)
+
+
+def _find_misordered_samples(history: History, readings: np.ndarray) -> Iterator[str]:
+    """Match each row to the earliest possible sample after that of its device's previous row."""
+    previous_times: dict[int, float] = {}
+    for sensor, second, value, _ in np.sort(
+        readings[readings["state"] == State.OK], order="second"
+    ):
+        samples = _find_samples(history, sensor, value)
+        timely = [each for each in samples if abs(each[1] - second) <= MAX_TIMESTAMP_ERROR_SECONDS]
+        if later := [each for each in timely if each[1] > previous_times.get(each[0], -np.inf)]:
+            previous_times.update([min(later)])
+        elif timely:
+            name = history.workload.sensor_ids[sensor]
+            yield f"{name} at second {second} repeats or precedes an earlier row's sample"
 
 
 def check_device_samples(history: History) -> Iterator[str]:
