@@ -186,3 +186,14 @@ def test_server_that_is_repaired_while_an_email_is_split_misses_no_event(
     monkeypatch.setattr(Mailbox, "handle_DATA", repair_at_second_half)
     asyncio.run(send_alarms())
     assert list_mailed_addresses(mailbox, 3)[-4:] == [0, 1, 2, 3]
+
+
+def test_transient_failure_after_such_a_repair_loses_no_event(tmp_path):
+    def get_status(body):
+        requests.append([event["sequence"] for event in json.loads(body)["events"]])
+        if [3] in requests:
+            return 500 if len(requests) - requests.index([3]) in (2, 3) else 200
+        return 500 if requests[-1] else 200
+
+    requests = []
+    assert post_alarms(tmp_path, 5, get_status)[0][-5:] == [0, 1, 2, 3, 4]

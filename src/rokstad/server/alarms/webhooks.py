@@ -98,10 +98,10 @@ class WebhookPoster:
             self._record_refusal(events[0], error)
         if all(event.id in self.refused_ids for event in events):
             raise error
-        for count in range(_REFUSAL_REPEAT_COUNT if is_refusal else _FAILURE_REPEAT_COUNT):
+        for delay in _list_repeat_delays(error):
             if not await self._probe_receiver(is_refusal):
                 raise error
-            await asyncio.sleep(compute_retry_delay(min(count + 1, _MAX_BACKOFF_COUNT)))
+            await asyncio.sleep(delay)
             if await self._post_event(events[0], sensors, error) is None:
                 return 1
         self._record_refusal(events[0], error)
@@ -117,8 +117,14 @@ class WebhookPoster:
         self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo], error: NotificationError
     ) -> None:
         """Post the failed `events` again. If one succeeds, repeat the accepted last one."""
-        errors = [await self._post_event(event, sensors, error) for event in events[:-1]]
-        if None in errors and (failure := await self._post_event(events[-1], sensors, error)):
+        is_repaired = False
+        for event in events[:-1]:
+            for delay in _list_repeat_delays(error):
+                if await self._post_event(event, sensors, error) is None:
+                    is_repaired = True
+                    break
+                await asyncio.sleep(delay)
+        if is_repaired and (failure := await self._post_event(events[-1], sensors, error)):
             raise failure
 
     async def _probe_receiver(self, is_refusal: bool) -> bool:
@@ -152,3 +158,9 @@ class WebhookPoster:
         if event.id not in self.refused_ids:
             self.refused_ids.add(event.id)
             self._report_refusal([event], str(error))
+
+
+def _list_repeat_delays(error: NotificationError) -> list[float]:
+    """Return the delay of each repetition that must fail before `error` is blamed on an event."""
+    count = _REFUSAL_REPEAT_COUNT if isinstance(error, RefusalError) else _FAILURE_REPEAT_COUNT
+    return [compute_retry_delay(min(index + 1, _MAX_BACKOFF_COUNT)) for index in range(count)]
