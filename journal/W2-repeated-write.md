@@ -22,3 +22,5 @@ up to about 22 KiB.
 
 **Tests.** Three in `tests/client/test_late_requests.py`, and
 `tests/monitoring/test_dashboard_retry.py`. All failed before. The script exits 0.
+
+The test failed now and then: a repeated `POST /annotations` stored nothing, but answered with its own `created_at`. It now returns the stored entry, and the test repeats it in a later second.

@@ -146,7 +146,10 @@ def test_post_with_an_idempotency_key_applies_once(admin):
     headers = {"Idempotency-Key": "key"}
     assert admin.post("/api/v1/annotations", json=NOTE, headers=headers).status_code == 400
     headers["Rokstad-Generation"] = admin.get("/api/v1/session").headers["Rokstad-Generation"]
-    notes = [admin.post("/api/v1/annotations", json=NOTE, headers=headers).json() for _ in "12"]
+    notes = []
+    for delay_seconds in 0, 1:
+        time.sleep(delay_seconds)
+        notes.append(admin.post("/api/v1/annotations", json=NOTE, headers=headers).json())
     assert admin.get("/api/v1/annotations").json()["annotations"] * 2 == notes
     tokens = [admin.post("/api/v1/tokens", json={"name": "once"}, headers=headers) for _ in "12"]
     assert [each.status_code for each in tokens] == [201, 409]

@@ -109,7 +109,9 @@ def create_annotation_router(delivery: DeliveryService, admission: Admission) ->
             scope.require_sensors([] if body.sensor is None else [body.sensor])
             entries = [annotation]
         await delivery.update_annotations(lambda log: reduce(append_annotation, entries, log))
-        view = register_views.build_annotation_view(entries[-1])
+        # A repeated request has stored nothing, and the first one had another `created_at`.
+        stored = {each.id: each for each in list_visible_annotations(scope)}
+        view = register_views.build_annotation_view(stored.get(entries[-1].id, entries[-1]))
         return encode_json_response(view, status.HTTP_201_CREATED)
 
     @router.delete("/{annotation_id}", status_code=status.HTTP_204_NO_CONTENT)
