@@ -197,3 +197,13 @@ def test_transient_failure_after_such_a_repair_loses_no_event(tmp_path):
 
     requests = []
     assert post_alarms(tmp_path, 5, get_status)[0][-5:] == [0, 1, 2, 3, 4]
+
+
+def test_each_further_refused_event_is_posted_alone_only_twice(tmp_path):
+    def get_status(body):
+        requests.append([event["sequence"] for event in json.loads(body)["events"]])
+        return 422 if any(sequence < 9 for sequence in requests[-1]) else 200
+
+    requests = []
+    assert post_alarms(tmp_path, 10, get_status)[0] == [9]
+    assert [requests.count([sequence]) for sequence in range(1, 9)] == [2] * 8

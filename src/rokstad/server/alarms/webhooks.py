@@ -119,7 +119,8 @@ class WebhookPoster:
         """Post the failed `events` again. If one succeeds, repeat the accepted last one."""
         is_repaired = False
         for event in events[:-1]:
-            for delay in _list_repeat_delays(error):
+            # Unless the first one shows a repair, repeating the others would delay later events.
+            for delay in _list_repeat_delays(error) if is_repaired or event is events[0] else [0.0]:
                 if await self._post_event(event, sensors, error) is None:
                     is_repaired = True
                     break
