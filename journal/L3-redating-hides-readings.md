@@ -50,3 +50,7 @@ records the backup's `valid_from` per address, and even a fixed start moves back
 **Cost.** Two copies draw the same id with probability 2^-15.
 
 **Test.** `test_only_samples_of_another_address_are_recorded_as_inherited`.
+
+A model that tested the second fix repeated two replacements in another order after a restore, and used `--reassign-flash`. The new device's
+samples were taken for its predecessor's, and 30 of 30 became `no_reading`. On a restored link, they now count as a predecessor's only after a
+reconfiguration or a move. There, as in 0.2.0, a duplicate's flash that is reassigned to a replacement can take over stored seconds.

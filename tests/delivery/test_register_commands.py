@@ -370,3 +370,13 @@ def test_stream_equals_the_query_after_random_commands(seed):
     streamed = run.select_unexpired(register.read_stream())
     assert streamed == run.select_unexpired(register.read_query())
     assert [row[1] for row in streamed] == list(range(streamed[0][1], run.now + 5))
+
+
+def test_reassigned_flash_of_a_replacing_device_regains_its_seconds_after_a_restore():
+    register = Register()
+    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    register.collect_samples(register.chain[0], 0, 0, 30)
+    register.end_installation(40, is_provisional=True)
+    register.collect_samples(register.chain[1], 10, 10, 50, 20, is_inherited=True)
+    register.redate_installations()
+    assert list(get_values(register.read_query()).values()) == [1] * 10 + [2] * 40

@@ -13,7 +13,7 @@ from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.series import StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
-from rokstad.protocol.inventory import SensorInfo, is_collectable
+from rokstad.protocol.inventory import SensorInfo, is_collectable, is_new_instrument
 from rokstad.protocol.ranges import Range
 
 # One read compares this many seconds.
@@ -98,7 +98,7 @@ async def _find_earliest_start(
     link_second: int | None,
 ) -> Redating | None:
     """Fix no start until the device has sent the seconds that its `predecessors` have stored."""
-    sensor, is_inherited = series.sensor, series.has_inherited_samples
+    sensor, is_inherited = series.sensor, _has_predecessor_samples(series)
     start = max([start, *(_get_final_end(*each, series) for each in predecessors)])
     if is_inherited:
         # These samples belong to a predecessor, and only supply what that has not delivered.
@@ -133,12 +133,21 @@ async def _find_earliest_start(
     return Redating(min(start, valid_from), replaces_readings=bool(overlaps) or not is_inherited)
 
 
+def _has_predecessor_samples(series: StoredSeries) -> bool:
+    """Return whether a predecessor took the samples that the device has from another address.
+
+    After a restore, a replacing device has its own samples from the address that was undone.
+    """
+    is_own = series.was_restored and is_new_instrument(series.sensor)
+    return series.has_inherited_samples and not is_own
+
+
 def _may_predate_restore(series: StoredSeries) -> bool:
     """Return whether samples before `valid_from` may have been the series until a restore.
 
     A further restore can supply them at any time, so no abandonment makes their seconds final.
     """
-    is_own = series.was_restored and not series.has_inherited_samples
+    is_own = series.was_restored and not _has_predecessor_samples(series)
     return is_own or series.find_hidden_start() is not None
 
 

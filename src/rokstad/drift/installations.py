@@ -9,7 +9,7 @@ import numpy as np
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.quantizer import compute_step
 from rokstad.drift.reference import Reference
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_new_instrument
 from rokstad.protocol.ranges import Range
 from rokstad.storage.coverage import MAX_SECOND
 
@@ -41,14 +41,10 @@ def list_comparable_addresses(sensors: Iterable[SensorInfo], reference: Referenc
         if reference.addresses[0] in members:
             addresses.update(members)
         elif not set(reference.addresses).isdisjoint(members):
-            ids = list(accumulate(int(_is_new_instrument(sensor)) for sensor in series))
+            ids = list(accumulate(int(is_new_instrument(sensor)) for sensor in series))
             index = sum(get_period(sensor)[0] <= reference.second for sensor in series[1:])
             addresses.update(compress(members, (each == ids[index] for each in ids)))
     return addresses
-
-
-def _is_new_instrument(sensor: SensorInfo) -> bool:
-    return not any(change.action in ("reconfigured", "moved") for change in sensor.changes)
 
 
 class GroupInstallations:
@@ -74,7 +70,7 @@ class GroupInstallations:
             (column, get_period(sensor)[0])
             for column, each in enumerate(series)
             for sensor in each[1:]
-            if _is_new_instrument(sensor)
+            if is_new_instrument(sensor)
         ]
 
     def count_in_service(self, second: int) -> int:

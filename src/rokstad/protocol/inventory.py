@@ -98,6 +98,11 @@ def is_collectable(sensor: SensorInfo) -> bool:
     return not (sensor.is_abandoned or is_empty)
 
 
+def is_new_instrument(sensor: SensorInfo) -> bool:
+    """Return whether an installation has another instrument than its predecessor."""
+    return not any(change.action in ("reconfigured", "moved") for change in sensor.changes)
+
+
 def validate_sensor(sensor: SensorInfo) -> None:
     """Raise `InvalidInputError` if a field of `sensor` is blank, reserved or out of range."""
     for name in REQUIRED_FIELDS:
