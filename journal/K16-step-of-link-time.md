@@ -13,3 +13,5 @@ A gateway without voters also cost 10 s of samples from before each pause of a s
 **Cost.** This undoes K16 for pauses of up to 5 s in an outage: the later samples of that outage are early by the pause, as in 0.2.0. That affects one machine by seconds, whereas a leap second would lose the backlog of every sensor. A gain of 0.5 to 0.9 s that is too fast for drift also stays uncorrected.
 
 **Tests.** `test_step_of_link_time_in_an_outage_keeps_the_backlog` for each sensor, `test_short_forward_jump_in_an_outage_makes_no_sample_lost` and `test_gain_of_over_half_a_second_is_corrected`. The pause of 1.5 s is now expected to fail.
+
+Still open, and worse than in 0.2.0: a model that tested the second fix stepped link time back by 10 s in an outage, and let the sensor stall for 1.4 s. The whole outage was `lost`, in 8 of 8 sensors.

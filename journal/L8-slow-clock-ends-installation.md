@@ -44,3 +44,5 @@ the sensor's stored readings is refused, where it used to be raised to their end
 **Still open.** Queries have all 60 samples, but the script still exits 1, and 0 on release 0.2.0: an open stream delivers the
 old device's values until the new one reports. Two clocks do not show which is wrong, and the earlier one would lose samples.
 `test_fast_administrator_clock_does_not_postdate_an_end` is marked as expected to fail.
+
+A later model found that queries are corrected only if the new device keeps sampling until its first report. Otherwise they had 0 of 60 samples.
