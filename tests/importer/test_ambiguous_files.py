@@ -328,3 +328,34 @@ def test_an_unknown_label_that_differs_is_refused(import_series, line):
 @pytest.mark.parametrize("line", ["Firmware: V{}", "File name: F{}", "Battery: 9{}", "Rows: {}"])
 def test_other_lines_may_differ_between_the_files_of_a_sensor(import_series, line):
     assert len(import_series(*format_successive_files(f"Site: R\n{line}"))) == 1
+
+
+@pytest.mark.parametrize("line", ["Month: March 202{}", "Period: Q{}", "Week no.: {}", "Uke: U{}"])
+def test_a_calendar_period_does_not_name_a_sensor(import_series, line):
+    texts = format_successive_files(f"Site: R\n{line}")
+    assert import_series(*texts) == [{FIRST: 1.5, SECOND: 2.5}]
+
+
+def format_wide_table(name, first_cell, second_cell):
+    return f"time,level,{name}\n{FIRST},1.5,{first_cell}\n{SECOND},2.5,{second_cell}\n"
+
+
+@pytest.mark.parametrize(
+    "column", ["Drain open closed", "Weir Dry Flowing", "Gauge OK fault", "Logger on off"]
+)
+def test_a_column_of_states_does_not_split_a_series(import_series, column):
+    name, *cells = column.split()
+    assert import_series(format_wide_table(name, *cells)) == [{FIRST: 1.5, SECOND: 2.5}]
+    assert len(import_series(format_long_table(name, " ".join(cells * 2)))) == 1
+
+
+def test_a_column_of_names_splits_a_series_and_a_mixed_one_is_refused(import_series):
+    assert import_series(format_wide_table("Drain", "north", "south")) == TWO_SERIES
+    with pytest.raises(InvalidInputError, match="--sensor-column 'Drain'"):
+        import_series(format_wide_table("Drain", "dry", "muddy"))
+
+
+@pytest.mark.xfail(strict=True, reason="F1: an unknown label looks like a remark")
+def test_an_unknown_label_does_not_merge_series(import_series):
+    with pytest.raises(InvalidInputError, match="--sensor-column 'Abutment'"):
+        import_series(format_wide_table("Abutment", "left", "right"))

@@ -60,6 +60,13 @@ _ACQUISITION_PATTERN = re.compile(
     r"|normal|event|triggered|alarm|check|control|live|backfill(ed)?|reading|measurement)?",
     re.IGNORECASE,
 )
+# A cell that gives the state of an instrument, and not its name.
+_STATE_PATTERN = re.compile(
+    r"open(ed)?|closed|shut|on|off|yes|no|true|false|ok|good|bad|faulty?|fail(ed)?|error"
+    r"|(on|off)line|running|stopped|dry|wet|damp|(no |over)?flowing|no flow|clear|blocked|clogged"
+    r"|(in)?active|frozen|flooded|submerged|åpen|stengt|lukket|tørr|våt",
+    re.IGNORECASE,
+)
 # A cell that is a number, in any notation.
 _NUMBER_PATTERN = re.compile(r"[^\w\s]?[\d.,][\d\s.,']*(e\W?\d+)?", re.IGNORECASE)
 
@@ -122,6 +129,8 @@ def find_label_columns(
             continue
         # In a wide table, a name such as "Well" can also be that of a sensor.
         is_label = match["suffix"] or match[0] in _STATION_COLUMNS + _SENSOR_COLUMNS
+        if not is_label and any(map(_STATE_PATTERN.fullmatch, column.list_distinct_texts())):
+            continue
         if (
             is_label
             or _has_only_names(column)
@@ -161,7 +170,9 @@ def validate_other_column(
     texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
     is_repetitive = len(texts) <= len(indices) / 2
     has_tags = all(map(TAG_PATTERN.fullmatch, texts))
-    if all(map(_ACQUISITION_PATTERN.fullmatch, texts)):
+    if all(
+        _ACQUISITION_PATTERN.fullmatch(text) or _STATE_PATTERN.fullmatch(text) for text in texts
+    ):
         may_be_label = False
     elif not is_named:
         may_be_label = has_tags
