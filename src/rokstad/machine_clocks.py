@@ -17,15 +17,23 @@ def read_monotonic_us() -> int:
     return time.clock_gettime_ns(_MONOTONIC_CLOCK) // 1000
 
 
+def read_raw_us() -> int:
+    """Return the oscillator's microseconds, which no time daemon steps or slews."""
+    return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) // 1000
+
+
 def read_system_us() -> int:
     """Return the system clock, in microseconds since 1970."""
     return time.time_ns() // 1000
 
 
 @functools.cache
-def derive_clock_id() -> int:
-    """Return a nonzero id of the monotonic clock. It is random if the system has no boot id."""
+def derive_clock_id(scope: str = "") -> int:
+    """Return a nonzero id of the monotonic clocks, which differs for each `scope`.
+
+    It is random if the system has no boot id.
+    """
     identity = b"".join(path.read_bytes() for path in _IDENTITY_FILES if path.exists())
     if not _IDENTITY_FILES[0].exists():
         identity = secrets.token_bytes(16)
-    return int.from_bytes(hashlib.blake2s(identity, digest_size=8).digest()) | 1
+    return int.from_bytes(hashlib.blake2s(identity + scope.encode(), digest_size=8).digest()) | 1

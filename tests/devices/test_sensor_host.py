@@ -13,6 +13,7 @@ from rokstad.devices.datagram import derive_datagram_key
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.udp_radio import UdpRadio
 from rokstad.errors import RokstadError
+from rokstad.gateway.reference_clocks import ClockReference, encode_references
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.sensor.flash import Flash, create_memory_flash
@@ -32,6 +33,8 @@ class VirtualLink:
         self.rng = random.Random(seed)
         self.true_us = self.gateway_error_us = self.verified_us = self.clock_id = 0
         self.flash, self.samples, self.has_input = create_memory_flash(self.rng), [], True
+        # Link time minus the raw clocks of the gateway and a node, by clock id.
+        self.raw_offsets_us = {1: 0, 2: 0}
         self.downlink, self.run_times = [], deque(maxlen=100)
         self.radio = UdpRadio(CONFIG.budget, KEY, now_us=START * MICROSECONDS)
         self.collector = create_local_links({"l": CONFIG}, START, has_side_information=False)["l"]
@@ -41,11 +44,15 @@ class VirtualLink:
     def monotonic_us(self):
         return self.true_us + self.sensor_offset_us
 
+    def set_system_clock(self, error_seconds=0):
+        self.system_offset_us = (START + error_seconds) * MICROSECONDS - self.sensor_offset_us
+
     def reboot_sensor(self, *, keeps_clock):
         self.run_seconds(1, is_sensor_stopped=True)
         if not keeps_clock:
             self.clock_id += 1
             self.sensor_offset_us = self.rng.randrange(1 << 40)
+            self.set_system_clock()
         self.flash = Flash(self.flash.device)
         (provisioning,) = provision_sensors(CONFIG)
         self.host = SensorHost(
@@ -92,14 +99,20 @@ class VirtualLink:
             self.host.receive_datagram(heapq.heappop(self.downlink)[1], now_us=self.monotonic_us)
         now_us = self.monotonic_us
         self.run_times.append((now_us, self.true_us))
+        self.host.record_system_time(now_us + self.system_offset_us, now_us=now_us)
         return self.host.advance_time(now_us) + self.host.poll_subscription(now_us)
 
     def _run_gateway(self, uplink):
         link_us = START * MICROSECONDS + self.true_us
         for data in uplink:
             now_us = link_us + self.gateway_error_us
+            references = [ClockReference(*each) for each in self.raw_offsets_us.items()]
             reply = self.radio.receive_datagram(
-                data, ("sensor",), now_us=now_us, verified_us=self.verified_us
+                data,
+                ("sensor",),
+                now_us=now_us,
+                verified_us=self.verified_us,
+                references=encode_references(references) if references else b"",
             )
             if reply:
                 yield reply

@@ -15,16 +15,27 @@ from rokstad.sensor.flash import Flash, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from tests.devices.test_sensor_host import CONFIG, DAY, KEY, MICROSECONDS, VirtualLink
 
-SHORT_PAUSE_XFAIL = pytest.mark.xfail(
-    strict=True, reason="a pause of up to 5 s changes the offset as a step of link time does"
-)
-
 
 def run_outage(link, seconds):
     """Lose the datagrams of both directions."""
     link.radio.receive_datagram = lambda *_, **__: None
     link.run_seconds(seconds, downlink_delay=np.inf)
     del link.radio.receive_datagram
+
+
+def pause_sensor(link, seconds):
+    paused_us = link.true_us
+    link.run_seconds(seconds, is_sensor_stopped=True, downlink_delay=np.inf)
+    link.sensor_offset_us -= link.true_us - paused_us
+
+
+def step_link_time(link, seconds):
+    step_us = seconds * MICROSECONDS
+    link.true_us += step_us
+    link.sensor_offset_us -= step_us
+    link.verified_us += step_us
+    link.raw_offsets_us = {key: each + step_us for key, each in link.raw_offsets_us.items()}
+    link.run_times.clear()
 
 
 def start_outage(seed=1):
@@ -35,12 +46,10 @@ def start_outage(seed=1):
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
-@pytest.mark.parametrize("pause_seconds", [pytest.param(1.5, marks=SHORT_PAUSE_XFAIL), 6, 20, 700])
+@pytest.mark.parametrize("pause_seconds", [1.5, 6, 20, 700])
 def test_pause_in_an_outage_makes_only_the_samples_of_that_outage_lost(pause_seconds, has_restart):
     link = start_outage()
-    paused_us = link.true_us
-    link.run_seconds(pause_seconds, is_sensor_stopped=True, downlink_delay=np.inf)
-    link.sensor_offset_us -= link.true_us - paused_us
+    pause_sensor(link, pause_seconds)
     run_outage(link, 10)
     if has_restart:
         link.reboot_sensor(keeps_clock=True)
@@ -61,6 +70,7 @@ def test_pause_together_with_the_gateway_shifts_no_timestamp(seed):
     link.gateway_error_us = paused_us - link.true_us
     link.sensor_offset_us += link.gateway_error_us
     link.run_seconds(3)
+    link.raw_offsets_us[1] -= link.gateway_error_us
     link.gateway_error_us = 0
     link.run_seconds(20)
     states = link.collect_states()
@@ -171,12 +181,76 @@ def test_step_of_link_time_in_an_outage_keeps_the_backlog(step_seconds, has_rest
     if has_restart:
         link.reboot_sensor(keeps_clock=True)
         run_outage(link, 0.01)
-    link.true_us += step_seconds * MICROSECONDS
-    link.sensor_offset_us -= step_seconds * MICROSECONDS
-    link.verified_us += step_seconds * MICROSECONDS
-    link.run_times.clear()
+    step_link_time(link, step_seconds)
     link.run_seconds(20)
     assert set(link.collect_states()[:end]) == {"ok"}
+
+
+@pytest.mark.parametrize("has_rebooted_cluster", [False, True])
+@pytest.mark.parametrize("step_seconds", [-10, 3, 10, 700])
+def test_step_of_any_size_after_a_stall_makes_no_sample_lost(step_seconds, has_rebooted_cluster):
+    link = start_outage()
+    link.run_seconds(1.4, is_sensor_stopped=True, downlink_delay=np.inf)
+    run_outage(link, 10)
+    end = len(link.samples)
+    step_link_time(link, step_seconds)
+    if has_rebooted_cluster:
+        link.raw_offsets_us = {3: 0, 4: 0}
+    link.run_seconds(30)
+    states = link.collect_states()
+    assert set(states[:end]) == {"ok"} and "lost" not in states
+    # A repeated second keeps its first sample.
+    assert states.count("hidden") <= max(-step_seconds, 0)
+
+
+def test_step_back_is_not_attributed_to_a_stall_of_the_same_length():
+    link = start_outage()
+    link.run_seconds(12, is_sensor_stopped=True, downlink_delay=np.inf)
+    run_outage(link, 20)
+    end = len(link.samples)
+    step_link_time(link, -10)
+    link.run_seconds(30)
+    assert set(link.collect_states()[:end]) == {"ok"}
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("correction_delay_seconds", [0, 5])
+@pytest.mark.parametrize("pause_seconds", [2, 20.5])
+def test_samples_after_the_correction_of_a_paused_system_clock_are_kept(
+    pause_seconds, correction_delay_seconds, has_restart
+):
+    link = start_outage()
+    pause_sensor(link, pause_seconds)
+    run_outage(link, correction_delay_seconds)
+    link.set_system_clock()
+    run_outage(link, 3)
+    start = len(link.samples)
+    if has_restart:
+        link.reboot_sensor(keeps_clock=True)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert set(link.collect_states()[start:]) == {"ok"}
+
+
+@pytest.mark.parametrize("error_seconds", [-20, 2, DAY])
+def test_wrong_system_clock_in_an_outage_changes_no_timestamp(error_seconds):
+    link = start_outage()
+    link.set_system_clock(error_seconds)
+    run_outage(link, 10)
+    link.reboot_sensor(keeps_clock=True)
+    link.run_seconds(20)
+    assert set(link.collect_states()) == {"ok"}
+
+
+def test_pause_that_cancels_the_error_of_the_system_clock_shifts_no_timestamp():
+    link = VirtualLink()
+    link.set_system_clock(20)
+    link.run_seconds(20)
+    run_outage(link, 10)
+    pause_sensor(link, 20)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert "hidden" not in link.collect_states()
 
 
 @pytest.mark.parametrize("jump_seconds", [1.3, 1.4])

@@ -18,6 +18,7 @@ from rokstad.devices.datagram import (
 )
 from rokstad.devices.device_files import write_device_files
 from rokstad.devices.file_flash import FileDevice
+from rokstad.gateway.reference_clocks import ClockReference, encode_references
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
@@ -130,14 +131,14 @@ def gateway_socket():
         yield gateway_socket
 
 
-def answer_subscriptions(gateway_socket, count, offset_seconds):
+def answer_subscriptions(gateway_socket, count, offset_seconds, references=b""):
     """Reply with the monotonic time plus `offset_seconds`, or not at all if that is None."""
     key = derive_datagram_key(CONFIG.derive_beacon_key())
     for _ in range(count):
         data, address = gateway_socket.recvfrom(1024)
         if offset_seconds is not None:
             link_us = round((time.monotonic() + offset_seconds) * 1e6)
-            reply = TimeReply(decode_datagram(data, key).nonce, link_us, link_us)
+            reply = TimeReply(decode_datagram(data, key).nonce, link_us, link_us, references)
             gateway_socket.sendto(encode_datagram(reply, key), address)
 
 
@@ -173,9 +174,15 @@ def test_pause_in_an_outage_makes_its_samples_lost_and_a_future_flash_exits(
             process.kill()
 
 
-def test_step_of_link_time_in_an_outage_keeps_the_backlog(start_sensor, gateway_socket, tmp_path):
+@pytest.mark.parametrize(("step_seconds", "has_references"), [(-1, False), (20, True)])
+def test_step_of_link_time_in_an_outage_keeps_the_backlog(
+    start_sensor, gateway_socket, tmp_path, step_seconds, has_references
+):
     def read_stamped_symbols(offset_seconds):
-        answer_subscriptions(gateway_socket, 3, offset_seconds)
+        references = encode_references([ClockReference(1, offset_seconds * 1_000_000)])
+        answer_subscriptions(
+            gateway_socket, 3, offset_seconds, references if has_references else b""
+        )
         with shutil.copy(path, tmp_path / "copy").open("r+b") as file:
             flash = Flash(FileDevice(file))
             if flash.bounds and not flash.has_unstamped_samples:
@@ -188,6 +195,6 @@ def test_step_of_link_time_in_an_outage_keeps_the_backlog(start_sensor, gateway_
             for _ in range(3):
                 process.stdin.write(b"0\n")
                 answer_subscriptions(gateway_socket, 1, None)
-            assert 0 in wait_until(lambda: read_stamped_symbols(999), 60)
+            assert 0 in wait_until(lambda: read_stamped_symbols(1000 + step_seconds), 60)
         finally:
             process.kill()

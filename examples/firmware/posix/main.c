@@ -40,13 +40,20 @@ static int64_t get_sample_time(const Timer *timer) {
 /* Stamping a sample later rounds its time, so its input is then centred on that time. */
 static int64_t get_input_end(const Timer *timer, const RadioClock *clock) {
     int64_t sample_us = get_sample_time(timer);
-    bool is_exact = timer->is_synchronized && sample_us - clock->contact_us < MAX_SILENCE_US;
+    bool is_exact = timer->is_synchronized && sample_us - clock->contact_us < MAX_SILENCE_US &&
+                    !has_system_step();
     return sample_us + (is_exact ? INPUT_MARGIN_US : MICROSECONDS / 2);
 }
 
 /* The local second of the first sample after the monotonic time `now_us`. */
 static int64_t find_next_second(const Timer *timer, int64_t now_us) {
     return timer->local_second + divide_floor(now_us - get_sample_time(timer), MICROSECONDS) + 1;
+}
+
+static void record_system_time(const Timer *timer) {
+    int64_t system_us = read_system_us(), now_us = read_monotonic_us();
+    /* The input of the next sample may have begun before a step. */
+    record_system_offset(find_next_second(timer, now_us) + 1, system_us - now_us);
 }
 
 static void take_sample(Sensor *sensor, Timer *timer, const RadioClock *clock) {
@@ -57,7 +64,8 @@ static void take_sample(Sensor *sensor, Timer *timer, const RadioClock *clock) {
     if (!(clock->is_confirmed && clock->has_reply)) {
         if (timer->is_synchronized) {
             int64_t start = select_min(second, find_next_second(timer, clock->voted_us));
-            add_unverified_sample(timer->clock_id, start, timer->offset_us);
+            add_unverified_sample(timer->clock_id, start, timer->offset_us,
+                                  clock->confirmed_references, second - start);
         }
         if (second >= timer->stall_end && clock->sent_us - until_us > MIN_STALL_US) {
             timer->stall_end = find_next_second(timer, clock->sent_us);
@@ -168,6 +176,7 @@ int main(int argument_count, char **arguments) {
     start_input();
     const RadioClock *clock = get_radio_clock();
     while (timer.has_input || !is_acknowledged(&sensor)) {
+        record_system_time(&timer);
         /* A sample is stored once the next round trip has checked the clock, or timed out. */
         while (get_input_end(&timer, clock) <= clock->sent_us &&
                (clock->has_reply || read_monotonic_us() - clock->sent_us >= MAX_ROUND_TRIP_US)) {

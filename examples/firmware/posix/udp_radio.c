@@ -14,6 +14,8 @@
 #define PREFIX "RK\2"
 /* The size of the prefix, the kind and the first 8-byte field. */
 #define HEADER_BYTES 12
+/* The first two bytes of a nonce that requests clock references. */
+#define REFERENCES_NONCE_PREFIX UINT64_C(0xD24B)
 /* The size of a datagram's MAC. */
 #define MAC_BYTES 16
 /* The limit of the beacons that wait for their time on air. */
@@ -22,8 +24,6 @@
 #define MAX_STALL_US (400 * MICROSECONDS)
 /* A gateway whose last vote is older reaches no node. Its own clock is then trusted. */
 #define MAX_VOTE_AGE_US (10 * MICROSECONDS)
-/* A larger correction of the clock needs two replies. */
-#define MAX_CORRECTION_US 300000
 
 /* Linux stops CLOCK_MONOTONIC during a suspend. macOS does not, and has no CLOCK_BOOTTIME. */
 #ifndef CLOCK_BOOTTIME
@@ -49,11 +49,15 @@ static struct {
     bool has_offset;
 } radio;
 
-int64_t read_monotonic_us(void) {
+static int64_t read_clock_us(clockid_t clock_id) {
     struct timespec now;
-    clock_gettime(CLOCK_BOOTTIME, &now);
+    clock_gettime(clock_id, &now);
     return now.tv_sec * MICROSECONDS + now.tv_nsec / 1000;
 }
+
+int64_t read_monotonic_us(void) { return read_clock_us(CLOCK_BOOTTIME); }
+
+int64_t read_system_us(void) { return read_clock_us(CLOCK_REALTIME); }
 
 uint64_t derive_clock_id(void) {
     static const char *const paths[] = {"/proc/sys/kernel/random/boot_id",
@@ -136,9 +140,12 @@ static void confirm_offset(int64_t estimate_us, int64_t verified_us) {
     radio.clock.voted_us = sent_us - voted_us <= MAX_VOTE_AGE_US ? voted_us : sent_us;
     radio.has_offset = radio.clock.is_confirmed = true;
     radio.clock.is_contradicted = false;
+    memcpy(radio.clock.confirmed_references, radio.clock.references, REFERENCES_BYTES);
 }
 
-static void receive_time(int64_t link_us, int64_t verified_us) {
+static void receive_time(const uint8_t *content, bool has_references) {
+    int64_t link_us = (int64_t)load_big_endian(content, 8);
+    int64_t verified_us = (int64_t)load_big_endian(content + 8, 8);
     RadioClock *clock = &radio.clock;
     int64_t now_us = read_monotonic_us();
     if (clock->has_reply || now_us - clock->sent_us >= MAX_ROUND_TRIP_US) return;
@@ -146,6 +153,8 @@ static void receive_time(int64_t link_us, int64_t verified_us) {
     clock->is_confirmed = false;
     clock->low_us = link_us - now_us;
     clock->high_us = link_us - clock->sent_us;
+    memset(clock->references, 0, REFERENCES_BYTES);
+    if (has_references) memcpy(clock->references, content + 16, REFERENCES_BYTES);
     if (radio.has_offset && is_plausible(clock->offset_us)) {
         confirm_offset(clock->offset_us - MAX_DRIFT_PPM, verified_us);
     } else if (!clock->is_contradicted || !is_plausible(radio.proposed_offset_us)) {
@@ -172,7 +181,7 @@ static void queue_beacon(int64_t start_us, const uint8_t *packet, int32_t size) 
 }
 
 void send_subscription(void) {
-    radio.nonce = draw_random_bits();
+    radio.nonce = REFERENCES_NONCE_PREFIX << 48 | draw_random_bits() >> 16;
     int64_t now_us = read_monotonic_us();
     if (now_us - radio.clock.sent_us > MAX_STALL_US) radio.clock.is_confirmed = false;
     radio.clock.sent_us = now_us;
@@ -190,9 +199,9 @@ void poll_radio(int timeout_ms) {
     uint64_t field = load_big_endian(data + 4, 8);
     int32_t size = (int32_t)body_size - HEADER_BYTES;
     if (data[3] == DOWNLINK) queue_beacon((int64_t)field, content, size);
-    if (data[3] == TIME_REPLY && size == 16 && field == radio.nonce) {
-        receive_time((int64_t)load_big_endian(content, 8),
-                     (int64_t)load_big_endian(content + 8, 8));
+    bool has_references = size == 16 + REFERENCES_BYTES;
+    if (data[3] == TIME_REPLY && (size == 16 || has_references) && field == radio.nonce) {
+        receive_time(content, has_references);
     }
 }
 

@@ -6,8 +6,13 @@
 
 /* A slower time reply is ignored. */
 #define MAX_ROUND_TRIP_US 400000
+/* A larger correction of the clock needs two replies. */
+#define MAX_CORRECTION_US 300000
 /* The largest rate error of an oscillator. */
 #define MAX_DRIFT_PPM 200
+/* The size of one clock reference, and of all those in a time reply. */
+#define REFERENCE_BYTES 16
+#define REFERENCES_BYTES (4 * REFERENCE_BYTES)
 
 /* Offsets are link time minus monotonic time. Other times are monotonic. */
 typedef struct {
@@ -19,10 +24,14 @@ typedef struct {
     int64_t sent_us, contradicted_us, contact_us;
     /* When the nodes had last verified the time that the clock was confirmed by. */
     int64_t voted_us;
+    /* The clock references of the newest measurement, and of the last one that confirmed the
+     * clock. They are zero if the reply had none. */
+    uint8_t references[REFERENCES_BYTES], confirmed_references[REFERENCES_BYTES];
     bool is_confirmed, is_contradicted, has_reply;
 } RadioClock;
 
 int64_t read_monotonic_us(void);
+int64_t read_system_us(void);
 /* A nonzero id of the monotonic clock. It is random if the system has no boot id. */
 uint64_t derive_clock_id(void);
 uint64_t draw_random_bits(void);

@@ -5,9 +5,11 @@
 #include "nor_file.h"
 
 /* The address of the clock mark in sector 0. */
-#define CLOCK_MARK_ADDRESS 4000
+#define CLOCK_MARK_ADDRESS 3900
 /* A timestamp stays if it is certainly within this time of its sample. */
 #define MAX_ERROR_US 900000
+/* Two clocks agree unless they certainly differ by more than this. */
+#define TOLERANCE_US 500000
 /* The largest step of link time that a running gateway makes, plus the measurement error. */
 #define MAX_LINK_STEP_US (5 * MICROSECONDS + MAX_ROUND_TRIP_US)
 /* The `trusted_end` while the samples are stored with link time. */
@@ -17,9 +19,18 @@
 typedef struct {
     uint64_t clock_id;
     int64_t offset_us, start, trusted_end, stall_start, stall_seconds, other_stall_seconds;
+    int64_t confirmed_count, system_offset_us, system_start;
+    uint8_t references[REFERENCES_BYTES];
 } ClockMark;
 
+/* The bounds of link time minus local time. */
+typedef struct {
+    int64_t low_us, high_us;
+} Offset;
+
 static ClockMark mark, saved_mark;
+/* System time minus local time, and the second since which it has had that value. */
+static int64_t system_offset_us, system_start = -NO_END;
 
 static void save_mark(void) {
     if (!memcmp(&mark, &saved_mark, sizeof mark)) return;
@@ -43,6 +54,8 @@ int64_t resume_clock_mark(Flash *flash, uint64_t clock_id, int64_t second) {
     memcpy(&mark, bytes, sizeof mark);
     saved_mark = mark;
     if (mark.clock_id == clock_id) {
+        system_offset_us = mark.system_offset_us;
+        system_start = mark.system_start;
         unstamp_unverified_samples(flash);
         if (flash->clock_id == clock_id) record_stall(get_open_end(flash) - 1, second + 1);
         return mark.offset_us;
@@ -54,10 +67,27 @@ int64_t resume_clock_mark(Flash *flash, uint64_t clock_id, int64_t second) {
     return 0;
 }
 
-void add_unverified_sample(uint64_t clock_id, int64_t second, int64_t offset_us) {
-    if (!mark.clock_id) mark = (ClockMark){clock_id, offset_us, second, NO_END, 0, 0, 0};
+void add_unverified_sample(uint64_t clock_id, int64_t start, int64_t offset_us,
+                           const uint8_t *references, int64_t confirmed_count) {
+    if (mark.clock_id) return;
+    mark = (ClockMark){.clock_id = clock_id, .offset_us = offset_us, .start = start,
+                       .trusted_end = NO_END, .confirmed_count = confirmed_count,
+                       .system_offset_us = system_offset_us, .system_start = system_start};
+    memcpy(mark.references, references, REFERENCES_BYTES);
     save_mark();
 }
+
+void record_system_offset(int64_t second, int64_t offset_us) {
+    if (compute_magnitude(offset_us - system_offset_us) <= MAX_CORRECTION_US) return;
+    system_offset_us = offset_us;
+    system_start = second;
+    if (!mark.clock_id) return;
+    mark.system_offset_us = offset_us;
+    mark.system_start = second;
+    save_mark();
+}
+
+bool has_system_step(void) { return mark.clock_id && mark.system_start > mark.start; }
 
 void record_stall(int64_t start, int64_t end) {
     if (!mark.clock_id) return;
@@ -70,27 +100,82 @@ void record_stall(int64_t start, int64_t end) {
     save_mark();
 }
 
-static bool is_close(const RadioClock *clock) {
-    return mark.offset_us - clock->low_us <= MAX_ERROR_US &&
-           clock->high_us - mark.offset_us <= MAX_ERROR_US;
+static int64_t compute_distance(Offset offset, int64_t other_us) {
+    return select_max(0, select_max(offset.low_us - other_us, other_us - offset.high_us));
 }
 
-static bool is_drift(int64_t end, const RadioClock *clock) {
-    int64_t max_drift_us = (end - mark.start) * MAX_DRIFT_PPM;
-    return compute_magnitude(clock->low_us - mark.offset_us) <= max_drift_us + MAX_ROUND_TRIP_US;
+static bool is_drift(int64_t end, int64_t change_us) {
+    return compute_magnitude(change_us) <= (end - mark.start) * MAX_DRIFT_PPM + MAX_ROUND_TRIP_US;
 }
 
-/* Whether a step of link time is plausible. The local clock cannot decrease the offset without a
- * stall. */
-static bool is_link_step(const RadioClock *clock) {
-    int64_t step_us = clock->low_us - mark.offset_us;
-    int64_t max_decrease_us =
-        mark.stall_seconds ? MAX_LINK_STEP_US : MAX_REPEATED_SECONDS * MICROSECONDS;
-    return -max_decrease_us <= step_us && step_us <= MAX_LINK_STEP_US;
+/* Whether the change to `offset` is negligible, or slow enough for drift. */
+static bool is_steady(int64_t end, Offset offset) {
+    bool is_close = mark.offset_us - offset.low_us <= MAX_ERROR_US &&
+                    offset.high_us - mark.offset_us <= MAX_ERROR_US;
+    return is_close || is_drift(end, offset.low_us - mark.offset_us);
+}
+
+/* Whether exactly one stall is long enough to be a forward jump to `offset`. */
+static bool is_jump(Offset offset) {
+    int64_t jump_us = mark.offset_us - offset.low_us;
+    int64_t min_stall_seconds = select_max(compute_shift(jump_us) - 1, 1);
+    return jump_us > 0 && mark.other_stall_seconds < min_stall_seconds &&
+           min_stall_seconds <= mark.stall_seconds;
+}
+
+static bool has_references(const uint8_t *references) { return load_big_endian(references, 8); }
+
+/* Sets `change_us` for one reference of the mark, or returns false if `clock` lacks its id. */
+static bool measure_offset_change(const uint8_t *earlier, const RadioClock *clock,
+                                  int64_t *change_us) {
+    for (int index = 0; index < REFERENCES_BYTES; index += REFERENCE_BYTES) {
+        const uint8_t *later = clock->references + index;
+        if (!load_big_endian(earlier, 8) || memcmp(earlier, later, 8)) continue;
+        *change_us = (int64_t)(load_big_endian(later + 8, 8) - load_big_endian(earlier + 8, 8));
+        return true;
+    }
+    return false;
+}
+
+/* Sets `step_us` to the lower median of the references' changes, since a pause of a reference's
+ * machine only increases its change. Returns false if the mark and `clock` share no reference. */
+static bool measure_link_step(const RadioClock *clock, int64_t *step_us) {
+    int64_t sorted_us[REFERENCES_BYTES / REFERENCE_BYTES], change_us;
+    int count = 0;
+    for (int index = 0; index < REFERENCES_BYTES; index += REFERENCE_BYTES) {
+        if (!measure_offset_change(mark.references + index, clock, &change_us)) continue;
+        int rank = count++;
+        for (; rank && sorted_us[rank - 1] > change_us; rank--) {
+            sorted_us[rank] = sorted_us[rank - 1];
+        }
+        sorted_us[rank] = change_us;
+    }
+    if (count) *step_us = sorted_us[(count - 1) / 2];
+    return count;
+}
+
+/* What the measured offset would be if link time had not stepped since the mark. */
+static Offset subtract_link_step(int64_t end, const RadioClock *clock) {
+    Offset offset = {clock->low_us, clock->high_us}, unchanged = {mark.offset_us, mark.offset_us};
+    int64_t change_us = offset.low_us - mark.offset_us, step_us;
+    if (measure_link_step(clock, &step_us)) {
+        Offset local = {offset.low_us - step_us, offset.high_us - step_us};
+        if (compute_magnitude(step_us) > MAX_CORRECTION_US && is_steady(end, local)) return local;
+        if (!is_drift(end, step_us)) return local;
+    } else if (!is_jump(offset)) {
+        /* Every machine that link time comes from has rebooted, and has set its clock again. */
+        bool is_reset = has_references(mark.references) && has_references(clock->references) &&
+                        !has_system_step();
+        if (compute_magnitude(change_us) <= MAX_LINK_STEP_US || is_reset) return unchanged;
+    }
+    /* The local clock cannot decrease the offset without a stall. */
+    bool is_step_back =
+        -MAX_REPEATED_SECONDS * MICROSECONDS <= change_us && change_us < 0 && !mark.stall_seconds;
+    return is_step_back ? unchanged : offset;
 }
 
 void record_contradiction(int64_t end, const RadioClock *clock) {
-    if (mark.clock_id && !is_link_step(clock) && !is_drift(end, clock)) {
+    if (mark.clock_id && !is_steady(end, subtract_link_step(end, clock))) {
         mark.trusted_end = mark.start;
     }
     save_mark();
@@ -105,34 +190,55 @@ void unstamp_unverified_samples(Flash *flash) {
     unstamp_samples(flash, mark.clock_id, mark.start, shift_seconds);
 }
 
+/* Stamps the samples before `limit` for a clock that has drifted to `offset` by `end`. */
+static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64_t limit) {
+    int64_t drift_us = offset.low_us - mark.offset_us, magnitude_us = compute_magnitude(drift_us);
+    int64_t shift_seconds = compute_shift(mark.offset_us), error_us = MICROSECONDS / 2;
+    if (is_drift(end, drift_us) && compute_distance(offset, mark.offset_us) > error_us) {
+        for (; error_us < magnitude_us; error_us += MICROSECONDS) {
+            int64_t part_end = mark.start + (end - mark.start) * error_us / magnitude_us;
+            stamp_samples_before(flash, select_min(part_end, limit), shift_seconds);
+            shift_seconds += drift_us > 0 ? 1 : -1;
+        }
+    }
+    stamp_samples_before(flash, limit, shift_seconds);
+}
+
 void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
     if (!mark.clock_id) return;
-    int64_t shift_seconds = compute_shift(mark.offset_us), step_us = clock->low_us - mark.offset_us;
-    int64_t min_error_us = select_max(step_us, mark.offset_us - clock->high_us);
-    /* A forward jump looks like a stall of about its length. */
-    int64_t jump_seconds = select_max(compute_shift(-step_us) - 1, 1);
-    if (is_close(clock) && !(is_drift(end, clock) && min_error_us > MICROSECONDS / 2)) {
-        stamp_samples_before(flash, end, shift_seconds);
-    } else if (is_drift(end, clock)) {
-        int64_t drift_us = compute_magnitude(step_us);
-        for (int64_t error_us = MICROSECONDS / 2; error_us < drift_us; error_us += MICROSECONDS) {
-            int64_t part_end = mark.start + (end - mark.start) * error_us / drift_us;
-            stamp_samples_before(flash, part_end, shift_seconds);
-            shift_seconds += step_us > 0 ? 1 : -1;
+    Offset offset = {clock->low_us, clock->high_us}, local = subtract_link_step(end, clock);
+    int64_t shift_seconds = compute_shift(mark.offset_us);
+    int64_t confirmed_end = mark.start + mark.confirmed_count, gateway_change_us;
+    /* The second since which the system clock has agreed with the new link time. */
+    int64_t agreed_start = end;
+    if (compute_distance(offset, mark.system_offset_us) <= TOLERANCE_US) {
+        agreed_start = select_min(select_max(mark.system_start, confirmed_end), end);
+    }
+    if (is_steady(end, offset)) {
+        stamp_steady_samples(flash, end, offset, end);
+    } else if (is_steady(end, local)) {
+        /* After a longer step back, the earlier time would leave no second for new samples. */
+        if (local.low_us - offset.low_us <= MAX_REPEATED_SECONDS * MICROSECONDS) {
+            /* The reply to the last sample had the new time. */
+            stamp_steady_samples(flash, end, local, select_min(agreed_start, end - 1));
         }
-        stamp_samples_before(flash, end, shift_seconds);
-    } else if (step_us < 0 && mark.other_stall_seconds < jump_seconds &&
-               jump_seconds <= mark.stall_seconds) {
-        stamp_samples_before(flash, mark.stall_start + 1, shift_seconds);
-        if (!is_link_step(clock)) abandon_samples(flash, mark.stall_start + mark.stall_seconds - 1);
-    } else if (is_link_step(clock)) {
-        stamp_samples_before(flash, select_min(end - 1, mark.trusted_end), shift_seconds);
-        if (step_us > 0 && end <= mark.trusted_end) {
-            /* Without an outage, a pause of the clock is adjacent to the last sample. */
+        if (offset.low_us > local.low_us && !has_references(clock->references) &&
+            end <= mark.trusted_end) {
+            /* The step may instead be a pause of the clock, adjacent to the last sample. */
             abandon_samples(flash, end);
         }
+    } else if (is_jump(local)) {
+        stamp_samples_before(flash, mark.stall_start + 1, shift_seconds);
+        if (mark.offset_us - local.low_us > MAX_LINK_STEP_US) {
+            abandon_samples(flash, mark.stall_start + mark.stall_seconds - 1);
+        }
     } else {
-        abandon_samples(flash, end);
+        if (measure_offset_change(mark.references, clock, &gateway_change_us) &&
+            compute_magnitude(gateway_change_us) <= TOLERANCE_US) {
+            /* The gateway did not pause together with this machine. */
+            stamp_samples_before(flash, confirmed_end, shift_seconds);
+        }
+        abandon_samples(flash, has_system_step() ? agreed_start : end);
     }
     clear_clock_mark();
 }

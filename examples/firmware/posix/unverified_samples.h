@@ -13,15 +13,20 @@ int64_t compute_shift(int64_t offset_us);
 
 /* Continues an earlier process's clock mark at `second`. Returns its offset, or 0 without one. */
 int64_t resume_clock_mark(Flash *flash, uint64_t clock_id, int64_t second);
-/* Notes an unverified sample, before it is stored. */
-void add_unverified_sample(uint64_t clock_id, int64_t second, int64_t offset_us);
+/* Notes an unverified sample, before it is stored. The arguments are those of a new mark. */
+void add_unverified_sample(uint64_t clock_id, int64_t start, int64_t offset_us,
+                           const uint8_t *references, int64_t confirmed_count);
+/* Notes that system time minus local time was `offset_us` just before `second`. */
+void record_system_offset(int64_t second, int64_t offset_us);
+/* Whether the system clock has stepped since the first unverified sample. */
+bool has_system_step(void);
 /* Notes that the samples of `[start, end)` were late, as after a jump of the clock. */
 void record_stall(int64_t start, int64_t end);
 /* Notes a measurement before the second `end` that the nodes have not verified yet. */
 void record_contradiction(int64_t end, const RadioClock *clock);
 /* Moves the samples to the local clock, under which the next ones are stored. */
 void unstamp_unverified_samples(Flash *flash);
-/* Stamps or gives up the unstamped samples before `end`, from which `clock` is verified. */
+/* Stamps or gives up the samples to which `clock` does not apply. It is verified from `end`. */
 void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock);
 /* Declares all samples verified. */
 void clear_clock_mark(void);

@@ -6,6 +6,8 @@ import struct
 
 import msgspec
 
+from rokstad.gateway.reference_clocks import REFERENCES_BYTES
+
 # The first bytes of a datagram.
 MAGIC = b"RK"
 # The version of the envelope.
@@ -14,6 +16,10 @@ VERSION = 2
 MAX_DATAGRAM_BYTES = 65_507
 # A subscription that is not renewed ends after this long.
 SUBSCRIPTION_TIMEOUT_SECONDS = 30
+# The low bits of a nonce that requests clock references are random.
+RANDOM_NONCE_BITS = 48
+# Its other bits. A gateway of release 0.2.0 treats it as any nonce.
+REFERENCES_NONCE_PREFIX = int.from_bytes(b"\xd2\x4b", signed=True)
 
 # The magic, the version and the kind.
 _HEADER = struct.Struct(">2sBB")
@@ -25,6 +31,11 @@ class Subscription(msgspec.Struct, frozen=True):
     """Asks for the link's downlink packets, and for a `TimeReply` with the same `nonce`."""
 
     nonce: int
+
+    @property
+    def requests_references(self) -> bool:
+        """Whether the subscriber accepts a `TimeReply` with `references`."""
+        return self.nonce >> RANDOM_NONCE_BITS == REFERENCES_NONCE_PREFIX
 
 
 class Uplink(msgspec.Struct, frozen=True):
@@ -47,6 +58,8 @@ class TimeReply(msgspec.Struct, frozen=True):
     nonce: int
     link_us: int
     verified_us: int
+    # The result of `encode_references`, or empty.
+    references: bytes = b""
 
 
 Datagram = Subscription | Uplink | Downlink | TimeReply
@@ -80,8 +93,10 @@ def decode_datagram(data: bytes, key: bytes) -> Datagram | None:
     datagram_type, content = _TYPES[kind], body[_HEADER.size :]
     if datagram_type in (Uplink, Downlink):
         layout = struct.Struct(f">q{max(1, len(content) - 8)}s")
+    elif datagram_type is TimeReply:
+        layout = struct.Struct(f">3q{REFERENCES_BYTES if len(content) > REFERENCES_BYTES else 0}s")
     else:
-        layout = struct.Struct(f">{len(datagram_type.__struct_fields__)}q")
+        layout = struct.Struct(">q")
     return datagram_type(*layout.unpack(content)) if len(content) == layout.size else None
 
 

@@ -10,9 +10,15 @@ from rokstad.devices.device_files import GatewayFile
 from rokstad.devices.duty_cycle import DutyCycle, load_duty_cycle
 from rokstad.devices.udp_radio import SocketAddress, UdpRadio
 from rokstad.errors import InvalidInputError, UnavailableError
-from rokstad.gateway.link_time import MAX_ROUND_TRIP_US, ClockSample, LinkTime, select_voters
+from rokstad.gateway.link_time import (
+    MAX_ROUND_TRIP_US,
+    ClockSample,
+    LinkTime,
+    RawTime,
+    select_voters,
+)
 from rokstad.gateway.stalls import POLL_INTERVAL_SECONDS
-from rokstad.machine_clocks import read_monotonic_us, read_system_us
+from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_raw_us, read_system_us
 from rokstad.net.gateway_driver import READ_CLOCKS, GatewayDriver
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
@@ -59,7 +65,11 @@ class _UdpGateway(asyncio.DatagramProtocol):
         if (now_us := self._read_time()) is None:
             return
         reply = self._radio.receive_datagram(
-            data, address, now_us=now_us, verified_us=self._time.verified_us
+            data,
+            address,
+            now_us=now_us,
+            verified_us=self._time.verified_us,
+            references=self._time.references,
         )
         if reply:
             self._socket.sendto(reply, address)
@@ -93,7 +103,12 @@ class _UdpGateway(asyncio.DatagramProtocol):
 
     def _count_votes(self, replies: dict[str, ClockSample | None]) -> None:
         step_count, problem = self._time.step_count, self._time.problem
-        self._time.count_votes(replies, system_us=read_system_us(), now_us=read_monotonic_us())
+        self._time.count_votes(
+            replies,
+            raw=RawTime(derive_clock_id(), read_raw_us()),
+            system_us=read_system_us(),
+            now_us=read_monotonic_us(),
+        )
         if self._time.step_count != step_count:
             _logger.info("link_time_set", second=self._time.verified_us // MICROSECONDS)
             self._radio.restart_time(self._time.verified_us)

@@ -2,7 +2,12 @@
 
 import random
 
-from rokstad.devices.datagram import Subscription, TimeReply
+from rokstad.devices.datagram import (
+    RANDOM_NONCE_BITS,
+    REFERENCES_NONCE_PREFIX,
+    Subscription,
+    TimeReply,
+)
 from rokstad.gateway.offsets import Offset, measure_offset
 from rokstad.protocol.link import MICROSECONDS
 
@@ -42,6 +47,8 @@ class RadioClock:
         self.voted_us = now_us
         # The newest measurement.
         self.measured = Offset(0, 0)
+        # The clock references of that measurement, and of the last one that confirmed the clock.
+        self.references = self.confirmed_references = b""
         self._rng = rng
         self._offset_us: int | None = None
         self._is_confirmed = False
@@ -73,14 +80,16 @@ class RadioClock:
         """Return a subscription to send at once."""
         if now_us - self.sent_us > _MAX_STALL_US:
             self._is_confirmed = False
-        self._nonce, self.sent_us = self._rng.getrandbits(63), now_us
+        random_bits = self._rng.getrandbits(RANDOM_NONCE_BITS)
+        self._nonce = REFERENCES_NONCE_PREFIX << RANDOM_NONCE_BITS | random_bits
+        self.sent_us = now_us
         return Subscription(self._nonce)
 
     def receive_reply(self, reply: TimeReply, now_us: int) -> None:
         """Apply the gateway's answer to the newest subscription. Ignore any other `reply`."""
         if reply.nonce != self._nonce or now_us >= self.get_reply_deadline():
             return
-        self._nonce = None
+        self._nonce, self.references = None, reply.references
         self.measured = measured = measure_offset(reply.link_us, self.sent_us, now_us)
         if self._offset_us is not None:
             corrected_us = measured.clamp_estimate(
@@ -100,3 +109,4 @@ class RadioClock:
         voted_us = reply.verified_us - offset_us
         self.voted_us = voted_us if self.sent_us - voted_us <= _MAX_VOTE_AGE_US else self.sent_us
         self._offset_us, self._is_confirmed, self._proposal = offset_us, True, None
+        self.confirmed_references = reply.references

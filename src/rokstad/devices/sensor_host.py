@@ -116,6 +116,13 @@ class SensorHost:
                 self._beacons.append(Packet(time_us, payload))
                 self._contact_us = now_us
 
+    def record_system_time(self, system_us: int, *, now_us: int) -> None:
+        """Note a read of the system clock, whose steps can locate a fault of the monotonic one."""
+        # The input of the next sample may have begun before the step.
+        self._unverified.record_system_offset(
+            self._find_next_second(now_us) + 1, system_us - now_us
+        )
+
     def advance_time(self, now_us: int) -> list[bytes]:
         """Take the samples and beacons that are due. Return the datagrams for the gateway."""
         clock = self._clock
@@ -144,7 +151,12 @@ class SensorHost:
         Stamping a sample later rounds its time, so its input is then centred on that time.
         """
         sample_us = self._get_sample_time()
-        is_exact = self.is_synchronized and sample_us - self._contact_us < _MAX_SILENCE_US
+        mark = self._unverified.mark
+        is_exact = (
+            self.is_synchronized
+            and sample_us - self._contact_us < _MAX_SILENCE_US
+            and not (mark and mark.has_system_step)
+        )
         return sample_us + (_INPUT_MARGIN_US if is_exact else MICROSECONDS // 2)
 
     def _find_next_second(self, now_us: int) -> int:
@@ -158,7 +170,9 @@ class SensorHost:
         contradicted_second = self._find_next_second(clock.contradicted_us)
         if offset_us is None:
             if clock.is_contradicted:
-                unverified.record_contradiction(contradicted_second, clock.measured)
+                unverified.record_contradiction(
+                    contradicted_second, clock.measured, clock.references
+                )
             unverified.unstamp_samples()
             return
         # The input of an unstamped sample is centred, so a lower bound would stamp it early.
@@ -166,7 +180,7 @@ class SensorHost:
         link_second = round((self._get_sample_time() + estimate_us) / MICROSECONDS)
         if not was_synchronized:
             self._validate_series_end(link_second)
-            unverified.resolve_samples(contradicted_second, clock.measured)
+            unverified.resolve_samples(contradicted_second, clock.measured, clock.references)
             self._flash.stamp_samples(self._clock_id, self._local_second, link_second)
         if clock.is_verified:
             unverified.clear_mark()
@@ -203,7 +217,9 @@ class SensorHost:
         if self.is_synchronized:
             offset_us = self._shift_seconds * MICROSECONDS - self._phase_us
             start = min(second, self._find_next_second(self._clock.voted_us))
-            self._unverified.add_sample(start, offset_us)
+            self._unverified.add_sample(
+                start, offset_us, self._clock.confirmed_references, second - start
+            )
         if second >= self._stall_end and sent_us - self._get_due_time() > _MIN_STALL_US:
             self._stall_end = self._find_next_second(sent_us)
             self._unverified.record_stall(second, self._stall_end)

@@ -11,7 +11,7 @@ from rokstad.devices.datagram import MAX_DATAGRAM_BYTES
 from rokstad.devices.sample_input import ReadSample
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.errors import RokstadError
-from rokstad.machine_clocks import derive_clock_id, read_monotonic_us
+from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_system_us
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.flash import Flash
 from rokstad.sensor.provisioning import Provisioning
@@ -51,6 +51,7 @@ def drive_sensor(
                     data = udp_socket.recv(MAX_DATAGRAM_BYTES)
                     host.receive_datagram(data, now_us=read_monotonic_us())
             was_synchronized, was_displaced = host.is_synchronized, host.is_displaced
+            host.record_system_time(read_system_us(), now_us=read_monotonic_us())
             for create_datagrams in (host.advance_time, host.poll_subscription):
                 for data in create_datagrams(read_monotonic_us()):
                     with suppress(OSError):

@@ -63,11 +63,17 @@ class UdpRadio:
         self._expiry_seconds = dict.fromkeys(self._expiry_seconds, expiry_second)
 
     def receive_datagram(
-        self, data: bytes, address: SocketAddress, *, now_us: int, verified_us: int
+        self,
+        data: bytes,
+        address: SocketAddress,
+        *,
+        now_us: int,
+        verified_us: int,
+        references: bytes = b"",
     ) -> bytes | None:
         """Accept or drop one datagram, and count the outcome. Return the reply, if it has one.
 
-        `verified_us` is when the nodes last verified link time.
+        `verified_us` is when the nodes last verified link time, and `references` are of that vote.
         """
         datagram = decode_datagram(data, self._key)
         if isinstance(datagram, Uplink):
@@ -76,7 +82,9 @@ class UdpRadio:
             self.counters["invalid_datagrams"] += 1
         elif address in self._expiry_seconds or self.subscriber_count < MAX_SUBSCRIBERS:
             self._expiry_seconds[address] = now_us // MICROSECONDS + SUBSCRIPTION_TIMEOUT_SECONDS
-            return encode_datagram(TimeReply(datagram.nonce, now_us, verified_us), self._key)
+            references = references if datagram.requests_references else b""
+            reply = TimeReply(datagram.nonce, now_us, verified_us, references)
+            return encode_datagram(reply, self._key)
         else:
             self.counters["refused_subscriptions"] += 1
         return None

@@ -5,10 +5,12 @@ Seconds are those of the monotonic clock. `docs/time.md` has the rules.
 """
 
 import struct
+from statistics import median_low
 from typing import NamedTuple
 
-from rokstad.devices.radio_clock import MAX_ROUND_TRIP_US, compute_max_drift
+from rokstad.devices.radio_clock import MAX_CORRECTION_US, MAX_ROUND_TRIP_US, compute_max_drift
 from rokstad.gateway.offsets import Offset
+from rokstad.gateway.reference_clocks import REFERENCES_BYTES, measure_offset_changes
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.flash import Flash
 from rokstad.sensor.nor import CHECKSUM_BYTES, ERASED_BYTE, NorDevice, compute_checksum
@@ -17,11 +19,13 @@ from rokstad.sensor.nor import CHECKSUM_BYTES, ERASED_BYTE, NorDevice, compute_c
 MAX_REPEATED_SECONDS = 60
 
 # The fields of `ClockMark`.
-_MARK = struct.Struct("<Q6q")
+_MARK = struct.Struct(f"<Q9q{REFERENCES_BYTES}s")
 # The byte offset of the mark in sector 0.
-_MARK_OFFSET = 4000
+_MARK_OFFSET = 3900
 # A timestamp stays if it is certainly within this time of its sample.
 _MAX_ERROR_US = 900_000
+# Two clocks agree unless they certainly differ by more than this.
+_TOLERANCE_US = 500_000
 # The largest step of the nodes' clocks that a running gateway follows, plus the measurement error.
 _MAX_LINK_STEP_US = 5 * MICROSECONDS + MAX_ROUND_TRIP_US
 # The `trusted_end` while the samples are stored with link time.
@@ -40,6 +44,18 @@ class ClockMark(NamedTuple):
     stall_start: int = 0
     stall_seconds: int = 0
     other_stall_seconds: int = 0
+    # The first samples, which the gateway confirmed after its last vote.
+    confirmed_count: int = 0
+    # System time minus local time, and the second since which it has had that value.
+    system_offset_us: int = 0
+    system_start: int = -_NO_END
+    # The clock references that `offset_us` was confirmed with.
+    references: bytes = b""
+
+    @property
+    def has_system_step(self) -> bool:
+        """Whether the system clock has stepped since `start`."""
+        return self.system_start > self.start
 
     @property
     def shift_seconds(self) -> int:
@@ -75,11 +91,33 @@ class UnverifiedSamples:
             if flash.clock_id == self.mark.clock_id:
                 flash.stamp_samples_before(self.mark.trusted_end, self.mark.shift_seconds)
             self.clear_mark()
+        self._system_offset_us = self.mark.system_offset_us if self.mark else 0
+        self._system_start = self.mark.system_start if self.mark else -_NO_END
         self.unstamp_samples()
 
-    def add_sample(self, second: int, offset_us: int) -> None:
-        """Note an unverified sample, before it is stored."""
-        self._save_mark(self.mark or ClockMark(self._clock_id, offset_us, second))
+    def add_sample(
+        self, start: int, offset_us: int, references: bytes = b"", confirmed_count: int = 0
+    ) -> None:
+        """Note an unverified sample, before it is stored. The arguments are those of a new mark."""
+        self._save_mark(
+            self.mark
+            or ClockMark(
+                self._clock_id,
+                offset_us,
+                start,
+                confirmed_count=confirmed_count,
+                system_offset_us=self._system_offset_us,
+                system_start=self._system_start,
+                references=references,
+            )
+        )
+
+    def record_system_offset(self, second: int, offset_us: int) -> None:
+        """Note that system time minus local time was `offset_us` just before `second`."""
+        if abs(offset_us - self._system_offset_us) > MAX_CORRECTION_US:
+            self._system_offset_us, self._system_start = offset_us, second
+            if self.mark:
+                self._save_mark(self.mark._replace(system_offset_us=offset_us, system_start=second))
 
     def record_stall(self, start: int, end: int) -> None:
         """Note that the samples of `[start, end)` were late, as after a jump of the clock."""
@@ -89,10 +127,10 @@ class UnverifiedSamples:
                 mark = mark._replace(stall_start=start, stall_seconds=end - start)
             self._save_mark(mark._replace(other_stall_seconds=other_seconds))
 
-    def record_contradiction(self, end: int, offset: Offset) -> None:
+    def record_contradiction(self, end: int, offset: Offset, references: bytes) -> None:
         """Note an `offset` before the second `end` that the nodes have not verified yet."""
         mark = self.mark
-        if mark and not (_is_link_step(mark, offset) or _is_drift(mark, end, offset)):
+        if mark and not _is_steady(mark, end, _subtract_link_step(mark, end, offset, references)):
             self._save_mark(mark._replace(trusted_end=mark.start))
 
     def unstamp_samples(self) -> None:
@@ -103,39 +141,54 @@ class UnverifiedSamples:
             self._save_mark(mark._replace(trusted_end=min(mark.trusted_end, end)))
             flash.unstamp_samples(mark.clock_id, mark.start, mark.shift_seconds)
 
-    def resolve_samples(self, end: int, offset: Offset) -> None:
-        """Stamp or give up the unstamped samples before `end`, from which `offset` is verified."""
+    def resolve_samples(self, end: int, offset: Offset, references: bytes = b"") -> None:
+        """Stamp or give up the samples to which `offset`, verified from `end`, does not apply."""
         if (mark := self.mark) is None:
             return
-        flash, step_us = self._flash, offset.low_us - mark.offset_us
-        is_drift = _is_drift(mark, end, offset)
-        min_error_us = offset.compute_distance(Offset(mark.offset_us, mark.offset_us))
-        # A forward jump looks like a stall of about its length.
-        jump_seconds = max(round(-step_us / MICROSECONDS) - 1, 1)
-        if _is_close(mark, offset) and not (is_drift and min_error_us > MICROSECONDS // 2):
-            flash.stamp_samples_before(end, mark.shift_seconds)
-        elif is_drift:
-            direction = 1 if step_us > 0 else -1
-            for count, error_us in enumerate(range(MICROSECONDS // 2, abs(step_us), MICROSECONDS)):
-                part_end = mark.start + (end - mark.start) * error_us // abs(step_us)
-                flash.stamp_samples_before(part_end, mark.shift_seconds + direction * count)
-            flash.stamp_samples_before(end, mark.shift_seconds + round(step_us / MICROSECONDS))
-        elif step_us < 0 and mark.other_stall_seconds < jump_seconds <= mark.stall_seconds:
-            flash.stamp_samples_before(mark.stall_start + 1, mark.shift_seconds)
-            if not _is_link_step(mark, offset):
-                flash.abandon_samples(mark.stall_start + mark.stall_seconds - 1)
-        elif _is_link_step(mark, offset):
-            flash.stamp_samples_before(min(end - 1, mark.trusted_end), mark.shift_seconds)
-            if step_us > 0 and end <= mark.trusted_end:
-                # Without an outage, a pause of the clock is adjacent to the last sample.
+        flash = self._flash
+        local = _subtract_link_step(mark, end, offset, references)
+        changes_us = measure_offset_changes(mark.references, references)
+        confirmed_end = mark.start + mark.confirmed_count
+        system = Offset(mark.system_offset_us, mark.system_offset_us)
+        # The second since which the system clock has agreed with the new link time.
+        agreed_start = end
+        if offset.compute_distance(system) <= _TOLERANCE_US:
+            agreed_start = min(max(mark.system_start, confirmed_end), end)
+        if _is_steady(mark, end, offset):
+            self._stamp_steady_samples(mark, end, offset, end)
+        elif _is_steady(mark, end, local):
+            # After a longer step back, the earlier time would leave no second for new samples.
+            if local.low_us - offset.low_us <= MAX_REPEATED_SECONDS * MICROSECONDS:
+                # The reply to the last sample had the new time.
+                self._stamp_steady_samples(mark, end, local, min(agreed_start, end - 1))
+            if offset > local and not references and end <= mark.trusted_end:
+                # The step may instead be a pause of the clock, adjacent to the last sample.
                 flash.abandon_samples(end)
+        elif _is_jump(mark, local):
+            flash.stamp_samples_before(mark.stall_start + 1, mark.shift_seconds)
+            if mark.offset_us - local.low_us > _MAX_LINK_STEP_US:
+                flash.abandon_samples(mark.stall_start + mark.stall_seconds - 1)
         else:
-            flash.abandon_samples(end)
+            if 0 in changes_us and abs(changes_us[0]) <= _TOLERANCE_US:
+                # The gateway did not pause together with this machine.
+                flash.stamp_samples_before(confirmed_end, mark.shift_seconds)
+            flash.abandon_samples(agreed_start if mark.has_system_step else end)
         self.clear_mark()
 
     def clear_mark(self) -> None:
         """Declare all samples verified."""
         self._save_mark(None)
+
+    def _stamp_steady_samples(self, mark: ClockMark, end: int, offset: Offset, limit: int) -> None:
+        """Stamp the samples before `limit` for a clock that has drifted to `offset` by `end`."""
+        drift_us, shift_seconds = offset.low_us - mark.offset_us, mark.shift_seconds
+        min_error_us = offset.compute_distance(Offset(mark.offset_us, mark.offset_us))
+        if _is_drift(mark, end, drift_us) and min_error_us > MICROSECONDS // 2:
+            for error_us in range(MICROSECONDS // 2, abs(drift_us), MICROSECONDS):
+                part_end = mark.start + (end - mark.start) * error_us // abs(drift_us)
+                self._flash.stamp_samples_before(min(part_end, limit), shift_seconds)
+                shift_seconds += 1 if drift_us > 0 else -1
+        self._flash.stamp_samples_before(limit, shift_seconds)
 
     def _save_mark(self, mark: ClockMark | None) -> None:
         if mark != self.mark:
@@ -143,21 +196,41 @@ class UnverifiedSamples:
             self.mark = mark
 
 
-def _is_close(mark: ClockMark, offset: Offset) -> bool:
-    return all(abs(bound_us - mark.offset_us) <= _MAX_ERROR_US for bound_us in offset)
+def _subtract_link_step(mark: ClockMark, end: int, offset: Offset, references: bytes) -> Offset:
+    """Return what `offset` would be if link time had not stepped since `mark`."""
+    change_us, unchanged = offset.low_us - mark.offset_us, Offset(mark.offset_us, mark.offset_us)
+    if changes_us := measure_offset_changes(mark.references, references):
+        # A pause of a reference's machine only increases its change.
+        step_us = median_low(changes_us.values())
+        local = Offset(offset.low_us - step_us, offset.high_us - step_us)
+        if abs(step_us) > MAX_CORRECTION_US and _is_steady(mark, end, local):
+            return local
+        if not _is_drift(mark, end, step_us):
+            return local
+    elif not _is_jump(mark, offset):
+        # Every machine that link time comes from has rebooted, and has set its clock again.
+        is_reset = any(mark.references) and any(references) and not mark.has_system_step
+        if abs(change_us) <= _MAX_LINK_STEP_US or is_reset:
+            return unchanged
+    # The local clock cannot decrease the offset without a stall.
+    is_step_back = -MAX_REPEATED_SECONDS * MICROSECONDS <= change_us < 0 and not mark.stall_seconds
+    return unchanged if is_step_back else offset
 
 
-def _is_link_step(mark: ClockMark, offset: Offset) -> bool:
-    """Return whether a step of link time is a plausible cause of the change to `offset`.
+def _is_steady(mark: ClockMark, end: int, offset: Offset) -> bool:
+    """Return whether the change to `offset` is negligible, or slow enough for drift."""
+    is_close = all(abs(bound_us - mark.offset_us) <= _MAX_ERROR_US for bound_us in offset)
+    return is_close or _is_drift(mark, end, offset.low_us - mark.offset_us)
 
-    The local clock cannot decrease the offset without a stall.
-    """
-    max_decrease_us = (
-        _MAX_LINK_STEP_US if mark.stall_seconds else MAX_REPEATED_SECONDS * MICROSECONDS
+
+def _is_drift(mark: ClockMark, end: int, change_us: int) -> bool:
+    return (
+        abs(change_us) <= compute_max_drift((end - mark.start) * MICROSECONDS) + MAX_ROUND_TRIP_US
     )
-    return -max_decrease_us <= offset.low_us - mark.offset_us <= _MAX_LINK_STEP_US
 
 
-def _is_drift(mark: ClockMark, end: int, offset: Offset) -> bool:
-    max_drift_us = compute_max_drift((end - mark.start) * MICROSECONDS)
-    return abs(offset.low_us - mark.offset_us) <= max_drift_us + MAX_ROUND_TRIP_US
+def _is_jump(mark: ClockMark, offset: Offset) -> bool:
+    """Return whether exactly one stall is long enough to be a forward jump to `offset`."""
+    jump_us = mark.offset_us - offset.low_us
+    min_stall_seconds = max(round(jump_us / MICROSECONDS) - 1, 1)
+    return jump_us > 0 and mark.other_stall_seconds < min_stall_seconds <= mark.stall_seconds

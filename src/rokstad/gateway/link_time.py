@@ -11,6 +11,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from rokstad.gateway.offsets import Offset, compute_median_offset, measure_offset
+from rokstad.gateway.reference_clocks import ClockReference, encode_references
 from rokstad.gateway.stalls import StallCounter
 from rokstad.protocol.link import MICROSECONDS
 
@@ -45,6 +46,16 @@ class ClockQuery(msgspec.Struct, frozen=True):
     gateway_name: Annotated[str, msgspec.Meta(max_length=100)] = ""
 
 
+class RawTime(msgspec.Struct, frozen=True):
+    """A read of a machine's oscillator. A `clock_id` of 0 means that there is none."""
+
+    clock_id: Annotated[int, msgspec.Meta(ge=0)]
+    time_us: _Time
+
+
+_NO_RAW_TIME = RawTime(0, 0)
+
+
 class ClockReport(msgspec.Struct, frozen=True):
     """A node's clocks at one instant. `incarnation` is random for each start of the node."""
 
@@ -54,6 +65,7 @@ class ClockReport(msgspec.Struct, frozen=True):
     established_us: _Time | None
     # The node's `StallCounter.total_us`.
     stall_us: _Time = 0
+    raw: RawTime = _NO_RAW_TIME
 
 
 class ClockSample(NamedTuple):
@@ -79,6 +91,8 @@ class LinkTime:
     def __init__(self, link: str, *, now_us: int, gateway_name: str = "") -> None:
         # The link time at which the newest successful vote began.
         self.verified_us = 0
+        # The encoded `ClockReference`s of that vote.
+        self.references = encode_references([])
         # How often link time was set or stepped.
         self.step_count = 0
         self.problem: str | None = None
@@ -111,9 +125,14 @@ class LinkTime:
         return ClockQuery(self._link, self._node_offsets_us, self.problem, self._gateway_name)
 
     def count_votes(
-        self, replies: Mapping[str, ClockSample | None], *, system_us: int, now_us: int
+        self,
+        replies: Mapping[str, ClockSample | None],
+        *,
+        system_us: int,
+        now_us: int,
+        raw: RawTime = _NO_RAW_TIME,
     ) -> None:
-        """Apply the reply of each voter. `system_us` is the gateway's system clock at `now_us`."""
+        """Apply each voter's reply. `system_us` and `raw` are the gateway's clocks at `now_us`."""
         self.read_time(now_us)
         samples = {
             node: sample
@@ -137,7 +156,7 @@ class LinkTime:
         }
         reference = self._choose_reference(clocks, established, stalls_us, len(replies), now_us)
         if reference:
-            self._adopt_reference(reference, samples.values())
+            self._adopt_reference(reference, samples.values(), raw, now_us)
         self.problem = self._describe_problem(clocks, replies)[:MAX_PROBLEM_LENGTH]
 
     def _choose_reference(
@@ -184,7 +203,9 @@ class LinkTime:
             return None
         return reference if _select_agreeing(clocks, reference) else None
 
-    def _adopt_reference(self, reference: Offset, samples: Collection[ClockSample]) -> None:
+    def _adopt_reference(
+        self, reference: Offset, samples: Collection[ClockSample], raw: RawTime, now_us: int
+    ) -> None:
         previous_us = self._offset_us
         offset_us = None if previous_us is None else reference.clamp_estimate(previous_us)
         if previous_us is None or offset_us is None or abs(offset_us - previous_us) > _TOLERANCE_US:
@@ -199,6 +220,14 @@ class LinkTime:
             - each.measure_clock(each.report.monotonic_us).midpoint_us
             for each in samples
         }
+        reads = [(raw, now_us)]
+        reads += [(each.report.raw, (each.sent_us + each.received_us) // 2) for each in samples]
+        self.references = encode_references(
+            [
+                ClockReference(each.clock_id, read_us + offset_us - each.time_us)
+                for each, read_us in reads
+            ]
+        )
 
     def _describe_problem(self, clocks: Mapping[str, Offset], voters: Collection[str]) -> str:
         if self._offset_us is None or not self._is_running:

@@ -8,9 +8,15 @@ from statistics import median_high, median_low
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.errors import UnavailableError
-from rokstad.gateway.link_time import MAX_PROBLEM_LENGTH, ClockQuery, ClockReport, select_voters
+from rokstad.gateway.link_time import (
+    MAX_PROBLEM_LENGTH,
+    ClockQuery,
+    ClockReport,
+    RawTime,
+    select_voters,
+)
 from rokstad.gateway.stalls import POLL_INTERVAL_SECONDS, StallCounter
-from rokstad.machine_clocks import read_monotonic_us, read_system_us
+from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_raw_us, read_system_us
 from rokstad.net.gateway_driver import READ_CLOCKS
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.ranges import Range
@@ -95,6 +101,7 @@ class ClockVoter:
                 problems[query.gateway_name] = query.problem, now_us
         offset_us = self._offsets_us.get(query.link)
         established_us = None if offset_us is None else now_us + offset_us
+        raw = RawTime(derive_clock_id(self._context.name), read_raw_us())
         return ClockReport(
-            self._incarnation, now_us, read_system_us(), established_us, self._stalls.total_us
+            self._incarnation, now_us, read_system_us(), established_us, self._stalls.total_us, raw
         )
