@@ -11,3 +11,5 @@
 **Cost.** The replacement loads its own modules and kernels, so it shares no memory with the node.
 
 **Test.** `tests/processes/test_interruptions.py`. The finder's script passes.
+
+**Further case.** A paused server keeps its socket open, so requests queued there and no failed worker was replaced. The server now replies to each request. It is replaced at the next request if a signal has stopped it, or a reply is 10 s overdue. A replacement has 300 s for its first reply, since it loads the kernels first. `tests/server/test_fork_server.py` shows both.
