@@ -90,7 +90,7 @@ def test_drift_series_stays_with_the_old_link_until_the_new_one_has_readings(adm
 
 def test_every_route_refuses_an_unknown_parameter(admin):
     paths = admin.get(admin.base_url.join("/openapi.json")).json()["paths"]
-    for path in (path for path in paths if path.startswith("/api/")):
+    for path in (path for path in paths if path.startswith(("/api/", "/metrics"))):
         for method in paths[path]:
             response = admin.request(method, admin.base_url.join(path + "?revison=new"), json={})
             assert response.status_code == 400 and "revison" in response.text, (method, path)

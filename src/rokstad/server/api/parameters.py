@@ -36,7 +36,7 @@ async def declare_merged_query() -> None:
 
 async def refuse_unknown_parameters(request: Request) -> None:
     """A dependency of the whole application. FastAPI ignores parameters that a route lacks."""
-    if not (request.query_params and request.scope["path"].startswith("/api/")):
+    if not (request.query_params and request.scope["path"].startswith(("/api/", "/metrics"))):
         return
     dependant = request.scope["route"].dependant
     if any(each.call is declare_merged_query for each in dependant.dependencies):
