@@ -12,8 +12,6 @@
 
 **Cost.** One page load per host, after up to 3 s of probing. The tab must stay open for that.
 
-**Still open.** A session on a host that is down during the sign-out is valid again if that host returns before a tab moves. If a host dies between its probe and its visit, the browser shows an error, and later hosts are not visited.
-
 **Tests.** The sign-out tests of `tests/monitoring/test_dashboard_sessions.py`. All three cases of `sign_out_leaves_session.py` exit 0.
 
 **Further cases.** A model that tested the fix stopped the visits in three ways.
@@ -25,3 +23,9 @@
 | The tab was closed while a silent node was probed | The first visit waited for every probe | Each page goes to the first host that answers, so silent hosts come last. |
 
 The first two also refused a tab that moved. A host that refuses a ticket still stops the visits, because continuing would hide its session from the user. The last two tests of that file cover these cases.
+
+**Hosts that are not visited.** A session stayed valid if its host was down, or the tab was closed at once. Only the nodes can end such a session, so the replicated list was reconsidered. An id that travels with the ticket misses separate sign-ins, and ending all sessions of the token would sign out a wall display that shares it. Two sign-ins are now linked by a hash of the token, the client's address and its `User-Agent`. A session has the number of that browser's earlier sign-outs, so no clock is involved. The tab first sends `keepalive` requests to its node and four others, each of which retries the commit until it has a majority.
+
+The cost is one generation per sign-out, and that an identical browser with the same token and address is signed out too. The visits remain, for sessions with another token or address, and for a cluster without a majority. `test_sign_out_ends_a_session_on_a_host_that_it_does_not_visit` shows it.
+
+The first attempt refused every session: the longer cookie needs one character of Base64 padding, and the decoder always appended two.

@@ -70,8 +70,29 @@ def test_sign_out_ends_the_sessions_on_other_hosts(page, cluster, urls, is_node_
         assert other.evaluate(GET_SESSION_STATUS) == 401
 
 
+@pytest.mark.parametrize("is_tab_closed", [False, True])
+def test_sign_out_ends_a_session_on_a_host_that_it_does_not_visit(
+    browser, page, cluster, urls, is_tab_closed
+):
+    tab, unvisited_tab = (open_tab(page, cluster, url) for url in urls[:2])
+    with browser.new_context(user_agent="another browser") as context:
+        other_browser_tab = open_tab(context.new_page(), cluster, urls[1])
+        if is_tab_closed:
+            tab.evaluate("() => { HTMLFormElement.prototype.submit = () => {}; }")
+            tab.get_by_role("button", name="Sign out").click()
+            tab.close()
+        else:
+            tab.route(f"{urls[1]}/**", lambda route: route.abort())
+            sign_out(tab)
+        expect(unvisited_tab.get_by_label("Access token")).to_be_visible()
+        assert unvisited_tab.evaluate(GET_SESSION_STATUS) == 401
+        assert other_browser_tab.evaluate(GET_SESSION_STATUS) == 200
+
+
 def test_session_that_a_sign_out_could_not_reach_ends_when_it_moves(page, cluster, urls):
-    tab, unreachable_tab = (open_tab(page, cluster, url) for url in urls[:2])
+    # The nodes record a sign-out only for its own token.
+    token = send_request(cluster, "POST", "tokens", name="kari")["token"]
+    tab, unreachable_tab = open_tab(page, cluster, urls[0]), open_tab(page, cluster, urls[1], token)
     tab.route(f"{urls[1]}/**", lambda route: route.abort())
     sign_out(tab)
     unreachable_tab.evaluate(MOVE_SESSION, urls[2])

@@ -11,7 +11,8 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from rokstad.configuration.model import Role, Token, hash_token
 from rokstad.delivery.schemas import GENERATION_HEADER
 from rokstad.errors import UnavailableError
-from rokstad.server.api.session_cookies import SessionCookies
+from rokstad.server.api.session_cookies import SessionCookies, SessionId
+from rokstad.server.api.sign_outs import SignOuts
 from rokstad.server.context import NodeContext
 
 SIGN_IN_PATH = "/sign-in"
@@ -43,6 +44,7 @@ class AuthenticationMiddleware:
     def __init__(self, app: ASGIApp, context: NodeContext) -> None:
         self._app = app
         self._context = context
+        self._sign_outs = SignOuts(context)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan" or scope["path"] in PUBLIC_PATHS:
@@ -51,7 +53,7 @@ class AuthenticationMiddleware:
             await self._app(scope, receive, send)
             return
         request = Request(scope)
-        secret = _get_secret(request)
+        secret, session_id = _get_credentials(request)
         request.state.token_hash = hash_token(secret)
         if not await self._confirm_configuration(request, has_secret=bool(secret)):
             body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
@@ -61,7 +63,9 @@ class AuthenticationMiddleware:
             await response(scope, receive, send)
             return
         request.state.token = self._context.find_valid_token(secret)
-        if request.state.token is None:
+        if request.state.token is None or (
+            session_id and self._sign_outs.is_signed_out(session_id)
+        ):
             await _build_refusal(request)(scope, receive, send)
             return
 
@@ -93,13 +97,14 @@ class AuthenticationMiddleware:
         return context.is_configuration_current
 
 
-def _get_secret(request: Request) -> str:
+def _get_credentials(request: Request) -> tuple[str, SessionId | None]:
+    """Return the secret of the token, and the id of a browser's session."""
     scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() == "bearer":
-        return secret.strip()
+        return secret.strip(), None
     if request.method in READ_METHODS or _CSRF_HEADER in request.headers:
-        return SessionCookies.read_cookies(request.cookies).decrypt_secret()
-    return ""
+        return SessionCookies.read_cookies(request.cookies).decrypt_session()
+    return "", None
 
 
 def _build_refusal(request: Request) -> Response:

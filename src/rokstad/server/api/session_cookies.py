@@ -6,8 +6,9 @@ delete it. A page can therefore end its session while its node does not answer.
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Self
+from typing import Annotated, NamedTuple, Self
 
+import msgspec
 from cryptography.fernet import Fernet, InvalidToken
 from fastapi import Response
 
@@ -18,6 +19,13 @@ _DESTINATION_COOKIE = "__Host-rokstad_destination"
 _SIGN_OUT_COOKIE = "__Host-rokstad_sign_out"
 
 
+class SessionId(NamedTuple):
+    """A browser, and the number of its sign-outs before the session began."""
+
+    browser_id: Annotated[str, msgspec.Meta(max_length=16)]
+    sign_out_count: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+
+
 @dataclass(frozen=True)
 class SessionCookies:
     """The values of the cookies, without the Base64 padding, which a cookie would quote."""
@@ -26,9 +34,10 @@ class SessionCookies:
     key: str
 
     @classmethod
-    def encrypt_secret(cls, secret: str) -> Self:
+    def encrypt_secret(cls, secret: str, session_id: SessionId | None = None) -> Self:
         key = Fernet.generate_key()
-        encrypted_token = Fernet(key).encrypt(secret.encode())
+        plaintext = " ".join(map(str, (secret, *(session_id or ()))))
+        encrypted_token = Fernet(key).encrypt(plaintext.encode())
         return cls(encrypted_token.decode().rstrip("="), key.decode().rstrip("="))
 
     @classmethod
@@ -37,10 +46,17 @@ class SessionCookies:
 
     def decrypt_secret(self) -> str:
         """Return the secret of the token, or "" if a cookie is missing or invalid."""
+        return self.decrypt_session()[0]
+
+    def decrypt_session(self) -> tuple[str, SessionId | None]:
+        """Also return the session's id, which the cookies of earlier releases lack."""
+        padding = "=" * (-len(self.encrypted_token) % 4)
         try:
-            return Fernet(f"{self.key}=").decrypt(f"{self.encrypted_token}==").decode()
-        except (InvalidToken, ValueError):
-            return ""
+            plaintext = Fernet(f"{self.key}=").decrypt(self.encrypted_token + padding).decode()
+            secret, *fields = plaintext.split(" ")
+            return secret, msgspec.convert(fields or None, SessionId | None, strict=False)
+        except (InvalidToken, ValueError, msgspec.ValidationError):
+            return "", None
 
     def set_cookies(self, response: Response) -> None:
         response.set_cookie(

@@ -13,8 +13,10 @@ from typing import Literal
 
 import msgspec
 from cryptography.fernet import Fernet, InvalidToken
+from msgspec.structs import replace
 
 from rokstad.protocol.link import MASTER_KEY_BYTES
+from rokstad.server.api.session_cookies import SessionId
 
 
 class Ticket(msgspec.Struct, frozen=True):
@@ -22,6 +24,8 @@ class Ticket(msgspec.Struct, frozen=True):
 
     cookie: str
     node_url: str
+    # The session that a sign-out with this ticket ends on all nodes.
+    session_id: SessionId | None = None
     version: Literal[2] = 2
 
 
@@ -35,8 +39,8 @@ class SessionTickets:
         ]
         self._node_url = node_url
 
-    def issue_ticket(self, cookie: str) -> str:
-        content = msgspec.json.encode(Ticket(cookie, self._node_url))
+    def issue_ticket(self, cookie: str, session_id: SessionId | None = None) -> str:
+        content = msgspec.json.encode(Ticket(cookie, self._node_url, session_id))
         return ".".join(cipher.encrypt(content).decode() for cipher in self._ciphers)
 
     def redeem_ticket(self, ticket: str) -> Ticket | None:
@@ -48,7 +52,7 @@ class SessionTickets:
             with suppress(InvalidToken, msgspec.DecodeError):
                 content = msgspec.json.decode(cipher.decrypt(part.encode()), type=Ticket)
                 is_newest = cipher is self._ciphers[-1]
-                return content if is_newest else Ticket(content.cookie, self._node_url)
+                return content if is_newest else replace(content, node_url=self._node_url)
         return None
 
 

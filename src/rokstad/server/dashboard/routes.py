@@ -21,6 +21,7 @@ from rokstad.server.api.authentication import SIGN_IN_PATH, SIGN_OUT_PATH, Viewe
 from rokstad.server.api.dam_scope import NO_DAM_DATA, CallerScope
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.api.session_cookies import SessionCookies, delete_session_cookies
+from rokstad.server.api.sign_outs import SignOuts
 from rokstad.server.context import NodeContext
 from rokstad.server.dashboard.handover import SessionTickets, Ticket
 from rokstad.server.dashboard.lookup import (
@@ -55,7 +56,7 @@ def _create_headers(inline_script: str = "") -> dict[str, str]:
         node = "https://*:*"
         policy += (
             f" {node}{SIGN_IN_PATH} {node}{SIGN_OUT_PATH}; script-src 'self' 'sha256-{digest}'; "
-            f"connect-src 'self' {node}/readyz {node}/healthz"
+            f"connect-src 'self' {node}/readyz {node}/healthz {node}{SIGN_OUT_PATH}"
         )
     return {"Content-Security-Policy": policy, "Cache-Control": "no-cache"}
 
@@ -67,6 +68,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
     """Return the routes of the sign-in page and the static files."""
     router = APIRouter(include_in_schema=False)
     files, tickets = _list_static_files(), _create_tickets(context)
+    sign_outs = SignOuts(context)
     sign_in_page = Template((_DIRECTORY / "sign-in.html").read_text(encoding="utf-8"))
     index_page = Template((_DIRECTORY / "index.html").read_text(encoding="utf-8"))
     sign_out_page = Template((_DIRECTORY / "sign-out.html").read_text(encoding="utf-8"))
@@ -116,22 +118,25 @@ def create_page_router(context: NodeContext) -> APIRouter:
                 "The token is unknown, expired or revoked.", status.HTTP_401_UNAUTHORIZED
             )
         response = RedirectResponse("/", status.HTTP_303_SEE_OTHER)
-        SessionCookies.encrypt_secret(secret).set_cookies(response)
+        session_id = sign_outs.create_session_id(request, secret)
+        SessionCookies.encrypt_secret(secret, session_id).set_cookies(response)
         return response
 
     @router.post(SIGN_OUT_PATH)
     async def sign_out(request: Request) -> Response:
         """Only a navigation can delete a host's cookies, so the tab visits each host in turn."""
         form = await _read_form(request)
-        if verify_ticket(request.headers.get("Origin"), form) is None:
+        if (ticket := verify_ticket(request.headers.get("Origin"), form)) is None:
             error = "This host and others may still be signed in. Sign out in its dashboard."
             return render_sign_in(error, status.HTTP_403_FORBIDDEN, action=SIGN_IN_PATH)
+        if ticket.session_id:
+            sign_outs.record_sign_out(ticket.session_id)
         remaining_urls = form.get("remaining_urls", "")
         browser_time, return_url = form.get("time", ""), form.get("return_url", "")
         response = render_sign_in("", status.HTTP_200_OK, "Signed out", SIGN_IN_PATH)
         if remaining_urls or return_url:
             page = sign_out_page.substitute(
-                ticket=tickets.issue_ticket(""),
+                ticket=tickets.issue_ticket("", ticket.session_id),
                 time=html.escape(browser_time),
                 remaining_urls=html.escape(remaining_urls),
                 return_url=html.escape(return_url),
@@ -215,14 +220,13 @@ async def _read_form(request: Request) -> dict[str, str]:
 def _describe_session(
     caller: Token, request: Request, tickets: SessionTickets
 ) -> dict[str, object]:
+    cookies = SessionCookies.read_cookies(request.cookies)
     return {
         "name": caller.name,
         "role": caller.role,
         "dams": caller.dams or None,
         "expires_at": convert_optional_second(caller.expires_at),
-        "ticket": tickets.issue_ticket(
-            SessionCookies.read_cookies(request.cookies).encrypted_token
-        ),
+        "ticket": tickets.issue_ticket(cookies.encrypted_token, cookies.decrypt_session()[1]),
     }
 
 

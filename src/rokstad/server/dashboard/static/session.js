@@ -1,7 +1,8 @@
 // Ends the session, or moves it to another node, without an answer from this one.
 //
 // The session cookie is unusable without the key cookie, which scripts can delete. Each host has
-// its own cookies, so a sign-out also visits every other host that answers.
+// its own cookies, so a sign-out also visits every other host that answers. The nodes record it
+// for the remaining hosts.
 
 import { session } from "./api.js";
 import {
@@ -17,6 +18,8 @@ import { getParameter, setParameters } from "./route.js";
 
 // The time within which the destination is expected to have set its cookies.
 const MOVE_TIMEOUT_MS = 5000;
+// The number of other nodes to which a sign-out is sent at once. One suffices to record it.
+const NOTIFIED_NODE_COUNT = 4;
 
 const loadTime = Date.now();
 
@@ -84,9 +87,21 @@ export async function endSession(otherNodes) {
   if (await isNodeRunning(location.origin)) location.assign("/sign-in");
 }
 
-// Ends the browser's sessions on this host, and on each host of `otherNodes` that answers.
+// Has the cluster record the sign-out, with requests that outlast the tab.
+function reportSignOut(otherNodes) {
+  const nodes = [...otherNodes].sort((first, second) => second.is_reachable - first.is_reachable);
+  const body = new URLSearchParams({ ticket: session.ticket });
+  // Without credentials, a late response cannot delete the cookies of the next session.
+  const options = { method: "POST", body, mode: "no-cors", credentials: "omit", keepalive: true };
+  for (const { url } of [{ url: "" }, ...nodes.slice(0, NOTIFIED_NODE_COUNT)]) {
+    fetch(`${url}/sign-out`, options).catch(() => null);
+  }
+}
+
+// Ends the browser's sessions on this host and on the hosts of `otherNodes`.
 export async function endAllSessions(otherNodes) {
   const time = Date.now();
+  reportSignOut(otherNodes);
   deleteSessionCookies();
   setCookie(SIGN_OUT_COOKIE, time);
   replacePage("Signing out…");
