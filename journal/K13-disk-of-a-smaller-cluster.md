@@ -10,3 +10,6 @@ Still open: the whole directories of a majority of the earlier cluster are rolle
 others. Their files and messages are then those of an ordinary restart of the earlier cluster, so no rule can tell the two
 apart. A wait at start-up was considered, and does not help under a partition. `tests/control/test_provisioned_copy.py` has an
 expected failure for it.
+
+A review against "catches up before it votes or answers" found no further part to fix. The rolled-back directories have no
+address of a later node, and the later nodes already send them the configuration every 0.5 s while they can reach them.

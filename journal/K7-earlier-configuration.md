@@ -13,3 +13,7 @@
 The first two cost more safety than the fault, which needs three faults on three nodes. In that state changes are already refused, nothing expires, and the revocation was reported as incomplete.
 
 **Test.** `tests/control/test_known_issues.py`, expected to fail. `tests/processes/test_rollback.py` runs the sequence.
+
+**Review against "catches up before it votes or answers".** The argument holds only while A is unreachable. The read barrier ended at the first majority, so B and C could also outrun an A that was alive and merely replied later, before C had caught up. That part is fixed: a node that has not finished a whole round of its own no longer ends a round early. Requests can wait up to 3 s longer just after a restart with another node silent. `test_barrier_awaits_a_slow_node_until_a_restarted_one_has_caught_up` shows it.
+
+etcd is no witness for the rest, since its log is on the same disks, and B was away.

@@ -1,9 +1,15 @@
-# N20: removing a cut-off node completes a revocation that it lacks (open)
+# N20: removing a cut-off node completed a revocation that it lacked
 
 **Found by** a model that tested the operator's tools. The removed node kept running behind its partition, and answered the revoked token on `/cluster`, `/links` and `/tokens?partial=true`. It refused readings and alarms.
 
-**Cause.** `confirm_revocations` counts only the current nodes, and the node never learns of its removal.
+**Cause.** `confirm_revocations` counted only the current nodes, and the node never learned of its removal.
 
-**Why it is open.** Waiting for a removed node would keep every revocation incomplete for good once a node has died. Making an isolated node refuse all tokens after a timeout would take `status` and the dashboard from the last live node, which cannot tell the two cases apart. `remove-node` now says to stop the node.
+**Rejected.** Making an isolated node refuse all tokens after a timeout would take `status` and the dashboard from the last live node, which cannot tell the two cases apart. `--force` is no evidence that a node has stopped.
 
-**Test.** `tests/control/test_known_issues.py`, expected to fail.
+**Fix.** `remove-node` itself tells the node to exit, since the administrator may reach a node that its peers do not. The configuration lists the node with the names of its tokens, and their revocations stay incomplete, until its host refuses a connection to its API port, a live node has its address, or the administrator passes `--stopped`. A removed node that starts again reaches no majority, so one observed stop suffices.
+
+**Limits.** A node that neither its peers nor the administrator reach still accepts the token, as the incomplete revocation says. A firewall that rejects connections to the API port, instead of dropping them, looks like a stopped node.
+
+**Cost.** After the removal of a host that is switched off, revoking an older token needs one `remove-node --stopped` to complete.
+
+**Test.** `tests/control/test_node_removal.py`.

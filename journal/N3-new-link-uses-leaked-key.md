@@ -10,3 +10,5 @@ keeps its key until `rotate-link-key`.
 **Cost.** None.
 
 **Test.** `test_new_link_uses_the_newest_radio_key_in_use`. The script exits 0.
+
+**Further case.** A model that read the fix noticed that no link uses the new key before the first `rotate-link-key`. `add-sensors` now sends the index of the administrator's newest key with a new link. If no link uses that key yet, it first checks that every node has it, unless `--force` is given. `tests/control/test_new_link_key.py` shows it.

@@ -1,11 +1,16 @@
 """Open bugs of the configuration. The README lists them."""
 
-import pytest
+import asyncio
+import socket
+from types import SimpleNamespace
 
-from rokstad.configuration.model import Freshness
-from rokstad.configuration.node_changes import drain_node, remove_node
-from rokstad.configuration.revocations import begin_revocation, confirm_revocations
-from tests.support.configurations import build_configuration, converge_placement
+import pytest
+from fastapi import Request
+
+from rokstad.configuration.model import Freshness, NodeInfo
+from rokstad.server.api.sign_outs import SignOuts
+from rokstad.server.control.removal import is_node_stopped
+from tests.support.configurations import build_configuration
 
 
 @pytest.mark.xfail(
@@ -18,10 +23,23 @@ def test_nodes_do_not_answer_while_a_silent_node_may_hold_a_confirmed_change():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="removing a cut-off node completes a revocation"
+    strict=True, raises=AssertionError, reason="a rejected connection looks like a stopped node"
 )
-def test_revocation_stays_incomplete_while_a_removed_node_may_accept_the_token():
-    drained = converge_placement(drain_node(build_configuration(4, 1), "node-03"))[-1]
-    removed = remove_node(begin_revocation(drained, "token", "kari"), "node-03")
-    confirmed = confirm_revocations(removed, removed.generation + 1, removed.voters)
-    assert confirmed.incomplete_revocations
+def test_removed_node_counts_as_running_if_only_the_probed_route_rejects_connections():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        node = NodeInfo("node-00", "127.0.0.2", server.getsockname()[1])
+        assert not asyncio.run(is_node_stopped(node))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sign-out is recorded only for one client address"
+)
+def test_sessions_of_one_browser_share_a_sign_out_after_its_address_changes():
+    sign_outs = SignOuts(SimpleNamespace(configuration=build_configuration(1, 1)))
+    first, second = (
+        sign_outs.create_session_id(
+            Request({"type": "http", "headers": [], "client": (address, 1)}), "secret"
+        )
+        for address in ("192.0.2.1", "192.0.2.2")
+    )
+    assert first == second

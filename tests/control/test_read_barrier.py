@@ -4,8 +4,12 @@ import asyncio
 
 from msgspec.structs import replace
 
+from rokstad.configuration.local_copy import ConfigurationCopy, CopyUpdate
+from rokstad.configuration.model import Freshness
+from rokstad.configuration.paxos import synchronize_copy
 from rokstad.server.control.read_barrier import ReadBarrier
 from tests.support.configuration_nodes import start_configuration_nodes
+from tests.support.configurations import build_configuration
 
 
 def test_barrier_fetches_a_missed_change_and_fails_without_a_majority(tmp_path):
@@ -23,6 +27,23 @@ def test_barrier_fetches_a_missed_change_and_fails_without_a_majority(tmp_path):
             assert not await barrier.confirm_configuration(60)
 
     asyncio.run(run_nodes())
+
+
+def test_barrier_awaits_a_slow_node_until_a_restarted_one_has_caught_up():
+    configuration = build_configuration(3, 1)
+    lagging = ConfigurationCopy("node-00", configuration, freshness=Freshness.RECOVERED)
+    restarted = ConfigurationCopy("node-01", configuration)
+
+    def is_round_complete():
+        reports = {
+            copy.name: copy.create_report(CopyUpdate(), is_synced=True)
+            for copy in (lagging, restarted)
+        }
+        return next(synchronize_copy(lagging, Freshness.CURRENT)).is_sufficient(reports)
+
+    assert not is_round_complete()
+    restarted.freshness = Freshness.CURRENT
+    assert is_round_complete()
 
 
 def test_callers_share_only_a_round_that_begins_after_their_calls():

@@ -1,10 +1,9 @@
 """The commands that add, drain, remove and replace nodes."""
 
 import time
-from collections.abc import Iterable
-from itertools import groupby
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -16,6 +15,12 @@ from rokstad.cli.cluster_options import (
     split_list,
 )
 from rokstad.configuration.model import NodeInfo
+
+if TYPE_CHECKING:
+    from rokstad.server.admin.administrator import Administrator
+
+# A wait without progress is diagnosed at this interval.
+_DIAGNOSIS_SECONDS = 20.0
 
 NodeArgument = Annotated[str, typer.Argument(metavar="NODE", help="A name such as node-03.")]
 BasePortOption = Annotated[
@@ -69,20 +74,45 @@ def drain_node(
 
     with Administrator(directory) as administrator:
         if cancel:
-            administrator.execute_command(CancelDrain(name))
+            administrator.execute_command(CancelDrain(name), is_forced=force)
             typer.echo(f"{name} is active.")
         else:
-            _print_drain_progress(name, administrator.drain_node(name, is_forced=force))
+            _print_drain_progress(
+                administrator, name, administrator.drain_node(name, is_forced=force)
+            )
 
 
-def _print_drain_progress(name: str, remaining_counts: Iterable[int]) -> None:
-    for remaining_count, _ in groupby(remaining_counts):
+def _monitor_progress(
+    administrator: "Administrator", name: str, states: Iterable[object]
+) -> Iterator[object]:
+    """Yield each change in `states`. While there is none, print what delays the drain of `name`."""
+    previous_state, previous_remedy, deadline = None, None, 0.0
+    for state in states:
+        if state != previous_state:
+            previous_state, deadline = state, time.monotonic() + _DIAGNOSIS_SECONDS
+            yield state
+        elif time.monotonic() > deadline:
+            remedy = administrator.describe_drain_delay(name)
+            if remedy and remedy != previous_remedy:
+                typer.echo(remedy, err=True)
+            previous_remedy, deadline = remedy, time.monotonic() + _DIAGNOSIS_SECONDS
+
+
+def _print_drain_progress(
+    administrator: "Administrator", name: str, remaining_counts: Iterable[int]
+) -> None:
+    for remaining_count in _monitor_progress(administrator, name, remaining_counts):
         typer.echo(f"Draining {name}: {remaining_count} left to move", err=True)
     typer.echo(f"{name} is drained.")
 
 
 def remove_node(
-    directory: DirectoryArgument, name: NodeArgument, force: ForceOption = False
+    directory: DirectoryArgument,
+    name: NodeArgument,
+    force: ForceOption = False,
+    stopped: Annotated[
+        bool, typer.Option("--stopped", help="Confirm that the unreachable node does not run.")
+    ] = False,
 ) -> None:
     """Drain a node, alive or dead, and then remove it."""
     from rokstad.server.admin.administrator import Administrator
@@ -90,10 +120,19 @@ def remove_node(
     with Administrator(directory) as administrator:
         if name not in administrator.fetch_configuration().removed_nodes:
             _print_drain_progress(
-                name, administrator.drain_node(name, is_removal=True, is_forced=force)
+                administrator,
+                name,
+                administrator.drain_node(name, is_removal=True, is_forced=force),
             )
         serial_numbers = administrator.remove_node(name)
-    typer.echo(f"{name} is removed. If it is cut off and still runs, stop it.")
+        typer.echo(f"{name} is removed.")
+        if not administrator.stop_removed_node(name, is_stopped=stopped):
+            typer.echo(
+                f"warning: {name} may still run and accept its tokens, so their revocations stay "
+                f"incomplete; stop it, and run `rokstad cluster remove-node {directory} {name} "
+                "--stopped`",
+                err=True,
+            )
     _print_consumer_instruction(directory)
     if not serial_numbers:
         typer.echo(
@@ -111,7 +150,6 @@ def replace_node(
     force: ForceOption = False,
 ) -> None:
     """Add a node in the same zone, wait until it runs, and remove the old one."""
-    from rokstad.configuration.node_changes import get_node
     from rokstad.configuration.node_commands import ChangeSettings
     from rokstad.server.admin.administrator import Administrator
 
@@ -119,7 +157,6 @@ def replace_node(
         administrator.execute_command(ChangeSettings(), is_forced=force)
         added = administrator.add_successor(name, host, base_port)
         print_start_commands(directory, [added])
-        typer.echo(f"Waiting for {added.name} to start", err=True)
-        while get_node(administrator.fetch_configuration(), added.name).state == "joining":
-            time.sleep(0.5)
+        for _ in _monitor_progress(administrator, name, administrator.poll_join(added.name)):
+            typer.echo(f"Waiting for {added.name} to start", err=True)
     remove_node(directory, name, force)

@@ -35,7 +35,10 @@ def commit_command(directory: Path, command: "AnyCommand") -> None:
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        generation = administrator.execute_command(command).generation
+        _print_generation(administrator.execute_command(command).generation)
+
+
+def _print_generation(generation: int) -> None:
     typer.echo(f"Configuration {generation} is on a majority of the nodes.")
 
 
@@ -53,12 +56,17 @@ def add_sensors(
     directory: DirectoryArgument,
     sensors: Annotated[Path, typer.Option(metavar="CSV", help="The new sensors, as sensors.csv.")],
     reason: ReasonOption = "",
+    force: Annotated[
+        bool, typer.Option("--force", help="Add a link although a node lacks the new radio key.")
+    ] = False,
 ) -> None:
     """Add sensors, on existing or new links."""
     from rokstad.configuration.sensor_commands import AddSensors
+    from rokstad.server.admin.administrator import Administrator
 
-    added = read_checked_inventory(sensors)
-    commit_command(directory, AddSensors(tuple(added), _create_author(reason)))
+    command = AddSensors(tuple(read_checked_inventory(sensors)), _create_author(reason))
+    with Administrator(directory) as administrator:
+        _print_generation(administrator.add_sensors(command, is_forced=force).generation)
 
 
 def replace_sensors(

@@ -8,11 +8,16 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from rokstad.configuration.model import Configuration, Freshness
+from rokstad.configuration.model import RECOVERY_EPOCH_SHIFT, Configuration, Freshness
 
 # A number and a random nonce.
 Ballot = tuple[int, int]
 NO_BALLOT: Ballot = (0, 0)
+
+
+def get_recovery_epoch(ballot: Ballot) -> int:
+    """Return the epoch of the latest restore or forced recovery before `ballot`."""
+    return ballot[0] >> RECOVERY_EPOCH_SHIFT
 
 
 class AcceptorState(msgspec.Struct, frozen=True):
@@ -24,8 +29,10 @@ class AcceptorState(msgspec.Struct, frozen=True):
 
     @property
     def proposal_rank(self) -> tuple[int, Ballot]:
-        """A key that orders proposals by generation and then by ballot."""
-        return self.proposal.generation if self.proposal else 0, self.proposal_ballot
+        """A key that orders proposals by the ballot's recovery epoch, generation and ballot."""
+        epoch = get_recovery_epoch(self.proposal_ballot)
+        generation = self.proposal.generation if self.proposal else 0
+        return (epoch << RECOVERY_EPOCH_SHIFT) + generation, self.proposal_ballot
 
 
 class CopyUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -60,8 +67,23 @@ class ConfigurationCopy:
 
     def get_pending_proposal(self) -> Configuration | None:
         """Return the proposal for a later generation, which a quorum may have chosen."""
-        is_pending = self.acceptor.proposal_rank[0] > self.configuration.generation
-        return self.acceptor.proposal if is_pending else None
+        proposal, current = self.acceptor.proposal, self.configuration
+        if proposal is None or proposal.recovery_epoch < current.recovery_epoch:
+            return None
+        return proposal if proposal.generation > current.generation else None
+
+    def get_ballot_number(self) -> int:
+        """Return the highest ballot number that is known to have been used."""
+        epoch = self.configuration.recovery_epoch
+        return max(self.acceptor.promised[0], epoch << RECOVERY_EPOCH_SHIFT)
+
+    def begin_recovery_epoch(self, wall_time: float) -> None:
+        """Promise a ballot of a new recovery epoch, which the other nodes then adopt.
+
+        `wall_time`, in Unix seconds, only orders recoveries that have no record of each other.
+        """
+        epoch = max((self.get_ballot_number() >> RECOVERY_EPOCH_SHIFT) + 1, int(wall_time))
+        self.merge_update(CopyUpdate(AcceptorState((epoch << RECOVERY_EPOCH_SHIFT, 0))))
 
     def merge_update(self, update: CopyUpdate) -> None:
         if update.configuration and update.configuration.version > self.configuration.version:

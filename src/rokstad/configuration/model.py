@@ -28,6 +28,10 @@ CredentialType = Literal["token", "certificate"]
 PORTS_PER_NODE = 4
 # With a node's name, the key of an empty document.
 ABANDONED_DISK_PREFIX = "abandoned-disk/1/"
+# The key of the document that has `Configuration.recovery_epoch` as a big-endian integer.
+_RECOVERY_EPOCH_KEY = "recovery-epoch/1"
+# In a version or a ballot number, the bits from this index on are a recovery epoch.
+RECOVERY_EPOCH_SHIFT = 28
 # The number of nodes that may have restarted with an old or empty disk at the same time.
 _MAX_STALE_DISKS = 2
 
@@ -175,7 +179,15 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def version(self) -> tuple[int, int]:
         """A key that orders all configurations of the cluster."""
-        return self.generation, self.updated_at_ns
+        return (self.recovery_epoch << RECOVERY_EPOCH_SHIFT) + self.generation, self.updated_at_ns
+
+    @property
+    def recovery_epoch(self) -> int:
+        """Increases with a user's first change after a restore or a forced recovery.
+
+        That change then supersedes every generation that the recovery has given up.
+        """
+        return int.from_bytes(self.documents.get(_RECOVERY_EPOCH_KEY, b""))
 
     @property
     def etcd_nodes(self) -> list[NodeInfo]:
@@ -196,6 +208,12 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
         return frozenset(
             name for name in self.nodes if ABANDONED_DISK_PREFIX + name in self.documents
         )
+
+    def advance_recovery_epoch(self, epoch: int) -> "Configuration":
+        """Return this configuration with a `recovery_epoch` of at least `epoch`."""
+        if epoch <= self.recovery_epoch:
+            return self
+        return replace(self, documents=self.documents | {_RECOVERY_EPOCH_KEY: epoch.to_bytes(8)})
 
     def is_majority(self, nodes: Iterable[str]) -> bool:
         return len(self.voters.intersection(nodes)) >= get_majority_size(len(self.voters))

@@ -161,6 +161,13 @@ def reconcile_nodes(
         if eligible.keys() != placed and not (is_growing and eligible.keys() > placed):
             configuration = distribute_links(configuration, groups, eligible)
         configuration = _move_etcd_member(configuration, eligible, live_nodes)
+    elif any(
+        node.state in _DRAINED_STATES and node.name not in configuration.placement_nodes
+        for node in configuration.etcd_nodes
+    ):
+        # Too few nodes remain for a rebuild, so the expired ones keep their assignments.
+        placed_nodes = {name: configuration.nodes[name] for name in configuration.placement_nodes}
+        configuration = _move_etcd_member(configuration, placed_nodes, live_nodes)
     return advance_placements(configuration, live_nodes, owners)
 
 

@@ -8,7 +8,11 @@ from msgspec.structs import replace
 from rokstad.configuration import node_changes
 from rokstad.configuration.command import Command
 from rokstad.configuration.model import Configuration, NodeInfo
-from rokstad.configuration.revocations import begin_revocation
+from rokstad.configuration.revocations import (
+    begin_revocation,
+    confirm_node_stopped,
+    record_removed_node,
+)
 
 # RFC 5280 allows a positive integer of up to 159 bits.
 _SerialNumber = Annotated[str, Meta(pattern=r"\A(?!0)[1-7]?[0-9a-f]{1,39}\Z")]
@@ -52,7 +56,17 @@ class RemoveNode(Command, frozen=True):
             node_changes.remove_node(configuration, self.name),
             revoked_serial_numbers=configuration.revoked_serial_numbers + self.serial_numbers,
         )
+        removed = record_removed_node(removed, configuration.nodes[self.name])
         return begin_revocation(removed, "certificate", self.name)
+
+
+class ConfirmNodeStopped(Command, frozen=True):
+    """Ends the wait of revocations for a removed node."""
+
+    name: str
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        return confirm_node_stopped(configuration, self.name)
 
 
 class ChangeSettings(Command, frozen=True):
@@ -72,4 +86,4 @@ class ChangeSettings(Command, frozen=True):
         return configuration
 
 
-NodeCommand = AddNodes | DrainNode | CancelDrain | RemoveNode | ChangeSettings
+NodeCommand = AddNodes | DrainNode | CancelDrain | RemoveNode | ConfirmNodeStopped | ChangeSettings

@@ -56,12 +56,17 @@ def synchronize_copy(
             return Freshness.UNCHECKED
         return _assess_freshness(copy.configuration, reports)
 
+    def is_sufficient(reports: Reports) -> bool:
+        """A node that has not caught up must not outvote one that merely replies later."""
+        checked = {
+            name: each for name, each in reports.items() if each.freshness >= Freshness.CURRENT
+        }
+        is_recovered = assess_freshness(reports) is Freshness.RECOVERED
+        return is_recovered or assess_freshness(checked) >= required
+
     while True:
         reports = yield Round(
-            copy.configuration.nodes,
-            CopyUpdate(),
-            lambda reports: assess_freshness(reports) >= required,
-            QUERY_TIMEOUT_SECONDS,
+            copy.configuration.nodes, CopyUpdate(), is_sufficient, QUERY_TIMEOUT_SECONDS
         )
         source = next((name for name in reports if _is_ahead(reports[name], copy)), None)
         if source is None:
@@ -92,7 +97,7 @@ def prepare_change(
                 "an unreachable node may hold a newer configuration; start the missing nodes, or "
                 "replace or remove them with --force"
             )
-        base, ballot = copy.configuration, (copy.acceptor.promised[0] + 1, rng.getrandbits(63))
+        base, ballot = copy.configuration, (copy.get_ballot_number() + 1, rng.getrandbits(63))
         votes = yield from _collect_votes(base, AcceptorState(ballot))
         if votes is None:
             raise UnavailableError("too few nodes are ready to store a change; try again")

@@ -21,7 +21,10 @@ from rokstad.storage.coverage import MAX_SECOND
 
 
 def add_sensors(
-    configuration: Configuration, sensors: Sequence[SensorInfo], author: Author | None = None
+    configuration: Configuration,
+    sensors: Sequence[SensorInfo],
+    author: Author | None = None,
+    radio_key_index: int = 0,
 ) -> Configuration:
     """Install sensors at new addresses. A retired id continues its series where it ended."""
     existing = [sensor for members in configuration.links.values() for sensor in members]
@@ -36,7 +39,7 @@ def add_sensors(
                 raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
         sensor = _begin_installation(sensor, valid_from, is_provisional=valid_from is not None)
         added.append(log_change(sensor, "added", author))
-    return _append_installations(configuration, added)
+    return _append_installations(configuration, added, radio_key_index)
 
 
 def retire_sensors(
@@ -237,7 +240,7 @@ def _begin_installation(
 
 
 def _append_installations(
-    configuration: Configuration, sensors: Sequence[SensorInfo]
+    configuration: Configuration, sensors: Sequence[SensorInfo], radio_key_index: int = 0
 ) -> Configuration:
     links = dict(configuration.links)
     last_sensors = [members[-1] for members in links.values()]
@@ -250,7 +253,7 @@ def _append_installations(
             )
     # Earlier radio keys may have leaked. Every node has confirmed the newest one that is in use.
     indices = configuration.radio_key_indices
-    if newest_index := max(indices.values(), default=0):
+    if newest_index := max([radio_key_index, *indices.values()]):
         indices = indices | {
             link: newest_index for link in links if link not in configuration.links
         }

@@ -10,9 +10,13 @@ from rokstad.protocol.inventory import ChangeAction, SensorInfo
 class AddSensors(Command, frozen=True):
     sensors: tuple[SensorInfo, ...]
     author: Author | None = None
+    # New links use this radio key, or a newer one that is in use.
+    radio_key_index: int = 0
 
     def apply_to(self, configuration: Configuration) -> Configuration:
-        return sensor_changes.add_sensors(configuration, self.sensors, self.author)
+        return sensor_changes.add_sensors(
+            configuration, self.sensors, self.author, self.radio_key_index
+        )
 
 
 class EndInstallations(Command, frozen=True):

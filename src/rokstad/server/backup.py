@@ -142,6 +142,7 @@ def restore_backup(
             "the notification channels and the MQTT broker, since the configuration has changed "
             "after a restore without them; set them again"
         )
+    node_store.record_restore(configuration)
     if configuration.version > current.version:
         node_store.copy_configuration(configuration, backup.inventory_store)
     return report

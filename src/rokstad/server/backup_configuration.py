@@ -72,7 +72,7 @@ def read_node_configuration(settings: NodeSettings, damage: list[str]) -> Config
         store.read_inventory(store.read_configuration().inventory_digest)
     except READ_ERRORS as error:
         # A node writes its own copy only after it has reached a majority.
-        if directory.exists():
+        if store.has_own_copy():
             damage.append(f"{directory}: {error}")
     with suppress(RokstadError):
         return store.load_copy().configuration

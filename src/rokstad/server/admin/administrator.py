@@ -4,16 +4,19 @@ import asyncio
 import hashlib
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
 from msgspec.structs import replace
 
 from rokstad.configuration import node_changes
+from rokstad.configuration.drain_delays import describe_drain_delay
 from rokstad.configuration.model import Configuration, NodeInfo
-from rokstad.configuration.node_commands import AddNodes, DrainNode, RemoveNode
+from rokstad.configuration.node_commands import AddNodes, ConfirmNodeStopped, DrainNode, RemoveNode
 from rokstad.configuration.requests import AnyCommand
-from rokstad.configuration.sensor_commands import RotateLinkKey
+from rokstad.configuration.revocations import list_unstopped_nodes
+from rokstad.configuration.sensor_commands import AddSensors, RotateLinkKey
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.credentials import Credentials
 from rokstad.net.session import ClusterSession
@@ -22,6 +25,7 @@ from rokstad.protocol.link import MASTER_KEY_BYTES
 from rokstad.server.admin.calls import RESOLVE_END, EndRequest
 from rokstad.server.admin.creation import list_hosts
 from rokstad.server.admin.directory import LOOPBACK_HOST, ClusterDirectory, plan_nodes
+from rokstad.server.control.removal import NOTIFY_REMOVAL, PROBE_TIMEOUT_SECONDS, is_node_stopped
 from rokstad.server.key_service import KEY_STATUS, KeyStatus
 from rokstad.server.retention import PREVIEW_RETENTION, RetentionPreview
 from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
@@ -132,6 +136,12 @@ class Administrator:
                 self._write_nodes(self.fetch_configuration(), [successor.name], is_local=not host)
         return successor
 
+    def poll_join(self, name: str) -> Iterator[str]:
+        """Yield the state of node `name` periodically, until it has joined."""
+        while (state := node_changes.get_node(self.fetch_configuration(), name).state) == "joining":
+            yield state
+            time.sleep(_POLL_SECONDS)
+
     def drain_node(
         self, name: str, *, is_removal: bool = False, is_forced: bool = False
     ) -> Iterator[int]:
@@ -158,6 +168,40 @@ class Administrator:
             self._write_configurations(configuration)
             self._directory.retire_node(name)
         return serial_numbers
+
+    def describe_drain_delay(self, name: str) -> str | None:
+        """Return the remedy if a node that does not respond may delay the drain of `name`."""
+        configuration = self.fetch_configuration()
+        request = KEY_STATUS.gather_replies(
+            self._session.transport, configuration.nodes, None, PROBE_TIMEOUT_SECONDS
+        )
+        return describe_drain_delay(configuration, name, self._runner.run(request))
+
+    def stop_removed_node(self, name: str, *, is_stopped: bool = False) -> bool:
+        """Tell a removed node to exit, unless it `is_stopped`. Return whether it has stopped."""
+        configuration = self.fetch_configuration()
+        nodes = {each.node.name: each.node for each in list_unstopped_nodes(configuration)}
+        if name not in nodes:
+            return True
+        self._session.transport.set_nodes(configuration.nodes | nodes)
+        if not (is_stopped or self._runner.run(self._request_exit(nodes[name]))):
+            return False
+        self.execute_command(ConfirmNodeStopped(name))
+        return True
+
+    async def _request_exit(self, node: NodeInfo) -> bool:
+        # A node that is already exiting does not reply.
+        deadline = time.monotonic() + PROBE_TIMEOUT_SECONDS
+        with suppress(RokstadError):
+            await NOTIFY_REMOVAL.send_request(
+                self._session.transport, node.name, None, PROBE_TIMEOUT_SECONDS
+            )
+            deadline += self._timeout_seconds
+        while not await is_node_stopped(node):
+            if time.monotonic() > deadline:
+                return False
+            await asyncio.sleep(_POLL_SECONDS)
+        return True
 
     def preview_retention(self, retention_days: int) -> dict[str, RetentionPreview]:
         """Return what would expire on each link, or raise `UnavailableError`."""
@@ -189,14 +233,31 @@ class Administrator:
 
     def rotate_link_key(self, link: str, *, is_forced: bool = False) -> Configuration:
         """Derive new keys for `link` from the newest radio key, which every node must have."""
+        return self.execute_command(
+            RotateLinkKey(link, self._confirm_radio_key(0, is_forced=is_forced))
+        )
+
+    def add_sensors(self, command: AddSensors, *, is_forced: bool = False) -> Configuration:
+        """Execute `command`. A new link gets the newest radio key, which every node must have."""
+        configuration = self.fetch_configuration()
+        has_new_link = any(sensor.link not in configuration.links for sensor in command.sensors)
+        # The command needs only the subdirectory admin, from which no key can be rotated.
+        if has_new_link and (self._directory.path / SENSOR_DIRECTORY).exists():
+            used_index = max(configuration.radio_key_indices.values(), default=0)
+            index = self._confirm_radio_key(used_index, is_forced=is_forced)
+            command = replace(command, radio_key_index=index)
+        return self.execute_command(command)
+
+    def _confirm_radio_key(self, confirmed_index: int, *, is_forced: bool) -> int:
+        """Return the newest key's index. Above `confirmed_index`, every node must have that key."""
         radio_key = read_radio_key(self._directory.path / SENSOR_DIRECTORY)
         index, digest = len(radio_key) // MASTER_KEY_BYTES - 1, hashlib.sha256(radio_key).digest()
-        if index and not is_forced:
+        if index > confirmed_index and not is_forced:
             self._confirm_keys(
                 lambda _, status: status.radio_key_digest == digest,
                 "the current radio.key; copy it there and restart the node",
             )
-        return self.execute_command(RotateLinkKey(link, index))
+        return index
 
     def _write_nodes(
         self, configuration: Configuration, names: Sequence[str], *, is_local: bool

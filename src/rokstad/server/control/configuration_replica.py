@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable
 from typing import TypeVar, cast
 
@@ -21,6 +22,7 @@ from rokstad.net.configuration_calls import GET_CONFIGURATION, GET_INVENTORY, Co
 from rokstad.net.transport import PeerKind, Transport, get_peer_kind
 from rokstad.server.control.configuration_store import NodeConfigurationStore
 from rokstad.server.control.read_barrier import ReadBarrier
+from rokstad.server.control.removal import NOTIFY_REMOVAL
 
 PUT_INVENTORY = Call("inventory.put", bytes, type(None))
 _FORCE_RECOVERY = Call("configuration.force", type(None), type(None))
@@ -61,6 +63,7 @@ class ConfigurationReplica:
         self._refuse_removed_nodes()
         _UPDATE_COPY.register_peer_handler(transport, self._answer_update)
         _FORCE_RECOVERY.register_handler(transport, self._answer_force)
+        NOTIFY_REMOVAL.register_handler(transport, self._answer_removal)
         GET_CONFIGURATION.register_peer_handler(transport, self._answer_get)
         GET_INVENTORY.register_handler(transport, self._answer_get_inventory)
         PUT_INVENTORY.register_handler(transport, self._save_inventory)
@@ -198,8 +201,12 @@ class ConfigurationReplica:
     async def _answer_force(self, _request: None) -> None:
         if not await self.synchronize_copy() and self.copy.freshness is Freshness.CURRENT:
             _logger.warning("configuration_recovery_forced")
+            self.copy.begin_recovery_epoch(time.time())
             self.copy.freshness = Freshness.RECOVERED
             self._on_change()
+
+    async def _answer_removal(self, _request: None) -> None:
+        self._transport.is_removed = True
 
     async def _answer_get(self, peer: str, _request: None) -> Configuration:
         configuration = replace(self.copy.configuration, links={})

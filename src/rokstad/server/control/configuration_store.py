@@ -144,10 +144,8 @@ class NodeConfigurationStore(ConfigurationStore):
 
         Raises `RokstadError` if there is no other node to catch up from.
         """
-        copy = ConfigurationCopy(self._name, self.load_configuration())
+        copy = ConfigurationCopy(self._name, self.load_configuration(), self._read_acceptor())
         copy.is_provisioned = self._is_provisioned
-        with contextlib.suppress(*READ_ERRORS):
-            copy.acceptor = decode_compressed(self._acceptor_path.read_bytes(), AcceptorState)
         newest = copy.get_pending_proposal() or copy.configuration
         if len(newest.nodes) > 1:
             return copy
@@ -165,6 +163,16 @@ class NodeConfigurationStore(ConfigurationStore):
         """Return the inventory of the administrator's copy."""
         return self._provisioned.read_stored_inventory()
 
+    def has_own_copy(self) -> bool:
+        """Return whether the node has stored a configuration. A restore may store only a vote."""
+        return self._directory.exists() and list(self._directory.iterdir()) != [self._acceptor_path]
+
+    def record_restore(self, configuration: Configuration) -> None:
+        """Begin a recovery epoch, since a disk may still have successors of `configuration`."""
+        copy = ConfigurationCopy(self._name, configuration, self._read_acceptor())
+        copy.begin_recovery_epoch(time.time())
+        self.save_acceptor(copy.acceptor)
+
     def save_acceptor(self, acceptor: AcceptorState) -> None:
         write_private_file(self._acceptor_path, encode_compressed(acceptor))
 
@@ -175,6 +183,11 @@ class NodeConfigurationStore(ConfigurationStore):
             with contextlib.suppress(*READ_ERRORS):
                 return self._provisioned.read_inventory(digest)
             raise
+
+    def _read_acceptor(self) -> AcceptorState:
+        with contextlib.suppress(*READ_ERRORS):
+            return decode_compressed(self._acceptor_path.read_bytes(), AcceptorState)
+        return AcceptorState()
 
 
 def load_node_configuration(settings: NodeSettings) -> Configuration:

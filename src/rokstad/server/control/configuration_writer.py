@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Callable, Collection
 from contextvars import ContextVar
+from dataclasses import dataclass
 from functools import partial
 
 import msgspec
@@ -16,7 +17,7 @@ from rokstad.configuration.encoding import (
     encode_compressed,
     encode_configuration,
 )
-from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.local_copy import CopyUpdate, get_recovery_epoch
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.paxos import (
     TRANSFER_TIMEOUT_SECONDS,
@@ -46,6 +47,17 @@ EDIT_GUARD: ContextVar[Callable[[ConfigurationEdit, Configuration], Configuratio
     "edit_guard"
 )
 
+
+@dataclass(frozen=True)
+class _UserEdit:
+    """The edit of an API request, as opposed to a node's own decision."""
+
+    edit: ConfigurationEdit
+
+    def __call__(self, base: Configuration) -> Configuration:
+        return self.edit(base)
+
+
 _Change = ConfigurationEdit | CommandRequest
 _PendingChange = tuple[_Change, asyncio.Future[Configuration]]
 
@@ -65,7 +77,7 @@ class ConfigurationWriter:
 
     async def update_configuration(self, change: _Change) -> Configuration:
         if not isinstance(change, CommandRequest) and (guard := EDIT_GUARD.get(None)):
-            change = partial(guard, change)
+            change = _UserEdit(partial(guard, change))
         result = asyncio.Future[Configuration]()
         self._queue.put_nowait((change, result))
         return await result
@@ -120,6 +132,9 @@ class ConfigurationWriter:
             edited = _apply_edit(change, base)
         if edited == base:
             return
+        if isinstance(change, CommandRequest | _UserEdit):
+            # Until a user changes something, the newer configuration of a late disk is preferable.
+            edited = edited.advance_recovery_epoch(get_recovery_epoch(ballot))
         if edited.links is not base.links:
             edited = replace(edited, inventory_digest=await self._store_inventory(base, edited))
         edited = replace(edited, generation=base.generation + 1, updated_at_ns=time.time_ns())

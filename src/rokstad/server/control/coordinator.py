@@ -7,14 +7,18 @@ from functools import partial
 
 import structlog
 
-from rokstad.configuration.model import Configuration
+from rokstad.configuration.model import Configuration, NodeInfo
 from rokstad.configuration.node_changes import reconcile_nodes
 from rokstad.configuration.paxos import (
     find_holders,
     find_settled_changes,
     update_outdated_nodes,
 )
-from rokstad.configuration.revocations import confirm_revocations
+from rokstad.configuration.revocations import (
+    confirm_node_stopped,
+    confirm_revocations,
+    list_unstopped_nodes,
+)
 from rokstad.errors import RokstadError
 from rokstad.processes import run_concurrently
 from rokstad.server.context import ConfigurationEdit, NodeContext
@@ -22,6 +26,7 @@ from rokstad.server.control.configuration_replica import ConfigurationReplica
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.etcd_process import get_peer_url
 from rokstad.server.control.membership import Membership
+from rokstad.server.control.removal import is_node_stopped
 
 _INTERVAL_SECONDS = 0.5
 _RECENT_JOIN_SECONDS = 30.0
@@ -49,6 +54,7 @@ class Coordinator:
             self._update_absent_nodes(),
             self._settle_changes(),
             self._propagate_revocations(),
+            self._probe_removed_nodes(),
             self._remove_former_etcd_members(),
             self._coordinate_nodes(),
         )
@@ -91,6 +97,20 @@ class Coordinator:
                     await self._commit_decision(edit)
                 else:
                     await asyncio.sleep(4 * _INTERVAL_SECONDS)
+
+    async def _probe_removed_nodes(self) -> None:
+        while True:
+            await asyncio.sleep(4 * _INTERVAL_SECONDS)
+            if self._membership.is_coordinator():
+                for node in (each.node for each in list_unstopped_nodes(self._copy.configuration)):
+                    if self._is_address_reused(node) or await is_node_stopped(node):
+                        await self._commit_decision(partial(confirm_node_stopped, name=node.name))
+
+    def _is_address_reused(self, removed: NodeInfo) -> bool:
+        return any(
+            node.api_url == removed.api_url and name in self._context.live_nodes
+            for name, node in self._copy.configuration.nodes.items()
+        )
 
     async def _commit_decision(self, edit: ConfigurationEdit) -> None:
         try:
