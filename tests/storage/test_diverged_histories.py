@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.codec.quantizer import reconstruct_values
+from rokstad.configuration.local_copy import get_recovery_epoch
 from rokstad.configuration.sensor_changes import add_sensors, reinstall_sensors
 from rokstad.protocol.records import StateRecord
 from rokstad.server.admin.creation import create_cluster
@@ -140,13 +141,47 @@ def test_backup_after_an_older_restore_has_the_later_configuration(node, tmp_pat
     node.create_backup(local := tmp_path / "local")
     node.erase_disk()
     node.restore_backup(tmp_path / "offsite")
-    node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=2))
+    epoch = get_recovery_epoch(node.files.load_copy().acceptor.promised)
+    node.edit_configuration(
+        lambda base: replace(base, rebuild_after_seconds=2).advance_recovery_epoch(epoch)
+    )
     assert node.create_backup(local) == []
     node.erase_disk()
     node.restore_backup(local)
     assert node.files.load_configuration().rebuild_after_seconds == 2
     node.restore_backup(*local.glob("superseded/*"))
     assert node.files.load_configuration().rebuild_after_seconds == 1
+
+
+@pytest.mark.parametrize(
+    "change_count",
+    [
+        1,
+        pytest.param(
+            6,
+            marks=pytest.mark.xfail(
+                strict=True, reason="N61: a configuration does not identify its ancestors"
+            ),
+        ),
+    ],
+)
+def test_backup_of_an_erased_and_changed_node_keeps_the_earlier_settings(
+    node, tmp_path, change_count
+):
+    node.collect_readings(0, 10)
+    for _ in range(3):
+        node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=1))
+    node.create_backup(backup := tmp_path / "backup")
+    node.erase_disk()
+    for _ in range(change_count):
+        node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=2))
+    node.collect_readings(10, 20)
+    [message] = node.create_backup(backup)
+    assert "restore the backup" in message
+    node.erase_disk()
+    assert node.restore_backup(backup) == []
+    assert node.files.load_configuration().rebuild_after_seconds == 1
+    assert node.count_readings() == {"base": 20}
 
 
 def test_backup_of_an_erased_node_keeps_the_earlier_installations(node, tmp_path):

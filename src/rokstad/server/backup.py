@@ -186,7 +186,9 @@ def _copy_node(
     current = read_node_configuration(settings, report.damage)
     chosen = _choose_configuration(current, previous, report.damage)
     if previous and not (
-        chosen.version >= previous.version and extends_inventory(chosen, previous)
+        chosen.version >= previous.version
+        and chosen.recovery_epoch == previous.recovery_epoch
+        and extends_inventory(chosen, previous)
     ):
         name = f"generation-{previous.generation}_{previous.updated_at_ns}"
         Store(backup_directory / SUPERSEDED_DIRECTORY / name / STORE_DIRECTORY).close()
@@ -201,15 +203,14 @@ def _choose_configuration(
     """Return the node's `current` one, unless the node has lost the backup's `previous` one."""
     if previous is None or not extends_inventory(previous, current):
         return current
-    # After a restore of an older backup, a later change can have a lower generation.
-    if current.version < previous.version and current.updated_at_ns <= previous.updated_at_ns:
-        return previous
-    if extends_inventory(current, previous):
+    is_older = current.version < previous.version
+    if not is_older and extends_inventory(current, previous):
         return current
-    damage.append(
-        "the node's configuration, which lacks installations of the backup's; restore the backup "
-        "to the node, or give --output a new directory"
-    )
+    if not is_older or current.updated_at_ns > previous.updated_at_ns:
+        damage.append(
+            "the node's configuration, which lacks installations or other changes of the backup's; "
+            "restore the backup to the node, or give --output a new directory"
+        )
     return previous
 
 
