@@ -8,4 +8,4 @@
 
 **Open.** Once the wiped node's generation passes the backup's, it wins, as in 0.2.0. A configuration does not identify its ancestors. A wiped node of a larger cluster also has a new disk and a higher generation, and must win.
 
-**Tests.** `test_backup_of_an_erased_and_changed_node_keeps_the_earlier_settings`, whose second case is expected to fail. `test_backup_after_an_older_restore_has_the_later_configuration` now advances the epoch, as a user's change does.
+**Tests.** `test_backup_of_an_erased_and_changed_node_keeps_the_earlier_settings`, whose second case is expected to fail. `test_backup_after_an_older_restore_has_the_later_configuration` now advances the epoch, as a user's change does, and so must erase the disk before the superseded history can prevail.

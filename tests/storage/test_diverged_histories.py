@@ -149,6 +149,7 @@ def test_backup_after_an_older_restore_has_the_later_configuration(node, tmp_pat
     node.erase_disk()
     node.restore_backup(local)
     assert node.files.load_configuration().rebuild_after_seconds == 2
+    node.erase_disk()
     node.restore_backup(*local.glob("superseded/*"))
     assert node.files.load_configuration().rebuild_after_seconds == 1
 
