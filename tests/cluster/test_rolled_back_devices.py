@@ -65,7 +65,6 @@ def test_other_device_does_not_supply_seconds_that_an_absent_replica_holds(clust
     assert not has_takeover or covered[1][-1][1] > second + 50
 
 
-@pytest.mark.xfail(strict=True, reason="its live readings bind it again before the recovery")
 def test_replaced_device_that_returns_in_a_rollback_takes_no_acknowledgement(cluster):
     cluster.run_for(40)
     cluster.kill_nodes("B")
@@ -94,9 +93,6 @@ def test_successor_that_a_rollback_hid_is_collected_after_the_recovery(cluster):
     assert field.devices[0].sensor.settings.acknowledged_until > field.second - 40
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="backlogs wait for a recovered majority"
-)
 def test_backlog_is_collected_after_a_restart_without_one_node(cluster):
     cluster.run_for(40)
     cluster.kill_nodes("ABC")
@@ -107,3 +103,57 @@ def test_backlog_is_collected_after_a_restart_without_one_node(cluster):
     cluster.run_for(200)
     field = cluster.site.fields[LINK]
     assert field.devices[0].sensor.settings.acknowledged_until > START_SECOND + 140
+    assert cluster.get_owned_link().blocked_since is None
+
+
+def test_new_link_is_collected_from_its_first_sample_without_one_node(cluster):
+    cluster.site.kill_process()
+    for node in cluster.nodes.values():
+        node.replace_disk(None)
+    cluster.run_for(60)
+    cluster.start_nodes("BC")
+    cluster.site.start_process()
+    cluster.run_for(80)
+    for device in cluster.site.fields[LINK].devices:
+        assert (device.sensor.settings.acknowledged_until or 0) > START_SECOND + 60
+
+
+@pytest.mark.parametrize("evidence", ["empty_disk", "gateway", "other_sensors"])
+def test_any_evidence_of_a_rollback_defers_backlogs_across_restarts(cluster, evidence):
+    cluster.run_for(60)
+    cluster.kill_nodes("B")
+    snapshot = cluster.nodes["C"].take_snapshot()
+    former = exchange_flash(cluster, create_memory_flash(random.Random(1)))
+    cluster.run_for(70)
+    start, end = START_SECOND + 65, START_SECOND + 115
+    assert not find_gaps(cluster.get_owned_link().summary.covered[0], start, end)
+
+    field = cluster.site.fields[LINK]
+    cluster.kill_nodes("A")
+    cluster.nodes["C"].replace_disk(None if evidence == "empty_disk" else snapshot)
+    exchange_flash(cluster, former)
+    for device in field.devices[1:] if evidence != "other_sensors" else ():
+        device.reboot(field.second + 200)
+    if evidence != "gateway":
+        cluster.site.kill_process()
+        cluster.site.start_process()
+    for _ in range(2):
+        cluster.start_nodes("BC")
+        cluster.run_for(70)
+        owned = cluster.get_owned_link()
+        assert find_gaps(owned.summary.covered[0], start, end) == [(start, end)]
+        assert owned.blocked_since is not None
+        cluster.kill_nodes("BC")
+        cluster.site.kill_process()
+        cluster.site.start_process()
+
+
+def test_new_flash_takes_over_after_a_restart_without_one_node(cluster):
+    cluster.run_for(40)
+    cluster.kill_nodes("ABC")
+    exchange_flash(cluster, create_memory_flash(random.Random(1)))
+    cluster.run_for(40)
+    cluster.start_nodes("BC")
+    cluster.run_for(100)
+    covered = cluster.get_owned_link().summary.covered
+    assert covered[0][-1][1] > cluster.site.fields[LINK].second - 30

@@ -33,6 +33,7 @@ Condition = Literal[
     "late_link",
     "notification_refused",
     "collector_failure",
+    "replica_wait",
 ]
 EventType = Literal[
     "raised",

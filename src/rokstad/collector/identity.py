@@ -28,6 +28,14 @@ def get_inheritance_key(address: int) -> str:
     return f"collector/inherited/1/{address}"
 
 
+def get_takeover_key(address: int) -> str:
+    """Return the key of the `StateRecord` with the series id of the last successor at `address`.
+
+    Unlike the rate record, it is not replaced by an owner that a rollback has left without it.
+    """
+    return f"collector/takeover/1/{address}"
+
+
 class Verdict(enum.Enum):
     """What the sender of a series report is."""
 
@@ -139,7 +147,7 @@ class UnboundDevices:
         device.last_second, device.report_count = second, device.report_count + 1
         is_copy = report.series_id >> COPY_ID_BITS == series_id >> COPY_ID_BITS
         own_start = report.first_second if is_copy else report.start
-        if not is_bound_series and own_start < series.known_end:
+        if not is_bound_series and own_start < series.stored_end:
             device.is_duplicate = True
             return Verdict.UNBOUND
         # Displaced copies answer rarely, so it takes long to know that only one is left.

@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from rokstad.collector import events, risk
+from rokstad.collector.backlog_guard import BacklogGuard
 from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import Refusal
@@ -22,6 +23,7 @@ from rokstad.collector.identity import (
     UnboundDevices,
     Verdict,
     get_inheritance_key,
+    get_takeover_key,
 )
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
@@ -42,6 +44,8 @@ from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import Epoch, Limits, Mode, Session
 from rokstad.protocol.records import (
+    DEFERRED_BACKLOGS_KEY,
+    NO_BACKLOGS,
     UNVERIFIED_RATES_KEY,
     Block,
     LinkSummary,
@@ -61,7 +65,10 @@ from rokstad.protocol.schedule import (
     BlockGrid,
     get_block_length,
 )
+from rokstad.protocol.uplink import SERIES_ID_BYTES
 
+# A takeover gives this many other sensors a new rate version, which shows a rollback past it.
+_TAKEOVER_WITNESS_COUNT = 3
 # The key of the `_LinkMemory`.
 MEMORY_KEY = "collector/link/2"
 # The key of its version 1, which ends with the same field.
@@ -91,8 +98,7 @@ class LinkCollector:
     asked for its rate before the packets of its standing grant are accepted. `open_grants` are
     those of the gateway's last beacon, or None if it has sent none since it started.
 
-    Unless `has_complete_history`, `summary` may lack a device and its readings. Then no device
-    takes over, and no second is collected that may be stored from another one.
+    Unless `has_complete_history`, `summary` may lack a device and its readings: see `BacklogGuard`.
     """
 
     def __init__(
@@ -116,11 +122,6 @@ class LinkCollector:
         self._sequence = itertools.count()
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
-        self._has_complete_history = has_complete_history
-        for address, series in enumerate(() if has_complete_history else self._series):
-            is_bound = address in summary.rates and summary.rates[address].series_id != 0
-            # A takeover needs a block length of silence, and two beacons before its first block.
-            series.defer_gaps(second, is_bound * (length + 2 * BEACON_PERIOD_SECONDS))
         self._installation_starts = sorted(
             min(each.valid_from, each.valid_until) for each in self._series
         )
@@ -150,6 +151,17 @@ class LinkCollector:
             is_complete=is_rate_table_complete, get_revision=self._get_revision,
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
+        self._restore_takeovers(table, summary)
+        self._guard: BacklogGuard | None = None
+        if not has_complete_history:
+            saved = summary.states.get(DEFERRED_BACKLOGS_KEY)
+            self._guard = BacklogGuard(
+                self._series, table.entries, length, second, saved.value if saved else NO_BACKLOGS
+            )
+            if self._rate_revision > summary.rate_revision:
+                self._guard.record_loss()
+            for address in self._unbound.list_duplicates():
+                self._guard.defer_backlog(address)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
         self._sensors = SensorTable(self._series, table.entries, config.budget, length, second)
@@ -187,6 +199,8 @@ class LinkCollector:
         while self.second < second:
             self.second += 1
             self._receive_second(self.second - 1, is_last=self.second == second)
+        if self._guard:
+            self._sensors.changed.update(self._guard.release_backlogs(self.second))
         beacons: list[Packet] = []
         if can_transmit:
             self._risk.accrue_allowance(self._count_installed())
@@ -268,6 +282,19 @@ class LinkCollector:
         """Return the addresses whose status has `has_duplicate_device`."""
         return self._unbound.list_duplicates()
 
+    def list_deferred_addresses(self) -> list[int]:
+        """Return the addresses whose backlog waits for a recovered majority."""
+        series = self._series if self._guard else ()
+        return [address for address, each in enumerate(series) if each.deferred]
+
+    def _restore_takeovers(self, table: RateTable, summary: LinkSummary) -> None:
+        """Displace each device that an owner kept because a rollback had hidden its successor."""
+        for address, entry in enumerate(table.entries):
+            takeover = summary.states.get(get_takeover_key(address))
+            if takeover and entry.series_id not in (0, series_id := int.from_bytes(takeover.value)):
+                entry.series_id = series_id
+                self._records.append(table.revoke_admission(address))
+
     def _get_sensor_status(self, address: int) -> SensorStatus:
         entry, end = self.rate_controller.table.entries[address], self._series[address].known_end
         mode: Literal["syndrome", "self_contained", "polled", "unknown"] = "polled"
@@ -343,6 +370,12 @@ class LinkCollector:
                 self._record_alert(event)
             elif isinstance(event, events.PacketRefused) and event.reason is Refusal.SECOND_DEVICE:
                 self._unbound.record_suspicion(event.address, self.second)
+            elif (
+                self._guard
+                and isinstance(event, events.ReportVerified)
+                and isinstance(event.report, reports.RateReport)
+            ):
+                self._guard.check_rate(event.address, event.report.version, self.second)
             self.rate_controller.handle_event(event)
             self.scheduler.handle_event(event)
             if isinstance(event, events.ReportVerified):
@@ -381,8 +414,7 @@ class LinkCollector:
         series = self._series[address]
         entry = self.rate_controller.table.entries[address]
         series_id = entry.series_id
-        is_second_device = report.series_id != series_id if series_id else report.is_displaced
-        if is_second_device and not self._has_complete_history:
+        if self._guard and not self._may_judge_report(self._guard, address, report):
             return
         verdict = self._unbound.judge_report(
             address, report, series_id, series, self.second, is_revoked=entry.is_revoked
@@ -390,8 +422,7 @@ class LinkCollector:
         if verdict is Verdict.COPIED:
             self.rate_controller.revoke_admission(address)
         if verdict is Verdict.SUCCESSOR:
-            self.scheduler.start_generation()
-            self.scheduler.resume_sensor(address)
+            self._record_takeover(address, report.series_id)
         if verdict is Verdict.SUCCESSOR or (verdict is Verdict.BOUND and not series_id):
             self.rate_controller.bind_series(address, report.series_id, is_admission_due=True)
         if verdict in (Verdict.COPIED, Verdict.SUCCESSOR):
@@ -404,6 +435,47 @@ class LinkCollector:
                 key = get_inheritance_key(address)
                 self._records.append(StateRecord(key, self._get_revision(), b""))
             self._add_records(records)
+
+    def _may_judge_report(
+        self, guard: BacklogGuard, address: int, report: reports.SeriesReport
+    ) -> bool:
+        """Pass the evidence in `report` to `guard`, and return whether its sender may be bound."""
+        entry = self.rate_controller.table.entries[address]
+        if not entry.series_id:
+            # Only an owner that had bound another device can have displaced this one.
+            if report.is_displaced:
+                guard.record_loss()
+            return not report.is_displaced
+        is_bound_series = report.series_id == entry.series_id
+        if is_bound_series and not report.is_displaced:
+            return True
+        guard.defer_backlog(address)
+        if not guard.has_lost_records:
+            return guard.has_all_reports(self.second)
+        if not self._series[address].deferred:
+            return is_bound_series
+        # Either device may be the one whose readings an absent replica holds.
+        if not (is_bound_series or entry.is_revoked):
+            self.rate_controller.revoke_admission(address)
+            self._dispatch_events(self.receiver.release_packets(address))
+        return False
+
+    def _record_takeover(self, address: int, series_id: int) -> None:
+        self.scheduler.start_generation()
+        self.scheduler.resume_sensor(address)
+        if series_id == self.rate_controller.table.entries[address].series_id:
+            return
+        if self._guard:
+            self._guard.record_takeover(address)
+        value = series_id.to_bytes(SERIES_ID_BYTES)
+        self._records.append(StateRecord(get_takeover_key(address), self._get_revision(), value))
+        witnesses = (
+            row.address
+            for row in self._sensors.rows
+            if row.address != address and row.is_reachable and row.rate.can_change
+        )
+        for witness in itertools.islice(witnesses, _TAKEOVER_WITNESS_COUNT):
+            self.rate_controller.renew_version(witness)
 
     def _add_records(self, records: list[Record]) -> None:
         self._records += records
@@ -437,6 +509,8 @@ class LinkCollector:
     def _save_state(self) -> None:
         if (saved_risk := self._risk.save_if_changed()) is not None:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
+        if self._guard and (deferred := self._guard.save_if_changed()) is not None:
+            self._records.append(StateRecord(DEFERRED_BACKLOGS_KEY, self._get_revision(), deferred))
         duplicates = tuple(self._unbound.list_duplicates())
         memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
         if memory != self._memory:

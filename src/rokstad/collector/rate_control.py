@@ -130,6 +130,11 @@ class RateController:
         """Store the readings of no device at `address`, until one is bound again."""
         self._publish_record(self.table.revoke_admission(address))
 
+    def renew_version(self, address: int) -> None:
+        """Propose the sensor's active rate under a new version."""
+        active = self.table.entries[address].active
+        self._propose_rate(address, (active.coding, active.grant))
+
     def review_rates(self, second: int, usual_load: float, *, is_congested: bool) -> None:
         """Review the rates of the blocks that end soon, now that most neighbours are known."""
         self._planner.expire_plans(second)

@@ -122,6 +122,8 @@ class RequestFinder:
         so that the ends stay staggered.
         """
         series, length = row.series, self.grid.block_length
+        if series.held_end is not None:
+            return None
         if series.start is not None:
             # A block would bind a device without showing that it began no earlier than the series.
             if not row.rate.series_id:
@@ -184,6 +186,7 @@ class RequestFinder:
         if (
             origin is None
             or series.known
+            or series.held_end is not None
             or max(series.valid_from, series.deferred_end) > -UNBOUNDED
         ):
             return None

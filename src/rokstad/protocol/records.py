@@ -13,6 +13,11 @@ from rokstad.protocol.rates import INITIAL_RATE, Rate, RateVersion
 Revision = tuple[int, int]
 # Rate records up to the revision of this empty state record may have successors that are lost.
 UNVERIFIED_RATES_KEY = "collector/unverified/1"
+# The addresses whose backlogs wait for a recovered majority: a MessagePack array, or one of the
+# two values below.
+DEFERRED_BACKLOGS_KEY = "collector/deferred/1"
+ALL_BACKLOGS = b"*"
+NO_BACKLOGS = b""
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -228,6 +228,7 @@ class CollectorDriver:
         session.send_reply(result.beacons, result.open_grants)
         if self._overwritten:
             self._declare_losses(collector)
+        self._publisher.set_blocked(is_blocked=bool(result.deferred_addresses or self._overwritten))
 
     def _submit_write(self, records: list[Record], on_commit: Callable[[], None]) -> None:
         self._pending_writes.append((records, on_commit))

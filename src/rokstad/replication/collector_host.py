@@ -43,8 +43,9 @@ class CollectorHost:
                 duplicates = collector.list_duplicate_addresses()
                 grants = collector.get_open_grants()
                 return messages.TickResult(
-                    step.records, step.beacons, duplicates, grants, collector.empty_slot_count
-                )
+                    step.records, step.beacons, duplicates, grants, collector.empty_slot_count,
+                    collector.list_deferred_addresses(),
+                )  # fmt: skip
             case messages.ConfirmRecords(records):
                 self._collectors[object_id].confirm_records(records)
             case messages.ObserveBlocks(link, blocks):

@@ -34,6 +34,8 @@ class OwnedLink:
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
     # Each sensor's critical limits, by address. None while the alarm rules are unknown.
     limits: Sequence[Limits] | None = None
+    # The link time since which some streams wait for an absent replica.
+    blocked_since: int | None = None
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Pass changed `limits` to the collector, or keep them until there is one."""

@@ -89,6 +89,8 @@ class ClaimVote(Vote, frozen=True, tag=5):
     """`summary` includes every write of a lower epoch that the replica will ever confirm."""
 
     summary: LinkSummary
+    # Whether the replica started without the link on its disk, and has synced no write since.
+    has_empty_disk: bool = False
 
 
 class WriteVote(Vote, frozen=True, tag=6):

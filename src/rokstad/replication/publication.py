@@ -83,6 +83,13 @@ class Publisher:
         """Publish the link time that the collector has reached."""
         self.owned.second = second
 
+    def set_blocked(self, *, is_blocked: bool) -> None:
+        """Publish whether some streams wait for an absent replica."""
+        if not is_blocked:
+            self.owned.blocked_since = None
+        elif self.owned.blocked_since is None:
+            self.owned.blocked_since = self.owned.second
+
     def advance_time(self) -> None:
         for sequence, write in list(self._unpublished.items()):
             if self._clock.now >= write.deadline:

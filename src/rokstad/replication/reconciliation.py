@@ -9,7 +9,14 @@ number of sensors, gaps and chunks, and not on the amount of stored or missing d
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from rokstad.protocol.records import LinkSummary, Record
+from rokstad.protocol.records import (
+    ALL_BACKLOGS,
+    DEFERRED_BACKLOGS_KEY,
+    NO_BACKLOGS,
+    LinkSummary,
+    Record,
+    StateRecord,
+)
 from rokstad.replication import messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
@@ -31,6 +38,8 @@ from rokstad.storage.summary import (
 )
 
 _Reports = dict[str, messages.ClaimVote]
+# The sequence number of a revision that supersedes those of the same epoch's collector.
+_LAST_SEQUENCE = 1 << 62
 
 
 class Reconciler:
@@ -47,6 +56,7 @@ class Reconciler:
         self._context = context
         self._writer = writer
         self._durable = publisher.durable
+        self._epoch_number = publisher.owned.epoch.number
         self._on_merge = on_merge
         self._claim_timer = RetryTimer(context.runtime.clock, 0.5, 2.0)
         self._reports: _Reports = {}
@@ -115,6 +125,7 @@ class Reconciler:
         union = LinkSummary()
         for report in reports.values():
             merge_summary(union, report.summary)
+        merge_records(union, self._update_deferral(reports, union))
         metadata = find_missing_metadata(self._durable, union)
         added = LinkSummary()
         merge_records(added, metadata)
@@ -128,6 +139,21 @@ class Reconciler:
             list(lacking),
             partial(self._finish_merge, reports, metadata, union),
         )
+
+    def _update_deferral(self, reports: _Reports, union: LinkSummary) -> list[Record]:
+        """Return the record that defers backlogs for an empty disk, or that ends a deferral."""
+        is_quorum = self._context.replica_set.is_quorum_without_newcomer
+        saved = union.states.get(DEFERRED_BACKLOGS_KEY)
+        recovered = {node for node, report in reports.items() if report.is_recovered}
+        nonempty = {node for node, report in reports.items() if not report.has_empty_disk}
+        if self.has_complete_metadata or is_quorum(recovered):
+            if saved and saved.value != NO_BACKLOGS:
+                revision = self._epoch_number, _LAST_SEQUENCE
+                return [StateRecord(DEFERRED_BACKLOGS_KEY, revision, NO_BACKLOGS)]
+        # If all disks are empty, the link is new unless its gateway or its sensors show otherwise.
+        elif nonempty and not is_quorum(recovered | nonempty):
+            return [StateRecord(DEFERRED_BACKLOGS_KEY, (self._epoch_number, 0), ALL_BACKLOGS)]
+        return []
 
     def _finish_merge(self, reports: _Reports, metadata: list[Record], stored: LinkSummary) -> None:
         self._is_merging = False

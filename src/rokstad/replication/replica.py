@@ -54,6 +54,7 @@ class Replica:
         self._context = context
         self._clock = context.runtime.clock
         self.promise = Promise(context)
+        self._has_empty_disk = self.promise.epoch == NO_EPOCH
         self.repairer = Repairer(context, self.promise, transfers, self._renew_token)
         self._peer_incarnations: dict[str, int] = {}
         self._owner: str | None = None
@@ -134,11 +135,13 @@ class Replica:
         )
         vote: messages.NodeMessage
         if isinstance(request, messages.Write):
+            self._has_empty_disk = False
             vote = messages.WriteVote(*fields)
         elif isinstance(request, messages.Heartbeat):
             vote = messages.HeartbeatVote(*fields)
         else:
-            vote = messages.ClaimVote(*fields, self._context.get_local_summary())
+            summary = self._context.get_local_summary()
+            vote = messages.ClaimVote(*fields, summary, self._has_empty_disk)
         self._context.send_message(owner, vote)
 
     def _renew_token(self) -> None:

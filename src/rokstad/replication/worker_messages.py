@@ -113,6 +113,7 @@ class TickResult(_Message):
     duplicate_addresses: list[int]
     open_grants: OpenGrants
     empty_slot_count: int
+    deferred_addresses: list[int]
 
 
 class StatusReport(_Message):

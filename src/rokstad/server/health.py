@@ -71,8 +71,7 @@ class HealthReporter:
         count = sum(status.state == "recovering" for status in statuses)
         if peers := sorted({peer for status in statuses for peer in status.awaited_peers}):
             return (
-                f"is recovering {count} link(s), and waits for {', '.join(peers)}. Backlogs and "
-                "streams may wait too; start each, "
+                f"is recovering {count} link(s), and waits for {', '.join(peers)}. Start each, "
                 "or if its disk is lost, run replace-node or remove-node for it with --force"
             )
         return f"is recovering {count} link(s)" if count else None

@@ -28,6 +28,7 @@ _SHARED_CONDITIONS: set[Condition] = {
     "link_unavailable",
     "clock_disagreement",
     "duplicate_gateway",
+    "replica_wait",
 }
 
 
