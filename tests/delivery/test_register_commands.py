@@ -209,13 +209,19 @@ def test_reassigned_flash_of_a_duplicate_alters_no_reading():
     assert get_values(register.harness.read_rows(sensors=device)) == dict.fromkeys(range(5, 50), 2)
 
 
-def test_stream_waits_for_the_middle_device_of_two_repeated_replacements():
+@pytest.mark.parametrize("is_reassigned", [False, True])
+def test_stream_waits_for_the_middle_device_of_two_repeated_replacements(is_reassigned):
     register = Register()
+    if is_reassigned:
+        register.harness.commit_records(LINKS[0], RESTORE_RECORD)
     register.collect_samples(register.chain[0], 0, 0, 5)
     register.end_installation(40, is_provisional=True, abandons_backlog=True)
     register.end_installation(42, is_provisional=True)
     for index, first, end in ((2, 30, 50), (1, 10, 30), (2, 30, 60)):
-        register.collect_samples(register.chain[index], first, first, end)
+        is_inherited = is_reassigned and index == 2
+        register.collect_samples(
+            register.chain[index], first, first, end, is_inherited=is_inherited
+        )
         register.redate_installations()
         register.read_stream()
     assert [row[3] for row in register.streamed] == ["ok"] * 5 + ["lost"] * 5 + ["ok"] * 50
