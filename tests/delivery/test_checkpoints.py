@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.stream import OrderedStream
@@ -28,11 +29,36 @@ def test_first_cursor_of_a_latest_stream_skips_nothing():
     asyncio.run(run_test())
 
 
-def test_latest_stream_issues_no_cursor_without_an_owner():
-    stream = Node({"x": "live"}).service.follow_stream(Cursor(Selection(), LATEST))
+@pytest.mark.parametrize(("has_replica", "first_second"), [(True, 1), (False, 0)])
+def test_ownerless_link_delays_only_itself_in_a_latest_stream(has_replica, first_second):
+    async def run_test():
+        owners = {"x": "live"}
+        node = Node(owners)
+        if not has_replica:
+            node.configuration.placements["y"] = ReplicaSet(())
+        node.commit_reading("y", 1)
+        node.stream = node.service.follow_stream(Cursor(Selection(), LATEST))
+        checkpoint = (await node.receive_batch(lambda batch: batch.readings.num_rows)).checkpoint
+        assert checkpoint.unavailable_links == ["y"]
+
+        for second in 2, 3:
+            node.commit_reading("y", second)
+        owners["y"] = "live"
+        expected = [("b", second) for second in range(first_second, 4)]
+        assert await node.receive_keys() == expected
+        node.stream = node.service.follow_stream(decode_cursor(checkpoint.cursor))
+        assert await node.receive_keys() == expected
+
+    asyncio.run(run_test())
+
+
+def test_latest_stream_fails_if_no_replica_of_any_link_answers():
+    node = Node({})
+    node.configuration.placements = dict.fromkeys("xy", ReplicaSet(()))
+    stream = node.service.follow_stream(Cursor(Selection(), LATEST))
 
     async def run_test():
-        with pytest.raises(UnavailableError, match="'y'"):
+        with pytest.raises(UnavailableError, match="'x'"):
             await anext(stream)
 
     asyncio.run(run_test())

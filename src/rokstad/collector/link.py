@@ -59,7 +59,6 @@ from rokstad.protocol.records import (
     StateRecord,
 )
 from rokstad.protocol.schedule import (
-    BEACON_PERIOD_SECONDS,
     MAX_LEASE_SECONDS,
     Airtime,
     BlockGrid,

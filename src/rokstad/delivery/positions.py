@@ -99,11 +99,13 @@ class StreamPositions:
         else:
             self._seconds[self._get_index(sensor)] = MIN_SECOND
 
-    def build_cursor(self) -> Cursor:
-        """Return the positions by sensor."""
+    def build_cursor(self, *, is_fixed: bool = False) -> Cursor:
+        """Return the positions by sensor. If `is_fixed`, the first reading replaces LATEST."""
         selected_seconds = self._seconds[self._current_indices]
         seconds = np.where(self._is_selected_origin, selected_seconds, self._unselected_seconds)
         links, counts = self._unselected_links.copy(), self._completed_counts
+        if is_fixed:
+            seconds, counts = np.maximum(seconds, MIN_SECOND), counts * (seconds != LATEST)
         for link, offset in self._offsets.items():
             origins = self._catalog.origins[link][: self._catalog.stable_origin_counts[link]]
             indices = offset + origins

@@ -4,7 +4,7 @@ A position advances only together with the batch that holds the readings before 
 of a batch resumes the stream with no gap or repeat.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
 import numpy as np
@@ -74,21 +74,36 @@ class OrderedStream:
         return build_reading_batch(runs, unpack_symbols(payloads), options)
 
     def list_unresolved_links(self) -> list[str]:
-        """Return the links that have a position LATEST. Until there is none, issue no cursor."""
+        """Return the links that have a position LATEST."""
         return [link for link, seconds in self._positions.seconds.items() if LATEST in seconds]
 
-    def resolve_positions(self, deltas: Mapping[str, LinkDelta]) -> None:
-        """Advance to the first readings of the answers to the outstanding polls, not past them."""
+    def resolve_positions(self, deltas: Mapping[str, LinkDelta], rewind_seconds: int = 0) -> None:
+        """Set each position LATEST to `rewind_seconds` before its first reading in `deltas`."""
         for link, delta in deltas.items():
-            blocks = [Block(each.address, each.start, each.start, b"") for each in delta.blocks]
-            self.apply_deltas({link: LinkDelta(blocks[::-1], delta.waiting)})
+            starts = {each.address: each.start - rewind_seconds for each in reversed(delta.blocks)}
+            self._set_latest_positions(link, starts, delta.waiting)
+
+    def resolve_from_ends(self, link: str, ends: Sequence[int]) -> None:
+        """Set each position LATEST of `link` to the second before its end, by address."""
+        self.build_poll(link)
+        starts = {address: end - 1 for address, end in enumerate(ends) if end > MIN_SECOND}
+        self._set_latest_positions(link, starts, {})
+
+    def _set_latest_positions(
+        self, link: str, starts: Mapping[int, int], waiting: dict[int, int | None]
+    ) -> None:
+        addresses = starts.keys() & self._latest_addresses.get(link, ())
+        blocks = [Block(address, starts[address], starts[address], b"") for address in addresses]
+        self.apply_deltas({link: LinkDelta(blocks, waiting)})
 
     def get_cursor(self) -> Cursor:
         """Return the position after the last batch."""
         return self._positions.build_cursor()
 
-    def build_checkpoint(self, unavailable_links: Iterable[str] = ()) -> Checkpoint:
-        """Return the cursor and the sensors at which the stream is waiting."""
+    def build_checkpoint(
+        self, unavailable_links: Iterable[str] = (), *, is_fixed: bool = False
+    ) -> Checkpoint:
+        """Return the cursor, without LATEST if `is_fixed`, and the sensors that are waiting."""
         waiting = {
             self.catalog.links[link][address].sensor_id: second
             for link, seconds in self._waiting.items()
@@ -104,7 +119,7 @@ class OrderedStream:
             WaitingSensor(sensor_id, convert_optional_second(second))
             for sensor_id, second in islice(waiting.items(), MAX_LISTED_WAITING)
         ]
-        cursor = encode_cursor(self.get_cursor())
+        cursor = encode_cursor(self._positions.build_cursor(is_fixed=is_fixed))
         # A link whose selected sensors are all being read on other links delays nothing.
         positions = self._positions.seconds
         needed = (link for link in unavailable_links if positions[link].min() < MAX_SECOND)

@@ -37,6 +37,8 @@ LATEST = Call(
 SENSORS = Call(
     "delivery/2/sensors", messages.SurveyRequest, dict[str, dict[int, messages.SensorReport]]
 )
+# Any replica answers it, with the end of each stored series by address.
+STORED_ENDS = Call("delivery/2/ends", list[str], dict[str, list[int]])
 # The request has the dams whose sensors are reported, or none for all.
 NODE = Call("delivery/3/node", tuple[str, ...], messages.NodeReport)
 
@@ -69,12 +71,11 @@ async def request_from_owners(
     send_request: Callable[[str, list[str]], Coroutine[Any, Any, Iterable[str]]],
     *,
     is_partial: bool = False,
-    retry_seconds: float = FAILOVER_TIMEOUT_SECONDS,
 ) -> list[str]:
     """Call `send_request` with each owner and its `links`. It returns those that were answered.
 
     With `is_partial` there is one attempt, and the unanswered links are returned. Otherwise they
-    are retried for `retry_seconds`, and then raise UnavailableError.
+    are retried for `FAILOVER_TIMEOUT_SECONDS`, and then raise UnavailableError.
     """
     missing = set(links)
     errors: dict[str, str] = {}
@@ -91,7 +92,7 @@ async def request_from_owners(
         finally:
             discard_tasks([task])
 
-    deadline = time.monotonic() + retry_seconds
+    deadline = time.monotonic() + FAILOVER_TIMEOUT_SECONDS
     while True:
         errors.clear()
         groups = group_by_owner(sorted(missing), context.owners)

@@ -2,11 +2,15 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
+from itertools import starmap, zip_longest
 
 from rokstad.delivery.messages import LinkDelta, PollRequest
 from rokstad.delivery.stream import OrderedStream
+from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery import calls
@@ -22,8 +26,8 @@ _BATCH_ROWS = 32_768
 # Longer than the tick of a link, so that a live link answers before the wait ends.
 _POLL_WAIT_SECONDS = 1.5
 _POLL_TIMEOUT_SECONDS = 4.0
-# Short enough for the client to get the reason before it leaves a silent stream.
-_RESOLUTION_RETRY_SECONDS = 2.0
+# The owners and then the replicas can time out before the client leaves a silent stream.
+_RESOLUTION_TIMEOUT_SECONDS = 1.5
 # After the first reply, the time for which other owners' replies can join the batch.
 _COALESCING_SECONDS = 0.02
 
@@ -35,22 +39,54 @@ class _Poll:
 
 
 async def resolve_latest_positions(context: NodeContext, stream: OrderedStream) -> None:
-    """Replace each position LATEST of `stream` by a second, or raise UnavailableError."""
+    """Replace each position LATEST of `stream` by a second from its owner or another replica.
+
+    It remains on a link of which no replica answers. Raises UnavailableError if all links are such.
+    """
 
     async def poll_node(node: str, links: list[str]) -> Iterable[str]:
         polls = {link: stream.build_poll(link) for link in links}
         request = PollRequest(polls, max_rows=0, wait_seconds=0.0)
         deltas = await calls.POLL.send_request(
-            context.transport, node, request, _POLL_TIMEOUT_SECONDS
+            context.transport, node, request, _RESOLUTION_TIMEOUT_SECONDS
         )
         stream.resolve_positions(deltas)
         return deltas
 
+    ends: dict[str, list[int]] = {}
+    ownerless: set[str] = set()
     # An installation without readings passes the position to its predecessor.
-    while links := stream.list_unresolved_links():
-        await calls.request_from_owners(
-            context, links, poll_node, retry_seconds=_RESOLUTION_RETRY_SECONDS
+    while links := set(stream.list_unresolved_links()) - (ownerless - ends.keys()):
+        missing = await calls.request_from_owners(
+            context, links - ownerless, poll_node, is_partial=True
         )
+        ownerless.update(missing)
+        ends |= await fetch_stored_ends(context, missing)
+        for link in links & ends.keys():
+            stream.resolve_from_ends(link, ends[link])
+    if ownerless and not ends and ownerless == set(stream.links):
+        raise UnavailableError(f"no replica of a selected link answers, such as {min(ownerless)!r}")
+
+
+async def fetch_stored_ends(context: NodeContext, links: Iterable[str]) -> dict[str, list[int]]:
+    """Return the latest end of each series on any replica, for those of `links` that answer."""
+    ends: dict[str, list[int]] = {}
+
+    async def request_ends(node: str, node_links: list[str]) -> None:
+        with suppress(UnavailableError):
+            reply = await calls.STORED_ENDS.send_request(
+                context.transport, node, node_links, _RESOLUTION_TIMEOUT_SECONDS
+            )
+            for link, seconds in reply.items():
+                pairs = zip_longest(ends.get(link, ()), seconds, fillvalue=MIN_SECOND)
+                ends[link] = [max(pair) for pair in pairs]
+
+    links_by_node = defaultdict(list)
+    for link in links:
+        for node in context.configuration.placements[link].nodes:
+            links_by_node[node].append(link)
+    await asyncio.gather(*starmap(request_ends, links_by_node.items()))
+    return ends
 
 
 class OwnerPoller:

@@ -1,4 +1,4 @@
-"""The owner's answers to stream polls and query pages."""
+"""A node's answers to the requests of streams and queries for stored readings."""
 
 import random
 import time
@@ -30,6 +30,19 @@ class ReadHandlers:
         self._query_workers = query_workers
         calls.POLL.register_handler(context.transport, self._answer_poll)
         calls.READ.register_handler(context.transport, self._answer_read)
+        calls.STORED_ENDS.register_handler(context.transport, self._answer_stored_ends)
+
+    async def _answer_stored_ends(self, links: list[str]) -> dict[str, list[int]]:
+        inventory = self._context.configuration.links
+
+        def read_ends(link: str) -> list[int]:
+            summary = self._store.get_summary(link)
+            return [StoredSeries(sensor, summary).get_stored_end() for sensor in inventory[link]]
+
+        return {
+            link: await self._stream_workers.run_function(read_ends, link)
+            for link in inventory.keys() & links & set(self._store.get_links())
+        }
 
     async def _answer_poll(self, request: PollRequest) -> dict[str, LinkDelta]:
         deadline = time.monotonic() + request.wait_seconds

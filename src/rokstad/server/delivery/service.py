@@ -1,6 +1,7 @@
 """Streams and range queries over the links of all owners."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
@@ -116,31 +117,46 @@ class DeliveryService:
     ) -> AsyncGenerator[CheckpointedBatch, None]:
         """Yield the readings after `cursor` indefinitely.
 
-        The first batch is empty, and waits only for the owners that must resolve a position
+        The first batch is empty, and waits only for the nodes that must resolve a position
         LATEST. An idle stream has an empty batch per second.
         """
         unavailable_links: set[str] = set()
+        start_time, is_first_catalog = time.monotonic(), True
         while True:
             catalog = await self.get_catalog()
             stream = await self.stream_workers.run_function(OrderedStream, cursor, catalog)
-            await resolve_latest_positions(self._context, stream)
+            if is_first_catalog:
+                await resolve_latest_positions(self._context, stream)
+            is_first_catalog, unresolved_links = False, stream.list_unresolved_links()
             unavailable_links = {
                 link
                 for link in stream.links
                 if link in unavailable_links or link not in self._context.owners
-            }
+            }.union(unresolved_links)
             readings = stream.apply_deltas({}, RowOptions(schema))
-            yield CheckpointedBatch(readings, stream.build_checkpoint(unavailable_links))
+            yield CheckpointedBatch(
+                readings, stream.build_checkpoint(unavailable_links, is_fixed=True)
+            )
             with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
                 poller.unavailable_links = unavailable_links
                 heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
                 while catalog is await self.get_catalog():
                     deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
+                    if late_links := deltas.keys() & unresolved_links:
+                        # The link may have been collected while this node could not reach it.
+                        delay = math.ceil(time.monotonic() - start_time)
+                        stream.resolve_positions(
+                            {link: deltas.pop(link) for link in late_links},
+                            delay + 2 * self._context.configuration.max_age,
+                        )
+                        unresolved_links = stream.list_unresolved_links()
                     options = RowOptions(schema, annotations=self.get_annotations())
                     readings = stream.apply_deltas(deltas, options)
                     if readings.num_rows or time.monotonic() >= heartbeat_at:
                         heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
-                        checkpoint = stream.build_checkpoint(poller.unavailable_links)
+                        checkpoint = stream.build_checkpoint(
+                            poller.unavailable_links, is_fixed=True
+                        )
                         yield CheckpointedBatch(readings, checkpoint)
             cursor = stream.get_cursor()
 

@@ -25,6 +25,7 @@ from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
+from rokstad.server.delivery.polling import fetch_stored_ends
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.documents import DocumentHandle
 from rokstad.server.link_tasks import LinkTasks, write_owned_state
@@ -127,13 +128,18 @@ class MqttService:
         # Resolved now, since LATEST would move with each failover or failed connection.
         catalog = await self._delivery.get_catalog()
         sensors = catalog.select_installations(selection)
-        request = SurveyRequest(group_addresses(sensors))
+        addresses = group_addresses(sensors)
+        request = SurveyRequest({link: addresses.pop(link)} if link in addresses else {})
         latest = await calls.survey_owners(self._context, calls.LATEST, request)
+        ends = {(link, address): each.second + 1 for address, each in latest.get(link, {}).items()}
+        # The links to which sensors have moved need no owner, so that they delay only those.
+        for other_link, seconds in (await fetch_stored_ends(self._context, addresses)).items():
+            ends |= {(other_link, address): end for address, end in enumerate(seconds)}
         stored_seconds = self._estimate_stored_seconds(settings)
         positions = {
-            sensor.sensor_id: SensorPosition(report.second + 1 - stored_seconds)
+            sensor.sensor_id: SensorPosition(end - stored_seconds)
             for sensor in sensors
-            if (report := latest[sensor.link].get(sensor.address))
+            if (end := ends.get((sensor.link, sensor.address), MIN_SECOND)) > MIN_SECOND
         }
         return Cursor(selection, MIN_SECOND, catalog.generation, sensors=positions)
 
