@@ -13,3 +13,7 @@ no backup and no device. The restored cluster has an installed device that sampl
 acknowledged and delivered them before the command is repeated. Hiding them then would lose acknowledged readings.
 
 `tests/delivery/test_states_after_restore.py` has a test of the first part, and an expected failure for the second.
+
+We also considered asking the old device for its acknowledged position, which stops at the original end. It stops there too if its radio failed
+at that second and no command was given. Both histories leave the same backup and the same old device, and in the second its samples must be
+delivered, so no rule serves both.

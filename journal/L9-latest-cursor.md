@@ -18,3 +18,16 @@ cursor that an earlier release issued with `LATEST` does not record its time, an
 it is resumed.
 
 **Tests.** The first two in `tests/delivery/test_checkpoints.py` failed before. The script exits 0.
+
+## Regression: one ownerless link refused the whole stream
+
+**Fix.** Any replica gives the ends of such a link's series, so the first cursor is fixed without an owner. A new MQTT feed does the same
+for links to which its sensors have moved. If no replica answers, cursors have the link's first reading, and the open stream goes back
+from the newest by its delay and twice `max_age`.
+
+**Rejected.** Storing the opening time in the cursor: a backlog makes a series grow faster than the clock, so a later resumption would skip.
+
+**Cost.** Without any replica, a resumed cursor delivers that link's whole history. An open stream that is cut off from all replicas
+while they collect a backlog can begin within that backlog.
+
+**Test.** `test_ownerless_link_delays_only_itself_in_a_latest_stream` replaces the test of the 503.

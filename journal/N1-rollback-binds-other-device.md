@@ -28,3 +28,28 @@ A test that is marked as expected to fail shows it.
 A model that tested the fix showed the cost on real processes: after a 40 s outage of the nodes and the gateway, with one node of three
 still down, a stream stood still until that node returned. We keep the fix, since a wait is better than wrong readings. `status` now
 says that streams may wait, but no alarm does. A test that is expected to fail shows it.
+
+## Regression: backlogs waited after a restart with one node dead
+
+**Cause.** The fix took every unrecovered majority for a rollback. Harm needs both a disk that lost records and a second device.
+
+**Rejected.** A merge rule cannot help, since both devices' readings would have been acknowledged and streamed. Writing a takeover
+to all replicas would stop takeovers while one node is down. A device's own acknowledged position proves nothing about a
+successor that it never heard.
+
+**Fix.** `collector/backlog_guard.py` holds a long gap while the sensors report their rates, and defers it only on evidence: an
+empty disk in the majority, a newer rate at the gateway or a sensor, or a second device. A takeover renews three other sensors'
+versions, so that their flashes show a rollback past it. The evidence is replicated until the recovery. Takeovers work again without
+evidence of a loss. Any remaining wait, also that at an overwritten range, raises `replica_wait`.
+
+**The remainder.** The returning device's rate record superseded its successor's. A takeover now has a record of its own, which binds
+the successor again after the recovery. The replaced device is a duplicate, and takes no acknowledgement.
+
+**Cost.** If a sensor is silent, the backlogs start a block length later.
+
+**What remains.** With an old snapshot, a lagging and an absent replica, a restarted gateway, and the successor and the three
+sensors silent, the owner's inputs equal those of a power cut. A replaced device that returns then replaces the successor's readings.
+No owner can both wait there and collect after a power cut. Also, live readings of a replaced device stay stored, so a successor that
+sampled unheard throughout the rollback is acknowledged those seconds. That was read from the code, and not run.
+
+**Tests.** The two expected failures in `tests/cluster/test_rolled_back_devices.py` pass. Others there show each kind of evidence alone.

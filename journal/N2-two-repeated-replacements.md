@@ -16,3 +16,6 @@ reports or is given up. Two commands without `--at` in one second no longer leav
 for no middle device. Copies no longer count as such ([L3](L3-redating-hides-readings.md)). A flash with `--reassign-flash` still does not wait,
 since its predecessor is usually the same device. The middle start now stays provisional and passes the abandonment, so
 queries should get its readings, but an open stream may not. That case was read from the code, and not run.
+
+Since the last change of L3, a replacing device's reassigned samples are its own on a restored link, so it waits too. The test now
+has that case, and passed without a further change. It was not run on real processes.

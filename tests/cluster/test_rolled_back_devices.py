@@ -118,7 +118,15 @@ def test_new_link_is_collected_from_its_first_sample_without_one_node(cluster):
         assert (device.sensor.settings.acknowledged_until or 0) > START_SECOND + 60
 
 
-@pytest.mark.parametrize("evidence", ["empty_disk", "gateway", "other_sensors"])
+NO_EVIDENCE = pytest.param(
+    None,
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the owner's inputs equal those of a power cut"
+    ),
+)
+
+
+@pytest.mark.parametrize("evidence", ["empty_disk", "gateway", "other_sensors", NO_EVIDENCE])
 def test_any_evidence_of_a_rollback_defers_backlogs_across_restarts(cluster, evidence):
     cluster.run_for(60)
     cluster.kill_nodes("B")
