@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 import pytest
 
+from rokstad.devices.datagram import TimeReply
+from rokstad.devices.radio_clock import RadioClock
 from rokstad.gateway.link_time import ClockReport, ClockSample, LinkTime, select_voters
 from rokstad.protocol.link import MICROSECONDS
 
@@ -272,6 +274,71 @@ def test_a_short_jump_of_both_gateway_clocks_gives_no_wrong_time_with_one_node()
     site.check_votes()
     site.shift_clocks("gateway", 2)
     site.check_no_wrong_time()
+
+
+class Subscriber:
+    """A sensor on a third machine, which measures link time after each vote."""
+
+    def __init__(self, site):
+        self.site, self.jump_us = site, 0
+        self.clock = RadioClock(random.Random(1), now_us=site.true_us)
+
+    def run_votes(self):
+        """Return the error in seconds of each time that the sensor has accepted."""
+        site, clock, errors = self.site, self.clock, []
+        for _ in range(5):
+            site.run_votes(1)
+            for true_us in range(clock.sent_us, site.true_us, MICROSECONDS):
+                clock.create_subscription(true_us + self.jump_us)
+            now_us, gateway_us = site.true_us + self.jump_us, site._read_monotonic()
+            nonce, link_us = (
+                clock.create_subscription(now_us).nonce,
+                site.time.read_time(gateway_us),
+            )
+            clock.receive_reply(TimeReply(nonce, link_us, site.time.verified_us), now_us)
+            if report := clock.poll_report(now_us):
+                site.time.record_sensor_time(report.link_us, now_us=gateway_us)
+            if clock.offset_us is not None:
+                errors.append((clock.offset_us + self.jump_us) / MICROSECONDS)
+        return errors
+
+    def check_votes(self):
+        assert max(map(abs, self.run_votes())) < 0.2 and self.clock.is_verified
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize(
+    ("paused_name", "other_name"), [("gateway", "node-0"), ("node-0", "gateway")]
+)
+def test_a_sensor_reveals_a_pause_while_the_only_other_machine_stalls_or_restarts(
+    paused_name, other_name, has_restart
+):
+    sensor = Subscriber(site := Site(1))
+    sensor.check_votes()
+    site.stall_machines(paused_name, 20)
+    if has_restart:
+        site.restart_machine(other_name)
+    sensor.check_votes()
+    assert f"{paused_name} is 20 s behind" in site.time.problem
+
+
+def test_a_sensor_that_has_jumped_with_the_gateway_does_not_move_link_time():
+    sensor = Subscriber(site := Site(1))
+    sensor.check_votes()
+    site.shift_clocks("gateway", DAY)
+    sensor.jump_us = DAY * MICROSECONDS
+    sensor.check_votes()
+
+
+@pytest.mark.parametrize(("node_count", "error_seconds"), [(1, 0), (3, 20)])
+def test_a_sensor_needs_an_agreeing_system_clock_and_overrules_no_majority(
+    node_count, error_seconds
+):
+    site = Site(node_count)
+    site.check_votes()
+    site.set_clock("gateway", error_seconds)
+    site.time.record_sensor_time(site.true_us + 20 * MICROSECONDS, now_us=site._read_monotonic())
+    site.check_votes()
 
 
 def test_slow_replies_set_no_time():

@@ -24,13 +24,15 @@
 #define MAX_STALL_US (400 * MICROSECONDS)
 /* A gateway whose last vote is older reaches no node. Its own clock is then trusted. */
 #define MAX_VOTE_AGE_US (10 * MICROSECONDS)
+/* The largest rate error of a monotonic clock, which a time daemon may be slewing. */
+#define MAX_SLEW_PERCENT 10
 
 /* Linux stops CLOCK_MONOTONIC during a suspend. macOS does not, and has no CLOCK_BOOTTIME. */
 #ifndef CLOCK_BOOTTIME
 #define CLOCK_BOOTTIME CLOCK_MONOTONIC
 #endif
 
-enum { SUBSCRIPTION, UPLINK, DOWNLINK, TIME_REPLY };
+enum { SUBSCRIPTION, UPLINK, DOWNLINK, TIME_REPLY, TIME_REPORT };
 
 typedef struct {
     int64_t end_us;
@@ -46,6 +48,8 @@ static struct {
     uint64_t nonce;
     RadioClock clock;
     int64_t proposed_offset_us, proposed_link_us;
+    /* The most that the clock can have gained since the last vote, by jumps and by a slew. */
+    int64_t max_gain_us;
     bool has_offset;
 } radio;
 
@@ -165,6 +169,13 @@ static void receive_time(const uint8_t *content, bool has_references) {
     } else if (radio.proposed_link_us < verified_us && verified_us <= link_us) {
         confirm_offset(radio.proposed_offset_us, verified_us);
     }
+    if (clock->is_confirmed) {
+        radio.max_gain_us = select_min(radio.max_gain_us, link_us - verified_us);
+    } else if (radio.has_offset &&
+               clock->offset_us - clock->high_us > radio.max_gain_us + MICROSECONDS) {
+        /* The margin is for a jump that fits between two subscriptions. */
+        send_datagram(TIME_REPORT, (uint64_t)(now_us + clock->offset_us), NULL, 0);
+    }
 }
 
 static void drop_beacon(int index) {
@@ -183,7 +194,10 @@ static void queue_beacon(int64_t start_us, const uint8_t *packet, int32_t size) 
 void send_subscription(void) {
     radio.nonce = REFERENCES_NONCE_PREFIX << 48 | draw_random_bits() >> 16;
     int64_t now_us = read_monotonic_us();
-    if (now_us - radio.clock.sent_us > MAX_STALL_US) radio.clock.is_confirmed = false;
+    int64_t interval_us = now_us - radio.clock.sent_us;
+    radio.max_gain_us +=
+        select_max(0, interval_us - MICROSECONDS) + interval_us * MAX_SLEW_PERCENT / 100;
+    if (interval_us > MAX_STALL_US) radio.clock.is_confirmed = false;
     radio.clock.sent_us = now_us;
     radio.clock.has_reply = false;
     send_datagram(SUBSCRIPTION, radio.nonce, NULL, 0);

@@ -62,10 +62,16 @@ class TimeReply(msgspec.Struct, frozen=True):
     references: bytes = b""
 
 
-Datagram = Subscription | Uplink | Downlink | TimeReply
+class TimeReport(msgspec.Struct, frozen=True):
+    """A sensor's continuation of link time, sent after a reply that was certainly earlier."""
+
+    link_us: int
+
+
+Datagram = Subscription | Uplink | Downlink | TimeReply | TimeReport
 
 # The type of each kind.
-_TYPES: tuple[type[Datagram], ...] = (Subscription, Uplink, Downlink, TimeReply)
+_TYPES: tuple[type[Datagram], ...] = (Subscription, Uplink, Downlink, TimeReply, TimeReport)
 
 
 def derive_datagram_key(beacon_key: bytes) -> bytes:

@@ -31,6 +31,10 @@ _TICK_DELAY_US = 50_000
 _VOTE_INTERVAL_SECONDS = 2.0
 # The interval between votes while link time awaits a vote.
 _RETRY_INTERVAL_SECONDS = 0.25
+# A tick waits only for the voters whose last round trip was shorter, so its beacon is not late.
+_MAX_FAST_ROUND_TRIP_US = 100_000
+# The timeout of that wait.
+_CHECK_TIMEOUT_US = 300_000
 # The interval between log entries with the counters.
 _LOG_INTERVAL_SECONDS = 60
 _logger = structlog.get_logger()
@@ -44,12 +48,18 @@ class _UdpGateway(asyncio.DatagramProtocol):
     ) -> None:
         self._link, self._session = settings.link, session
         self._radio = UdpRadio(
-            settings.budget, settings.datagram_key, now_us=0, duty_cycle=duty_cycle
+            settings.budget,
+            settings.datagram_key,
+            now_us=0,
+            duty_cycle=duty_cycle,
+            record_sensor_time=self._record_sensor_time,
         )
         self._driver = GatewayDriver(session, {self._link: settings.budget}, self._transmit_beacon)
         self._time = LinkTime(
             self._link, now_us=read_monotonic_us(), gateway_name=self._driver.name
         )
+        self._fast_voters: set[str] = set()
+        self._vote_lock = asyncio.Lock()
 
     async def run(self, listen_address: tuple[str, int]) -> None:
         loop = asyncio.get_running_loop()
@@ -58,7 +68,11 @@ class _UdpGateway(asyncio.DatagramProtocol):
             host, port, *_ = self._socket.get_extra_info("sockname")
             _logger.info("listening", host=host, port=port)
             await run_concurrently(
-                self._driver.run(), self._run_votes(), self._submit_ticks(), self._log_status()
+                self._driver.run(),
+                self._run_votes(),
+                self._poll_clock(),
+                self._submit_ticks(),
+                self._log_status(),
             )
 
     def datagram_received(self, data: bytes, address: SocketAddress) -> None:
@@ -77,6 +91,14 @@ class _UdpGateway(asyncio.DatagramProtocol):
     def _read_time(self) -> int | None:
         return self._time.read_time(read_monotonic_us())
 
+    def _record_sensor_time(self, link_us: int) -> None:
+        self._time.record_sensor_time(link_us, now_us=read_monotonic_us())
+
+    async def _poll_clock(self) -> None:
+        while True:
+            self._read_time()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     def _transmit_beacon(self, _link: str, beacon: Packet) -> None:
         if (now_us := self._read_time()) is not None:
             for data, address in self._radio.address_beacon(beacon, now_us=now_us):
@@ -84,22 +106,41 @@ class _UdpGateway(asyncio.DatagramProtocol):
 
     async def _run_votes(self) -> None:
         while True:
-            if replicas := self._driver.host.gateways[self._link].replicas:
-                voters = select_voters(replicas, self._session.nodes)
-                samples = await asyncio.gather(*map(self._query_clocks, voters))
-                self._count_votes(dict(zip(voters, samples, strict=True)))
+            await self._hold_vote()
             is_running = self._read_time() is not None
             await asyncio.sleep(_VOTE_INTERVAL_SECONDS if is_running else _RETRY_INTERVAL_SECONDS)
 
-    async def _query_clocks(self, node: str) -> ClockSample | None:
+    async def _hold_vote(self) -> None:
+        async with self._vote_lock:
+            if replicas := self._driver.host.gateways[self._link].replicas:
+                voters = select_voters(replicas, self._session.nodes)
+                self._fast_voters.intersection_update(voters)
+                samples = await asyncio.gather(*map(self._query_clocks, voters))
+                self._count_votes(dict(zip(voters, samples, strict=True)))
+
+    async def _check_time(self) -> None:
+        """Hold a vote at once if this machine has paused since the last one."""
+        queries = (self._query_clocks(node, _CHECK_TIMEOUT_US) for node in self._fast_voters)
+        if any(each and self._time.is_behind(each) for each in await asyncio.gather(*queries)):
+            await self._hold_vote()
+
+    async def _query_clocks(
+        self, node: str, timeout_us: int = MAX_ROUND_TRIP_US
+    ) -> ClockSample | None:
         query, sent_us = self._time.create_query(), read_monotonic_us()
         try:
             report = await READ_CLOCKS.send_request(
-                self._session.transport, node, query, MAX_ROUND_TRIP_US / MICROSECONDS
+                self._session.transport, node, query, timeout_us / MICROSECONDS
             )
         except UnavailableError:
+            self._fast_voters.discard(node)
             return None
-        return ClockSample(report, sent_us, read_monotonic_us())
+        received_us = read_monotonic_us()
+        if received_us - sent_us <= _MAX_FAST_ROUND_TRIP_US:
+            self._fast_voters.add(node)
+        else:
+            self._fast_voters.discard(node)
+        return ClockSample(report, sent_us, received_us)
 
     def _count_votes(self, replies: dict[str, ClockSample | None]) -> None:
         step_count, problem = self._time.step_count, self._time.problem
@@ -124,11 +165,18 @@ class _UdpGateway(asyncio.DatagramProtocol):
                 continue
             second, elapsed_us = divmod(now_us - _TICK_DELAY_US, MICROSECONDS)
             if second > self._radio.second:
-                self._driver.host.submit_tick(
-                    self._link, second, self._radio.drain_arrivals(second)
-                )
-                self._driver.send_frames()
-            await asyncio.sleep(min(1 - elapsed_us / MICROSECONDS, POLL_INTERVAL_SECONDS))
+                await self._submit_tick(second)
+            else:
+                await asyncio.sleep(min(1 - elapsed_us / MICROSECONDS, POLL_INTERVAL_SECONDS))
+
+    async def _submit_tick(self, second: int) -> None:
+        arrivals, step_count = self._radio.drain_arrivals(second), self._time.step_count
+        if arrivals:
+            # The packets of a sensor that paused together with the gateway have early timestamps.
+            await self._check_time()
+        if self._time.step_count == step_count:
+            self._driver.host.submit_tick(self._link, second, arrivals)
+            self._driver.send_frames()
 
     async def _log_status(self) -> None:
         while True:

@@ -7,8 +7,10 @@ from rokstad.devices.datagram import (
     REFERENCES_NONCE_PREFIX,
     Subscription,
     TimeReply,
+    TimeReport,
 )
 from rokstad.gateway.offsets import Offset, measure_offset
+from rokstad.gateway.stalls import compute_max_slew
 from rokstad.protocol.link import MICROSECONDS
 
 # A slower reply is ignored, whether the network or a stopped process delayed it.
@@ -52,6 +54,9 @@ class RadioClock:
         self._rng = rng
         self._offset_us: int | None = None
         self._is_confirmed = False
+        # The most that the clock can have gained since the last vote, by jumps and by a slew.
+        self._max_gain_us = 0
+        self._is_report_due = False
         # The nonce of the unanswered subscription.
         self._nonce: int | None = None
         # The first measurement that contradicted the clock, and the gateway's time in its reply.
@@ -78,12 +83,21 @@ class RadioClock:
 
     def create_subscription(self, now_us: int) -> Subscription:
         """Return a subscription to send at once."""
-        if now_us - self.sent_us > _MAX_STALL_US:
+        interval_us = now_us - self.sent_us
+        self._max_gain_us += max(0, interval_us - MICROSECONDS) + compute_max_slew(interval_us)
+        if interval_us > _MAX_STALL_US:
             self._is_confirmed = False
         random_bits = self._rng.getrandbits(RANDOM_NONCE_BITS)
         self._nonce = REFERENCES_NONCE_PREFIX << RANDOM_NONCE_BITS | random_bits
         self.sent_us = now_us
         return Subscription(self._nonce)
+
+    def poll_report(self, now_us: int) -> TimeReport | None:
+        """Return a report to send at once, after a reply that no gain of this clock explains."""
+        is_due, self._is_report_due = self._is_report_due, False
+        if not is_due or self._offset_us is None:
+            return None
+        return TimeReport(now_us + self._offset_us)
 
     def receive_reply(self, reply: TimeReply, now_us: int) -> None:
         """Apply the gateway's answer to the newest subscription. Ignore any other `reply`."""
@@ -98,6 +112,9 @@ class RadioClock:
             if abs(corrected_us - self._offset_us) <= MAX_CORRECTION_US:
                 self._confirm_offset(corrected_us, reply)
                 return
+            # A jump of up to a second can fit between two subscriptions.
+            lead_us = self._offset_us - measured.high_us
+            self._is_report_due = lead_us > self._max_gain_us + MICROSECONDS
         self._is_confirmed = False
         proposal = self._proposal
         if proposal is None or measured.compute_distance(proposal[0]) > MAX_CORRECTION_US:
@@ -109,4 +126,5 @@ class RadioClock:
         voted_us = reply.verified_us - offset_us
         self.voted_us = voted_us if self.sent_us - voted_us <= _MAX_VOTE_AGE_US else self.sent_us
         self._offset_us, self._is_confirmed, self._proposal = offset_us, True, None
-        self.confirmed_references = reply.references
+        self.confirmed_references, self._is_report_due = reply.references, False
+        self._max_gain_us = min(self._max_gain_us, reply.link_us - reply.verified_us)

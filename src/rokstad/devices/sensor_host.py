@@ -137,7 +137,11 @@ class SensorHost:
         second = self._local_second + self._shift_seconds - 1
         if self.is_synchronized and self._receive_beacons(second):
             packets += self._sensor.get_granted_packets(second)
-        return [encode_datagram(Uplink(each.time_us, each.payload), self._key) for each in packets]
+        datagrams = (
+            clock.poll_report(now_us),
+            *(Uplink(each.time_us, each.payload) for each in packets),
+        )
+        return [encode_datagram(each, self._key) for each in datagrams if each]
 
     def _get_sample_time(self) -> int:
         return self._local_second * MICROSECONDS + self._phase_us

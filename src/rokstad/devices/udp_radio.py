@@ -1,6 +1,7 @@
 """The radio side of a gateway, without I/O. `now_us` is link time."""
 
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 
 from rokstad.devices.datagram import (
@@ -8,6 +9,7 @@ from rokstad.devices.datagram import (
     Downlink,
     Subscription,
     TimeReply,
+    TimeReport,
     Uplink,
     decode_datagram,
     encode_datagram,
@@ -37,12 +39,13 @@ class UdpRadio:
         *,
         now_us: int,
         duty_cycle: DutyCycle | None = None,
+        record_sensor_time: Callable[[int], None] = lambda _: None,
     ) -> None:
         self.counters: Counter[str] = Counter()
         # Packets that started before this second have been drained.
         self.second = now_us // MICROSECONDS
         self._budget, self._airtime = budget, Airtime(budget)
-        self._key = datagram_key
+        self._key, self._record_sensor_time = datagram_key, record_sensor_time
         self._duty_cycle = duty_cycle or DutyCycle(budget.downlink_duty_cycle)
         self._expiry_seconds: dict[SocketAddress, int] = {}
         self._packets: set[Packet] = set()
@@ -78,6 +81,9 @@ class UdpRadio:
         datagram = decode_datagram(data, self._key)
         if isinstance(datagram, Uplink):
             self.counters[self._add_packet(Packet(datagram.time_us, datagram.payload), now_us)] += 1
+        elif isinstance(datagram, TimeReport):
+            self.counters["time_reports"] += 1
+            self._record_sensor_time(datagram.link_us)
         elif not isinstance(datagram, Subscription):
             self.counters["invalid_datagrams"] += 1
         elif address in self._expiry_seconds or self.subscriber_count < MAX_SUBSCRIBERS:

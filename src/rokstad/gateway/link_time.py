@@ -5,6 +5,7 @@ its *established* time: the link time last verified, continued on the node's mon
 All `now_us` are monotonic. `docs/time.md` states the rules.
 """
 
+from collections import deque
 from collections.abc import Collection, Mapping, Sequence
 from typing import Annotated, NamedTuple
 
@@ -12,7 +13,7 @@ import msgspec
 
 from rokstad.gateway.offsets import Offset, compute_median_offset, measure_offset
 from rokstad.gateway.reference_clocks import ClockReference, encode_references
-from rokstad.gateway.stalls import StallCounter
+from rokstad.gateway.stalls import StallCounter, compute_max_slew
 from rokstad.protocol.link import MICROSECONDS
 
 # A slower reply bounds a node's clock too loosely, and is ignored.
@@ -25,8 +26,8 @@ _TOLERANCE_US = 500_000
 _MAX_FOLLOWED_STEP_US = 5 * MICROSECONDS
 # After a longer interval between two reads, the clock may have jumped.
 _MAX_READ_INTERVAL_US = 3 * MICROSECONDS
-# The largest rate error of a monotonic clock, which a time daemon may be slewing.
-_MAX_SLEW_PERCENT = 10
+# The limit of the sensors' times that count in one vote. The oldest is dropped first.
+_MAX_SENSOR_TIMES = 64
 # The name of the gateway's own system clock. No node's name contains a space.
 _GATEWAY = "the gateway"
 # The limit of an alarm message.
@@ -106,6 +107,8 @@ class LinkTime:
         self._verified_stall_us = 0
         self._node_stalls_us: dict[int, int] = {}
         self._node_offsets_us: dict[int, int] = {}
+        # The times that sensors have reported since the last vote.
+        self._sensor_offsets: deque[Offset] = deque(maxlen=_MAX_SENSOR_TIMES)
         # Each system clock minus link time, as last measured.
         self._errors_us: dict[str, int] = {}
 
@@ -116,9 +119,21 @@ class LinkTime:
         """
         if not 0 <= self._stalls.record_read(now_us) <= _MAX_READ_INTERVAL_US:
             self._is_running, self._continuous_since_us = False, now_us
+            self._sensor_offsets.clear()
         if self._offset_us is None or not self._is_running:
             return None
         return now_us + self._offset_us
+
+    def record_sensor_time(self, link_us: int, *, now_us: int) -> None:
+        """Note a sensor's continuation of link time, which no jump of its clock has advanced."""
+        self._sensor_offsets.append(measure_offset(link_us, now_us, now_us))
+
+    def is_behind(self, sample: ClockSample) -> bool:
+        """Return whether a voter's established time is later, as after a pause of the gateway."""
+        if self._offset_us is None or sample.report.established_us is None:
+            return False
+        established = sample.measure_clock(sample.report.established_us)
+        return established.low_us - self._offset_us > _TOLERANCE_US
 
     def create_query(self) -> ClockQuery:
         """Return the query of the next vote."""
@@ -155,6 +170,7 @@ class LinkTime:
             for node, each in samples.items()
         }
         reference = self._choose_reference(clocks, established, stalls_us, len(replies), now_us)
+        self._sensor_offsets.clear()
         if reference:
             self._adopt_reference(reference, samples.values(), raw, now_us)
         self.problem = self._describe_problem(clocks, replies)[:MAX_PROBLEM_LENGTH]
@@ -173,6 +189,12 @@ class LinkTime:
             current = Offset(self._offset_us, self._offset_us)
             if majority and majority.compute_distance(current) <= _MAX_FOLLOWED_STEP_US:
                 return majority
+            if not majority:
+                # Link time has paused if a system clock agrees with a sensor's later time.
+                for sensor in self._sensor_offsets:
+                    agreeing = _select_agreeing(clocks, sensor)
+                    if agreeing and sensor.low_us - self._offset_us > _TOLERANCE_US:
+                        return compute_median_offset(agreeing.values())
             supporters = {
                 *_select_agreeing(clocks, current),
                 *_select_agreeing(established, current),
@@ -191,7 +213,7 @@ class LinkTime:
             # continuations of one verified time, the later is right unless its stalls and its
             # rate error can explain the difference.
             current = Offset(self._offset_us, self._offset_us)
-            slew_us = abs(now_us + self._offset_us - self.verified_us) * _MAX_SLEW_PERCENT // 100
+            slew_us = compute_max_slew(abs(now_us + self._offset_us - self.verified_us))
             excess_us = reference.compute_distance(current) - _TOLERANCE_US - slew_us
             if reference.low_us > self._offset_us:
                 later, stall_us = reference, min(stalls_us[node] for node in candidates)

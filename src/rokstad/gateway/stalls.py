@@ -4,6 +4,13 @@
 POLL_INTERVAL_SECONDS = 0.2
 # The part of an interval between two reads that exceeds this is a stall.
 _MAX_INTERVAL_US = 300_000
+# The largest rate error of a monotonic clock, which a time daemon may be slewing.
+_MAX_SLEW_PERCENT = 10
+
+
+def compute_max_slew(elapsed_us: int) -> int:
+    """Return the microseconds that a monotonic clock can gain in `elapsed_us` without a stall."""
+    return elapsed_us * _MAX_SLEW_PERCENT // 100
 
 
 class StallCounter:
