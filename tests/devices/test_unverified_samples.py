@@ -6,6 +6,7 @@ from copy import deepcopy
 import numpy as np
 import pytest
 
+from rokstad.codec.quantizer import OVERWRITTEN
 from rokstad.devices.datagram import TimeReply, decode_datagram, encode_datagram
 from rokstad.devices.radio_clock import RadioClock
 from rokstad.devices.sensor_host import SensorHost
@@ -163,7 +164,34 @@ def test_snapshot_is_detected_after_a_second_start_without_link_time():
     assert set(restore_snapshot(link, snapshot, second_downtime_seconds=3)) == {"lost"}
 
 
-@pytest.mark.xfail(strict=True, reason="only the gap before the open run is verified")
+@pytest.mark.xfail(strict=True, reason="a start doubts only the downtime after its stamped samples")
+def test_snapshot_is_detected_after_a_second_start_between_link_time_and_a_beacon():
+    link = VirtualLink()
+    link.run_seconds(20)
+    snapshot = deepcopy(link.flash.device)
+    link.run_seconds(30)
+    run_outage(link, 30)
+    link.flash, end = Flash(snapshot), len(link.samples)
+    link.radio.address_beacon = lambda *_, **__: []
+    link.reboot_sensor(keeps_clock=False)
+    link.run_seconds(10)
+    link.reboot_sensor(keeps_clock=True)
+    del link.radio.address_beacon
+    link.run_seconds(30)
+    assert set(link.collect_states()[end - 25 : end]) == {"lost"}
+
+
+def test_two_downtimes_without_link_time_make_no_second_lost():
+    link = start_outage()
+    for _ in range(2):
+        link.run_seconds(600, is_sensor_stopped=True, downlink_delay=np.inf)
+        link.reboot_sensor(keeps_clock=True)
+        run_outage(link, 10)
+    link.run_seconds(30)
+    assert set(link.collect_states()) == {"ok"}
+    assert OVERWRITTEN not in link.flash.read_block(*link.flash.bounds)
+
+
 def test_snapshot_is_detected_after_a_second_downtime_that_closes_the_run():
     link = VirtualLink()
     link.run_seconds(20)
@@ -230,6 +258,25 @@ def test_samples_after_the_correction_of_a_paused_system_clock_are_kept(
     run_outage(link, 10)
     link.run_seconds(20)
     assert set(link.collect_states()[start:]) == {"ok"}
+
+
+@pytest.mark.xfail(strict=True, reason="no clock of the sensor shows when it was paused")
+def test_pause_of_all_clocks_in_an_outage_makes_no_sample_lost():
+    link = start_outage()
+    pause_sensor(link, 20)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert set(link.collect_states()) == {"ok"}
+
+
+@pytest.mark.xfail(strict=True, reason="a clock cannot be measured after a reboot")
+def test_pause_in_an_outage_before_a_reboot_shifts_no_timestamp():
+    link = start_outage()
+    pause_sensor(link, 20)
+    run_outage(link, 10)
+    link.reboot_sensor(keeps_clock=False)
+    link.run_seconds(20)
+    assert "hidden" not in link.collect_states()
 
 
 @pytest.mark.parametrize("error_seconds", [-20, 2, DAY])

@@ -54,7 +54,10 @@ def test_random_operations_give_identical_images(library, monkeypatch, seed):
 
 
 @pytest.mark.parametrize("is_snapshot", [False, True])
-def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(library, is_snapshot):
+@pytest.mark.parametrize("is_run_closed", [False, True])
+def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(
+    library, is_snapshot, is_run_closed
+):
     sensors = c_sensor, python_sensor = CSensor(library, OWN), PythonSensor(OWN)
     session = Session(Epoch(1, 1), 0, OWN.address + 1)
 
@@ -76,6 +79,8 @@ def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(library, is_
     library.doubt_downtime(c_sensor._sensor)
     python_sensor._sensor.doubt_downtime()
     for sensor in sensors:
+        if is_run_closed:
+            sensor.record_sample(START + 500, 2.0)
         sensor.record_sample(START + 1000, 2.0)
     for second in (1002, 1004, 1100):
         assert not request_block(START + second, START + 50, START)

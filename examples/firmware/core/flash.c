@@ -14,6 +14,8 @@
 #define SECTOR_CELLS 496
 /* A run record whose `gap_start` is below this has no link time. */
 #define MIN_SECOND (INT64_MIN / 2)
+/* A run record with this `gap_start` makes the gap that ends at its `start` OVERWRITTEN. */
+#define ABANDONED_GAP (MIN_SECOND - 1)
 
 static uint32_t locate_sector(uint32_t index) {
     return (RING_SECTOR + index / SECTOR_CELLS % (FLASH_SECTOR_COUNT - RING_SECTOR)) * SECTOR_BYTES;
@@ -346,6 +348,40 @@ static bool read_run(const Flash *flash, int32_t slot, Run *run) {
     return read_run_record(flash, (uint32_t)slot, run) && run->gap_start >= MIN_SECOND;
 }
 
+/* Whether the gap before `run` has any second, and is not abandoned. */
+static bool has_missing_gap(const Flash *flash, const Run *run) {
+    if (run->gap_start >= run->start) return false;
+    if (run->start > flash->previous_end) return true;
+    for (uint32_t slot = 0; slot < count_slots(&flash->run_journal); slot++) {
+        Run record;
+        if (!read_run_record(flash, slot, &record)) continue;
+        if (record.gap_start == ABANDONED_GAP && record.start == run->start) return false;
+    }
+    return true;
+}
+
+bool find_gap(const Flash *flash, int64_t second, Run *first) {
+    uint32_t slot_count = second < flash->previous_end ? count_slots(&flash->run_journal) : 0;
+    first->start = INT64_MAX;
+    for (int32_t slot = -1; slot < (int32_t)slot_count; slot++) {
+        Run run;
+        if (read_run(flash, slot, &run) && second < run.start && run.start < first->start &&
+            flash->next_index - run.first_index <= CAPACITY && has_missing_gap(flash, &run)) {
+            *first = run;
+        }
+    }
+    return first->start != INT64_MAX;
+}
+
+void abandon_gap(Flash *flash, const Run *run) {
+    if (run->start > flash->previous_end) {
+        abandon_downtime(flash);
+    } else {
+        append_run(flash, (Run){ABANDONED_GAP, run->start, 0, 0});
+        flash->cached_run = (Run){0};
+    }
+}
+
 /* The oldest second of `run` that the ring holds, or INT64_MAX if it holds none. */
 static int64_t get_retained_start(const Flash *flash, const Run *run) {
     int64_t excess = (int64_t)flash->next_index - CAPACITY - run->first_index;
@@ -384,7 +420,9 @@ static bool find_run(Flash *flash, int64_t second, Run *run) {
     if (read_run(flash, -1, run) && covers_second(flash, run, second)) return true;
     for (int32_t slot = 0; !covers_second(flash, &flash->cached_run, second); slot++) {
         if (slot == (int32_t)count_slots(&flash->run_journal)) return false;
-        if (read_run(flash, slot, run)) flash->cached_run = *run;
+        if (!read_run(flash, slot, run) || !covers_second(flash, run, second)) continue;
+        if (!has_missing_gap(flash, run)) run->gap_start = run->start;
+        flash->cached_run = *run;
     }
     *run = flash->cached_run;
     return true;

@@ -59,6 +59,10 @@ void abandon_samples(Flash *flash, int64_t end);
 void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds);
 /* Makes the gap before the open run OVERWRITTEN, not MISSING. */
 void abandon_downtime(Flash *flash);
+/* Finds the first run whose gap is MISSING and ends after `second`. Returns whether one exists. */
+bool find_gap(const Flash *flash, int64_t second, Run *first);
+/* Makes the gap of a result of `find_gap` OVERWRITTEN. */
+void abandon_gap(Flash *flash, const Run *run);
 
 Run get_open_run(const Flash *flash);
 /* The second after the open run, on that run's clock. */

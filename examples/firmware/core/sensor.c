@@ -26,16 +26,15 @@ void record_sample(Sensor *sensor, uint64_t clock_id, int64_t second, double val
 }
 
 void doubt_downtime(Sensor *sensor) {
-    /* No beacon has verified the downtime before the unstamped samples of an earlier process. */
-    sensor->boot_index = sensor->flash.clock_id == LINK_CLOCK_ID ? sensor->flash.next_index : 0;
+    sensor->doubted_second = select_max(get_next_second(&sensor->flash), 0);
     sensor->is_downtime_doubted = true;
 }
 
 bool is_withheld(const Sensor *sensor, int64_t start, int64_t end) {
-    Run run = get_open_run(&sensor->flash);
-    return sensor->is_downtime_doubted && sensor->flash.clock_id == LINK_CLOCK_ID &&
-           run.first_index >= sensor->boot_index &&
-           select_max(start, run.gap_start) < select_min(end, run.start);
+    Run run;
+    return sensor->is_downtime_doubted &&
+           find_gap(&sensor->flash, select_max(start, sensor->doubted_second), &run) &&
+           select_max(start, run.gap_start) < end;
 }
 
 static void renew_lease(Sensor *sensor) {
@@ -103,11 +102,15 @@ static bool apply_acknowledgement(Sensor *sensor, int64_t until) {
 }
 
 static void verify_downtime(Sensor *sensor, int64_t until) {
-    sensor->is_downtime_doubted = is_withheld(sensor, NO_SECOND, INT64_MAX);
+    Run run;
     if (!sensor->is_downtime_doubted) return;
-    int64_t start = get_open_run(&sensor->flash).gap_start;
-    if (until > start) abandon_downtime(&sensor->flash);
-    if (has_own_request(sensor->own, &sensor->beacon, start)) sensor->is_downtime_doubted = false;
+    if (!find_gap(&sensor->flash, sensor->doubted_second, &run)) {
+        sensor->is_downtime_doubted = false;
+    } else if (until > run.gap_start) {
+        abandon_gap(&sensor->flash, &run);
+    } else {
+        sensor->is_downtime_doubted = !has_own_request(sensor->own, &sensor->beacon, run.gap_start);
+    }
 }
 
 static void start_session(Sensor *sensor) {

@@ -19,8 +19,8 @@ typedef struct {
     /* The seconds in which the standing grant is valid. */
     int64_t lease_start, lease_end;
     int32_t biases[4];
-    /* The lowest first cell of a run with doubted downtime, while `is_downtime_doubted`. */
-    uint32_t boot_index;
+    /* The second from which downtime is doubted, while `is_downtime_doubted`. */
+    int64_t doubted_second;
     bool is_downtime_doubted;
     uint16_t boot_id;
     uint8_t downlink[MAX_PACKET_BYTES], uplink[MAX_PACKET_BYTES];

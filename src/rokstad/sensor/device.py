@@ -125,8 +125,8 @@ class Sensor:
         self._lease_start = self._lease_end = 0
         self._biases = [0] * (1 << BIAS_GROUP_BITS)
         self._turns: Sequence[Turn] = ()
-        # The lowest first cell of a run with doubted downtime, until the collector verifies that.
-        self._boot_index: int | None = None
+        # The second from which downtime is doubted, until the collector verifies it.
+        self._doubted_second: int | None = None
 
     @property
     def has_alert(self) -> bool:
@@ -139,8 +139,7 @@ class Sensor:
         An acknowledgement of the downtime's first second proves that, and makes it OVERWRITTEN.
         A request for that second shows that the collector has nothing newer than the flash.
         """
-        # No beacon has verified the downtime before the unstamped samples of an earlier process.
-        self._boot_index = 0 if self._flash.has_unstamped_samples else self._flash.cell_count
+        self._doubted_second = self._flash.bounds.next_second if self._flash.bounds else 0
 
     def record_samples(self, start: int, values: FloatArray, clock_id: int = LINK_CLOCK_ID) -> None:
         """Store one sample per second of the clock `clock_id` from `start`. NaN means no sample."""
@@ -183,8 +182,8 @@ class Sensor:
             if self.settings.admission == Admission.DISPLACED:
                 self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
             reception = Reception(acknowledged, self._turns)
-        if self._boot_index is not None:
-            self._verify_downtime(self._flash.get_downtime(self._boot_index), beacon)
+        if self._doubted_second is not None:
+            self._verify_downtime(self._flash.find_gap(self._doubted_second), beacon)
         # A collector that has not admitted the device may not know its standing grant.
         if beacon.renews_lease and self.settings.admission == Admission.ADMITTED:
             if second >= self._lease_end:
@@ -245,9 +244,9 @@ class Sensor:
         return self._create_packet(starts[0], payload)
 
     def _is_withheld(self, start: int, end: int) -> bool:
-        if self._boot_index is None:
+        if self._doubted_second is None:
             return False
-        downtime = self._flash.get_downtime(self._boot_index)
+        downtime = self._flash.find_gap(max(start, self._doubted_second))
         return max(start, downtime.start) < min(end, downtime.stop)
 
     def _verify_downtime(self, downtime: range, beacon: Beacon) -> None:
@@ -262,9 +261,9 @@ class Sensor:
             if grant.terms.kind in BLOCK_KINDS
         )
         if is_rolled_back:
-            self._flash.abandon_downtime()
-        if is_rolled_back or is_requested or not downtime:
-            self._boot_index = None
+            self._flash.abandon_gap(downtime)
+        elif is_requested or not downtime:
+            self._doubted_second = None
 
     def _create_packet(self, start_us: int, payload: bytes) -> Packet | None:
         """Return the packet at its local time, unless it would exceed the duty cycle."""

@@ -45,6 +45,8 @@ _MAX_FILLED_SECONDS = SECTOR_CELLS
 _NO_SECOND = -(1 << 63)
 # A run record whose `gap_start` is below this has no link time: see `_encode_clock`.
 _MIN_SECOND = -(1 << 62)
+# A run record with this `gap_start` makes the gap that ends at its `start` OVERWRITTEN.
+_ABANDONED_GAP = _MIN_SECOND - 1
 
 
 class UnformattedFlashError(RokstadError):
@@ -266,11 +268,18 @@ class Flash:
             self._open_run(clock_id, local_second)
             self.abandon_downtime()
 
-    def get_downtime(self, first_index: int) -> range:
-        """Return the gap before the open run, if that is stamped and starts from `first_index`."""
-        run = self._get_open_run()
-        is_newer = not self.has_unstamped_samples and run.first_index >= first_index
-        return range(run.gap_start, run.start) if is_newer else range(0)
+    def find_gap(self, second: int) -> range:
+        """Return the first MISSING gap between runs that ends after `second`, or an empty range."""
+        gaps = (range(run.gap_start, run.start) for run in self._iterate_runs(second))
+        missing = (gap for gap in gaps if gap.stop > second and self._is_missing(gap))
+        return min(missing, key=lambda gap: gap.start, default=range(0))
+
+    def abandon_gap(self, gap: range) -> None:
+        """Make a result of `find_gap` OVERWRITTEN."""
+        if gap.stop > self._head.previous_end:
+            self.abandon_downtime()
+        else:
+            self._run_journal.append_record(_RUN_RECORD.pack(_ABANDONED_GAP, gap.stop, 0, 0))
 
     def abandon_downtime(self) -> None:
         """Make the gap before the open run OVERWRITTEN, not MISSING."""
@@ -314,7 +323,9 @@ class Flash:
         symbols = np.full(end - start, ABSENT, np.int64)
         symbols[max(0, bounds.first_second - start) : bounds.next_second - start] = OVERWRITTEN
         for run in self._iterate_runs(start):
-            symbols[max(0, run.gap_start - start) : max(0, run.start - start)] = MISSING
+            gap = range(run.gap_start, run.start)
+            if start < gap.stop and gap.start < end and self._is_missing(gap):
+                symbols[max(0, gap.start - start) : gap.stop - start] = MISSING
             low, high = max(start, run.start), min(end, run.start + run.cell_count)
             if low < high:
                 index = run.first_index + low - run.start
@@ -344,6 +355,12 @@ class Flash:
 
     def _iterate_records(self) -> Iterator[_Run]:
         return (_Run(*_RUN_RECORD.unpack(each)) for each in self._run_journal.iterate_records())
+
+    def _is_missing(self, gap: range) -> bool:
+        """Return whether the `gap` before a run has any second, and is not abandoned."""
+        if not gap or gap.stop > self._head.previous_end:
+            return bool(gap)
+        return _Run(_ABANDONED_GAP, gap.stop, 0, 0) not in self._iterate_records()
 
     def _list_unstamped_runs(self, end: int) -> list[tuple[_Run, bool]]:
         """Return the unstamped runs up to `end`, each with whether cells of no run precede it."""
