@@ -13,7 +13,7 @@
 
 **A gateway that pauses with the sensor** (`--mode machine`) still gave 114 wrong rows of 145. N21 has the gateway's part. A gateway can confirm samples until its next vote, so the mark starts at its last vote.
 
-**Cost.** A pause of [over 5 s](K16-step-of-link-time.md) makes the outage's uncollected samples `lost`, those before it too, since nothing shows when it happened. A pause without an outage loses the samples since the gateway's last vote. Each run of lost replies costs two synced writes.
+**Cost.** A pause that [the system clock does not locate](K16-step-of-link-time.md#clock-references) makes the outage's uncollected samples `lost`, those before it too, since nothing shows when it happened. A pause without an outage loses the samples since the gateway's last vote. Each run of lost replies costs two synced writes.
 
 **Not detectable.** A pause below 200 ppm of the outage, and one in an outage in which the machine reboots or that began while the sensor was stopped. No second measurement of that clock exists, or none that differs from drift.
 

@@ -8,7 +8,9 @@
 
 **Still open.** If nothing was collected after the snapshot, the flash, the file system and the cluster are exactly as after a power loss at the snapshot's time. Reporting both as `lost` would break the promise that downtime is `no_reading`. A marker of a clean shutdown does not help, since a snapshot can contain it. A snapshot with unverified or unstamped samples that is restored without a reboot is not detected either, because its run continues.
 
-**A second start.** A model that tested this fix restarted the sensor before its first beacon, and got `no_reading` again, since the doubt was only in memory. A start now also doubts the gap before an earlier process's unstamped samples (`test_snapshot_is_detected_after_a_second_start_without_link_time`). If the second start closes that run, after over 496 s of downtime or once it has link time, the restore is still missed.
+**A second start.** A model that tested this fix restarted the sensor before its first beacon, and got `no_reading` again, since the doubt was only in memory. A start now also doubts the gap before an earlier process's unstamped samples (`test_snapshot_is_detected_after_a_second_start_without_link_time`). A second downtime of over 496 s closed that run, and only the open run's gap could be given up. A start now doubts every gap after its stamped samples, oldest first, and a run record gives up a closed run's gap (`test_snapshot_is_detected_after_a_second_downtime_that_closes_the_run`).
+
+A second start between link time and the first beacon still misses the restore, with an xfail test. Doubting all gaps after the stored acknowledgement was rejected: that is written only every 600 s, so downtime that the sensor had itself begun to send would become `lost`. Untried: storing the doubt in sector 0.
 
 **Cost.** One standing packet after each start is sent again by a single grant.
 

@@ -9,3 +9,5 @@
 **The C sensor** discarded samples silently when its flash was over 60 s ahead. It now exits with status 1, which `tests/firmware/test_posix_host.py` checks.
 
 It once missed six lines after a restart. We did not reproduce that, but removed two possible causes. Its clock id was random per process, so a restart lost all unstamped samples; it now uses the boot id. It also polled input between synced writes, and dropped the lines after any that took 0.4 s; a thread now polls.
+
+**Still open: up to 1.4 s.** A cell does not say when in its second the line arrived. If the clock then moves by 0.8 s at an unknown time, the line's possible times span 1.8 s, and no whole second is within 1 s of them all. Clock references do not help, since they do not locate the fault. A fix needs the arrival time in each cell, or must give up a whole outage for a fault of under a second. Neither was tried.

@@ -61,7 +61,7 @@ def test_authentic_datagrams_of_any_content_are_handled():
         radio = UdpRadio(RadioBudget(), KEY, now_us=0)
         radio.receive_datagram(data, ADDRESS, now_us=0, verified_us=0)
         assert radio.counters.total() + radio.subscriber_count == 1
-    assert len(decoded_types) == 4
+    assert len(decoded_types) == 5
 
 
 def test_the_radio_keeps_timely_packets_once():

@@ -295,7 +295,8 @@ class Subscriber:
                 clock.create_subscription(now_us).nonce,
                 site.time.read_time(gateway_us),
             )
-            clock.receive_reply(TimeReply(nonce, link_us, site.time.verified_us), now_us)
+            reply = TimeReply(nonce, link_us, site.time.verified_us, site.time.references)
+            clock.receive_reply(reply, now_us)
             if report := clock.poll_report(now_us):
                 site.time.record_sensor_time(report.link_us, now_us=gateway_us)
             if clock.offset_us is not None:

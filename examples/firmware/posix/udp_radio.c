@@ -171,9 +171,10 @@ static void receive_time(const uint8_t *content, bool has_references) {
     }
     if (clock->is_confirmed) {
         radio.max_gain_us = select_min(radio.max_gain_us, link_us - verified_us);
-    } else if (radio.has_offset &&
+    } else if (radio.has_offset && has_references &&
                clock->offset_us - clock->high_us > radio.max_gain_us + MICROSECONDS) {
-        /* The margin is for a jump that fits between two subscriptions. */
+        /* A gateway that sends no references accepts no report. The margin is for a jump that fits
+         * between two subscriptions. */
         send_datagram(TIME_REPORT, (uint64_t)(now_us + clock->offset_us), NULL, 0);
     }
 }

@@ -95,7 +95,8 @@ class RadioClock:
     def poll_report(self, now_us: int) -> TimeReport | None:
         """Return a report to send at once, after a reply that no gain of this clock explains."""
         is_due, self._is_report_due = self._is_report_due, False
-        if not is_due or self._offset_us is None:
+        # A gateway that sends no references accepts no report.
+        if not (is_due and self.references) or self._offset_us is None:
             return None
         return TimeReport(now_us + self._offset_us)
 
