@@ -198,3 +198,12 @@ def test_accepted_limit_rule_raises_each_of_its_limits(fields):
         harness.add_values(0, [float("inf"), float("-inf")])
         expected = {name for name, value in fields.items() if value is not None} - {"hysteresis"}
         assert {alarm.trigger.condition for alarm in harness.get_open_alarms()} == expected
+
+
+def test_new_sensor_rule_is_refused_behind_one_that_adds_only_the_dam():
+    limited = LimitRule(name="local", sensor="s0", dam="dam-0", high_high=40)
+    central = LimitRule(name="central", sensor="s0", high_high=18)
+    with pytest.raises(InvalidInputError, match="'local' would take precedence"):
+        RuleEdit([central]).apply_to([limited])
+    assert RuleEdit([limited, central]).apply_to([]) == (limited, central)
+    assert RuleEdit([central]).apply_to([limited, central]) == (limited, central)

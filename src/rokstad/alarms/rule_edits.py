@@ -64,6 +64,15 @@ class RuleEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                     f"rule {other.name!r} has the same type and selectors as {rule.name!r}; "
                     "change or delete that rule"
                 )
+        # A limited token's rule for a sensor gets a dam, which its author did not ask for.
+        old_scopes = {(type(rule), rule.scope) for rule in rules}
+        for rule in result:
+            key = type(rule), (rule.sensor, rule.kind, rule.link, None)
+            if rule.sensor and rule.name not in added and key in by_scope and key not in old_scopes:
+                raise InvalidInputError(
+                    f"rule {rule.name!r} would take precedence over {by_scope[key].name!r} for "
+                    f"sensor {rule.sensor!r}; change or delete that rule"
+                )
         return result
 
 

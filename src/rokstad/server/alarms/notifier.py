@@ -111,7 +111,8 @@ class _ChannelFollower:
         self._failure_counts = dict.fromkeys(steps, 0)
         self._tasks = [group.create_task(self._repeat_step(step)) for step in steps]
         if channel.reminder_seconds:
-            self._tasks.append(group.create_task(self._send_reminders()))
+            has_alarms = any(outbox.get_open_alarms())
+            self._tasks.append(group.create_task(self._send_reminders(is_overdue=has_alarms)))
 
     @property
     def is_failing(self) -> bool:
@@ -247,14 +248,17 @@ class _ChannelFollower:
             self._outbox.request_commit()
         return result.delay_seconds
 
-    async def _send_reminders(self) -> None:
+    async def _send_reminders(self, *, is_overdue: bool) -> None:
+        """If `is_overdue`, begin with the last due ones, which a previous owner may have missed."""
         interval = self._channel.reminder_seconds
         while self._tasks:
             due_time = get_next_reminder_time(interval, now=time.time())
+            if is_overdue:
+                due_time, is_overdue = due_time - interval, False
             await asyncio.sleep(due_time - time.time())
             # A reminder that cannot be delivered is replaced by the next.
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(0.9 * interval):
+                async with asyncio.timeout(0.9 * min(due_time + interval - time.time(), interval)):
                     await self._deliver_reminders(due_time)
             # The timer's clock may have run slightly ahead of the wall clock.
             await asyncio.sleep(max(due_time - time.time(), 0) % interval)
