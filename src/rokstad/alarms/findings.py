@@ -22,6 +22,7 @@ _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
     "evaluation_failure": "critical",
     "notification_refused": "critical",
     "collector_failure": "critical",
+    "replica_wait": "critical",
 }
 
 

@@ -22,6 +22,7 @@ from rokstad.server.installations import InstallationService
 from rokstad.server.key_service import KeyService
 from rokstad.server.metrics import create_metrics_router
 from rokstad.server.mqtt.service import MqttService
+from rokstad.server.replica_waits import find_replica_waits
 
 
 def create_monitoring(
@@ -33,6 +34,7 @@ def create_monitoring(
     alarms.add_condition_source("clock_disagreement", clocks.get_findings)
     alarms.add_condition_source("duplicate_device", DuplicateDevices(context).get_findings)
     alarms.add_condition_source("duplicate_gateway", find_duplicate_gateways)
+    alarms.add_condition_source("replica_wait", find_replica_waits)
     mqtt = MqttService(context, data_plane, delivery)
     drift = DriftService(context, data_plane, delivery, alarms)
     keys = KeyService(context)
