@@ -12,4 +12,5 @@ apart. A wait at start-up was considered, and does not help under a partition. `
 expected failure for it.
 
 A review against "catches up before it votes or answers" found no further part to fix. The rolled-back directories have no
-address of a later node, and the later nodes already send them the configuration every 0.5 s while they can reach them.
+address of a later node, and the later nodes send them the configuration while they can reach them. That review missed
+[N43](N43-outdated-coordinator.md): they did not send it to a live node.

@@ -18,4 +18,6 @@
 
 **Cost.** After that first change, the late disk's configuration is given up for good. Two restores that have no record of each other are ordered by their clocks.
 
+**Open.** Since [N42](N42-restored-minority.md), a later set of nodes outranks the epoch. A late disk therefore still undoes the changes if a node joined or was removed after both the backup and the offline copy. The two configurations are the same as in N42, where the other must prevail, so no order of configurations solves both. The test file has an expected failure for it.
+
 **Test.** `tests/control/test_recovery_epochs.py`.

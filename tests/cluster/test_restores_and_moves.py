@@ -73,7 +73,9 @@ def test_restored_cluster_does_not_answer_without_a_former_members_readings(repl
 
 
 def test_joining_node_keeps_restored_readings_until_links_are_assigned():
-    with run_cluster(node_count=4, replica_count=3, has_gateway=False) as cluster:
+    with run_cluster(
+        node_count=4, replica_count=3, has_gateway=False, joining_nodes="D"
+    ) as cluster:
         set_node_state(cluster, "D", "joining", placement_nodes=tuple("ABC"))
         restore_blocks(cluster, "D")
         cluster.start_nodes("D")

@@ -198,7 +198,7 @@ def test_invalid_edit_fails_alone(tmp_path):
     unplaced, oversized, final = uvloop.run(commit_changes())
     assert "must have both sensors and a replica set" in str(unplaced)
     assert "must be at most" in str(oversized)
-    assert (final.generation, list(final.documents)) == (2, ["small"])
+    assert (final.generation, list(final.user_documents)) == (2, ["small"])
 
 
 def test_concurrent_additions_of_nodes_get_distinct_names(tmp_path):

@@ -27,6 +27,24 @@ def test_node_knows_added_nodes_after_the_loss_of_its_data(tmp_path):
         assert cluster.read_configuration("node-00").nodes.keys() == {"node-00", "node-01"}
 
 
+def test_node_of_a_one_node_cluster_catches_up_although_it_starts_first(tmp_path):
+    with start_cluster(tmp_path / "cluster", [create_sensor("base")]) as cluster:
+        directory, added = cluster.directory / "node-00", ["node-01", "node-02"]
+        initial = shutil.copytree(directory / "configuration", tmp_path / "initial")
+        run_command("cluster", "add-nodes", cluster.directory, "--nodes=2")
+        cluster.start_nodes(*added)
+        cluster.wait_until(
+            lambda: all(len(cluster.read_configuration(name).voters) == 3 for name in added)
+        )
+        cluster.kill_nodes("node-00", *added)
+        cluster.delete_disks("node-00")
+        shutil.copytree(initial, directory / "configuration", dirs_exist_ok=True)
+        cluster.start_nodes("node-00")
+        cluster.wait_until_healthy()
+        cluster.start_nodes(*added)
+        cluster.wait_until(lambda: len(cluster.read_configuration("node-00").voters) == 3)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

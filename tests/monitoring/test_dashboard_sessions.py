@@ -147,9 +147,10 @@ def test_page_can_move_to_a_node_that_was_added_after_it_loaded(cluster, browser
         ("https://dam-1:7000", "https://dam-1:7000", -3600),
     ],
 )
-def test_ticket_of_a_former_node_is_accepted(node_url, origin, clock_offset):
+def test_ticket_of_a_former_node_is_accepted(tmp_path, node_url, origin, clock_offset):
     context = SimpleNamespace(
         name="own",
+        settings=SimpleNamespace(data_directory=tmp_path),
         radio_key=bytes(32),
         configuration=SimpleNamespace(nodes={"own": SimpleNamespace(api_url="https://own:7000")}),
         find_valid_token={"secret": True}.get,
@@ -184,11 +185,12 @@ def test_sign_out_does_not_wait_for_a_silent_host(page, cluster, urls):
     ],
 )
 def test_ticket_is_accepted_during_a_key_rotation_and_from_localhost(
-    issuer_key_count, own_key_count, origin, is_accepted
+    tmp_path, issuer_key_count, own_key_count, origin, is_accepted
 ):
     radio_key = bytes(range(96))
     context = SimpleNamespace(
         name="own",
+        settings=SimpleNamespace(data_directory=tmp_path),
         radio_key=radio_key[: 32 * own_key_count],
         configuration=SimpleNamespace(nodes={"own": SimpleNamespace(api_url="https://own:7000")}),
         find_valid_token={"secret": True}.get,

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from rokstad.configuration.model import Role, Token
+from rokstad.configuration.model import ANCESTORS_KEY, Role, Token
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
@@ -63,9 +63,13 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
         assert B in revocation.unconfirmed_nodes
         cluster.start_nodes(A)
         cluster.wait_until(lambda: not cluster.read_configuration(A).incomplete_revocations)
-        generation, updated_at_ns = cluster.read_configuration(A).version
+        completed = cluster.read_configuration(A)
         confirmed = replace(
-            confirmed, generation=generation, updated_at_ns=updated_at_ns, incomplete_revocations=()
+            confirmed,
+            generation=completed.generation,
+            updated_at_ns=completed.updated_at_ns,
+            incomplete_revocations=(),
+            documents=confirmed.documents | {ANCESTORS_KEY: completed.documents[ANCESTORS_KEY]},
         )
         cluster.wait_until(lambda: get_etcd_generation(cluster) == confirmed.generation)
         for name in NODES:

@@ -7,6 +7,7 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from rokstad.configuration.ancestry import advance_generation
 from rokstad.configuration.encoding import encode_compressed
 from rokstad.configuration.sensor_changes import add_sensors
 from rokstad.protocol.inventory import SensorInfo
@@ -45,8 +46,8 @@ class StoppedNode:
     def edit_configuration(self, edit):
         edited = edit(self.files.load_configuration())
         digest = self.files.save_inventory(encode_compressed(edited.links))
-        version = {"generation": edited.generation + 1, "updated_at_ns": time.time_ns()}
-        self.files.save_configuration(replace(edited, inventory_digest=digest, **version))
+        edited = advance_generation(edited, time.time_ns())
+        self.files.save_configuration(replace(edited, inventory_digest=digest))
 
     def add_sensors(self, *sensor_ids):
         for sensor in map(create_sensor, sensor_ids):

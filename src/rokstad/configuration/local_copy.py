@@ -8,7 +8,13 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from rokstad.configuration.model import RECOVERY_EPOCH_SHIFT, Configuration, Freshness
+from rokstad.configuration.model import (
+    RECOVERY_EPOCH_SHIFT,
+    Configuration,
+    ConfigurationVersion,
+    Freshness,
+    MembershipVersion,
+)
 
 # A number and a random nonce.
 Ballot = tuple[int, int]
@@ -34,6 +40,10 @@ class AcceptorState(msgspec.Struct, frozen=True):
         generation = self.proposal.generation if self.proposal else 0
         return (epoch << RECOVERY_EPOCH_SHIFT) + generation, self.proposal_ballot
 
+    @property
+    def proposal_membership(self) -> MembershipVersion:
+        return self.proposal.membership_version if self.proposal else (0, 0)
+
 
 class CopyUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
     """State to merge and sync. `configuration` must have been chosen by a quorum."""
@@ -46,9 +56,10 @@ class CopyUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
 class CopyReport(msgspec.Struct, frozen=True, omit_defaults=True):
     """A copy after an update. `is_synced` tells whether all of it is on disk."""
 
-    version: tuple[int, int]
+    version: ConfigurationVersion
     promised: Ballot
     proposal_rank: tuple[int, Ballot]
+    proposal_membership: MembershipVersion
     freshness: Freshness
     is_synced: bool
     content: CopyUpdate | None = None
@@ -70,7 +81,13 @@ class ConfigurationCopy:
         proposal, current = self.acceptor.proposal, self.configuration
         if proposal is None or proposal.recovery_epoch < current.recovery_epoch:
             return None
+        if self.is_superseded(proposal.membership_version):
+            return None
         return proposal if proposal.generation > current.generation else None
+
+    def is_superseded(self, membership: MembershipVersion) -> bool:
+        """Return whether a proposal with `membership` is obsolete, whatever its rank."""
+        return membership < self.configuration.membership_version
 
     def get_ballot_number(self) -> int:
         """Return the highest ballot number that is known to have been used."""
@@ -88,16 +105,21 @@ class ConfigurationCopy:
     def merge_update(self, update: CopyUpdate) -> None:
         if update.configuration and update.configuration.version > self.configuration.version:
             self.configuration = update.configuration
-        if update.acceptor:
-            newest = max(self.acceptor, update.acceptor, key=lambda state: state.proposal_rank)
-            promised = max(self.acceptor.promised, update.acceptor.promised)
-            self.acceptor = msgspec.structs.replace(newest, promised=promised)
+        states = self.acceptor, update.acceptor or AcceptorState()
+        newest = max(
+            (state for state in states if not self.is_superseded(state.proposal_membership)),
+            key=lambda state: state.proposal_rank,
+            default=AcceptorState(),
+        )
+        promised = max(state.promised for state in states)
+        self.acceptor = msgspec.structs.replace(newest, promised=promised)
 
     def create_report(self, update: CopyUpdate, *, is_synced: bool) -> CopyReport:
         return CopyReport(
             self.configuration.version,
             self.acceptor.promised,
             self.acceptor.proposal_rank,
+            self.acceptor.proposal_membership,
             self.freshness,
             is_synced,
             CopyUpdate(self.acceptor, self.configuration) if update.returns_content else None,

@@ -24,12 +24,28 @@ Inventory = dict[str, Sequence[SensorInfo]]
 # "removing" is drained too, and the administrator will not start it again once it has stopped.
 NodeState = Literal["joining", "active", "draining", "removing"]
 CredentialType = Literal["token", "certificate"]
+# The numbers of nodes that have ever left the state "joining", and that have been removed.
+MembershipVersion = tuple[int, int]
+# A `MembershipVersion`, the recovery epoch combined with the generation, and `updated_at_ns`.
+ConfigurationVersion = tuple[MembershipVersion, int, int]
 
 PORTS_PER_NODE = 4
 # With a node's name, the key of an empty document.
 ABANDONED_DISK_PREFIX = "abandoned-disk/1/"
+# With a node's name, the key of a document that holds a `RemovedNode`.
+REMOVED_NODE_PREFIX = "removed-node/1/"
+# The key of the document that has the big-endian `updated_at_ns` of each ancestor, newest first.
+ANCESTORS_KEY = "ancestors/1"
+SIGN_OUTS_KEY = "sign-outs"
 # The key of the document that has `Configuration.recovery_epoch` as a big-endian integer.
 _RECOVERY_EPOCH_KEY = "recovery-epoch/1"
+_INTERNAL_DOCUMENT_PREFIXES = (
+    ABANDONED_DISK_PREFIX,
+    REMOVED_NODE_PREFIX,
+    ANCESTORS_KEY,
+    SIGN_OUTS_KEY,
+    _RECOVERY_EPOCH_KEY,
+)
 # In a version or a ballot number, the bits from this index on are a recovery epoch.
 RECOVERY_EPOCH_SHIFT = 28
 # The number of nodes that may have restarted with an old or empty disk at the same time.
@@ -177,17 +193,37 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
         return f"Configuration(cluster_id={self.cluster_id!r}, generation={self.generation})"
 
     @property
-    def version(self) -> tuple[int, int]:
+    def version(self) -> ConfigurationVersion:
         """A key that orders all configurations of the cluster."""
-        return (self.recovery_epoch << RECOVERY_EPOCH_SHIFT) + self.generation, self.updated_at_ns
+        number = (self.recovery_epoch << RECOVERY_EPOCH_SHIFT) + self.generation
+        return self.membership_version, number, self.updated_at_ns
+
+    @property
+    def membership_version(self) -> MembershipVersion:
+        """Increases with each change of the voters.
+
+        A majority of earlier voters can be a minority of the present ones. Whatever it commits
+        after a rollback must therefore rank lower, with any recovery epoch and generation.
+        """
+        removed_count = max(self.next_node_index - len(self.nodes), 0)
+        return len(self.voters) + removed_count, removed_count
 
     @property
     def recovery_epoch(self) -> int:
         """Increases with a user's first change after a restore or a forced recovery.
 
-        That change then supersedes every generation that the recovery has given up.
+        That change supersedes the generations of its `membership_version` that were given up.
         """
         return int.from_bytes(self.documents.get(_RECOVERY_EPOCH_KEY, b""))
+
+    @property
+    def user_documents(self) -> dict[str, bytes]:
+        """The `documents` other than the cluster's own records, whose size is bounded."""
+        return {
+            key: data
+            for key, data in self.documents.items()
+            if not key.startswith(_INTERNAL_DOCUMENT_PREFIXES)
+        }
 
     @property
     def etcd_nodes(self) -> list[NodeInfo]:

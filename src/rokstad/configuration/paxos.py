@@ -189,7 +189,10 @@ def _is_ahead(report: CopyReport, copy: ConfigurationCopy) -> bool:
     return (
         report.version > copy.configuration.version
         or report.promised > copy.acceptor.promised
-        or report.proposal_rank > copy.acceptor.proposal_rank
+        or (
+            report.proposal_rank > copy.acceptor.proposal_rank
+            and not copy.is_superseded(report.proposal_membership)
+        )
     )
 
 

@@ -10,10 +10,13 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.configuration.model import Configuration, CredentialType, NodeInfo, Revocation
-
-# With a node's name, the key of a document that holds a `RemovedNode`.
-_REMOVED_NODE_PREFIX = "removed-node/1/"
+from rokstad.configuration.model import (
+    REMOVED_NODE_PREFIX,
+    Configuration,
+    CredentialType,
+    NodeInfo,
+    Revocation,
+)
 
 
 class RemovedNode(msgspec.Struct, frozen=True):
@@ -33,7 +36,7 @@ def record_removed_node(configuration: Configuration, node: NodeInfo) -> Configu
         if each.credential_type == "token" and node.name in each.unconfirmed_nodes
     }
     data = msgspec.msgpack.encode(RemovedNode(node, tuple(sorted(names))))
-    documents = configuration.documents | {_REMOVED_NODE_PREFIX + node.name: data}
+    documents = configuration.documents | {REMOVED_NODE_PREFIX + node.name: data}
     return replace(configuration, documents=documents)
 
 
@@ -42,14 +45,14 @@ def list_unstopped_nodes(configuration: Configuration) -> list[RemovedNode]:
     return [
         msgspec.msgpack.decode(data, type=RemovedNode)
         for key, data in configuration.documents.items()
-        if key.startswith(_REMOVED_NODE_PREFIX)
+        if key.startswith(REMOVED_NODE_PREFIX)
     ]
 
 
 def confirm_node_stopped(configuration: Configuration, name: str) -> Configuration:
     """Record that the removed node `name` accepts no token any more."""
     documents = dict(configuration.documents)
-    documents.pop(_REMOVED_NODE_PREFIX + name, None)
+    documents.pop(REMOVED_NODE_PREFIX + name, None)
     return replace(configuration, documents=documents)
 
 

@@ -8,12 +8,14 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
+from rokstad.configuration.ancestry import may_descend_from
 from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError
 from rokstad.server.backup_configuration import (
     CONFIGURATION_DIRECTORIES,
     BackupConfiguration,
     extends_inventory,
+    includes_settings,
     read_node_configuration,
 )
 from rokstad.server.backup_secrets import (
@@ -86,7 +88,7 @@ def restore_backup(
 ) -> MergeReport:
     """Add a backup's data to a stopped node, which keeps whatever it has that is newer."""
     settings = load_settings(node_directory)
-    node_store = NodeConfigurationStore(settings)
+    node_store, radio_key = NodeConfigurationStore(settings), read_radio_key(settings.directory)
     current = read_node_configuration(settings, [])
     source = _require_store(backup_directory)
     backup = BackupConfiguration(backup_directory, current.cluster_id, node_store)
@@ -94,12 +96,27 @@ def restore_backup(
     if configuration is None and backup_directory.resolve().parent.name == SUPERSEDED_DIRECTORY:
         damage.clear()
     if configuration is None or configuration.version <= current.version:
+        if configuration and not (
+            may_descend_from(current, configuration)
+            or includes_settings(current, configuration, radio_key)
+        ):
+            damage.append(
+                "the backup's configuration, since it and the node's have changed separately; "
+                "repeat its changes, token revocations first, or to give up the node's changes, "
+                "back up every node to a new directory, delete each data/configuration, and "
+                "restore again before you start a node"
+            )
         configuration = current
     elif not extends_inventory(configuration, current):
         configuration = current
         damage.append(
             "the backup's configuration, since the node has installations that it lacks or has at "
             "other addresses"
+        )
+    elif configuration.recovery_epoch < current.recovery_epoch:
+        damage.append(
+            "the node's changes since an earlier restore, since the backup's configuration has a "
+            "later set of nodes; repeat those changes, token revocations first"
         )
     settings.data_directory.mkdir(mode=0o700, exist_ok=True)
     report = merge_store(
@@ -126,7 +143,6 @@ def restore_backup(
         for link, identities in IdentityTable(source).links.items()
         if link not in configuration.links and set(identities) != {UNKNOWN_IDENTITY}
     ]
-    radio_key = read_radio_key(settings.directory)
     if configuration is not current and ENCRYPTED_DOCUMENT in configuration.documents:
         configuration, is_decrypted = decrypt_secrets(configuration, radio_key)
         if not is_decrypted:
@@ -187,7 +203,7 @@ def _copy_node(
     chosen = _choose_configuration(current, previous, report.damage)
     if previous and not (
         chosen.version >= previous.version
-        and chosen.recovery_epoch == previous.recovery_epoch
+        and may_descend_from(chosen, previous)
         and extends_inventory(chosen, previous)
     ):
         name = f"generation-{previous.generation}_{previous.updated_at_ns}"

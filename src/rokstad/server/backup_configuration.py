@@ -3,9 +3,13 @@
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from rokstad.configuration.encoding import refuse_unknown_version
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.backup_secrets import ENCRYPTED_DOCUMENT, decrypt_secrets
 from rokstad.server.control.configuration_store import (
     READ_ERRORS,
     ConfigurationStore,
@@ -17,6 +21,16 @@ from rokstad.storage.identities import is_prefix, list_identities
 # A backup has two copies, since no reading is served without its sensor's installation.
 # Earlier releases wrote only the first.
 CONFIGURATION_DIRECTORIES = (CONFIGURATION_DIRECTORY, "configuration-copy")
+_SETTING_NAMES = (
+    "membership_version",
+    "replica_count",
+    "link_key_versions",
+    "radio_key_indices",
+    "tokens",
+    "retention_days",
+    "rebuild_after_seconds",
+    "user_documents",
+)
 
 
 class BackupConfiguration:
@@ -84,4 +98,33 @@ def extends_inventory(configuration: Configuration, other: Configuration) -> boo
     return all(
         is_prefix(list_identities(sensors), list_identities(configuration.links.get(link, ())))
         for link, sensors in other.links.items()
+    )
+
+
+def includes_settings(
+    configuration: Configuration, backup: Configuration, radio_key: bytes
+) -> bool:
+    """Return whether `configuration` has the settings and, at any address, sensors of `backup`."""
+    if ENCRYPTED_DOCUMENT in backup.documents:
+        backup, _ = decrypt_secrets(backup, radio_key)
+    present, required = (
+        {_normalize_installation(sensor) for link in each.links.values() for sensor in link}
+        for each in (configuration, backup)
+    )
+    return required <= present and all(
+        getattr(configuration, name) == getattr(backup, name) for name in _SETTING_NAMES
+    )
+
+
+def _normalize_installation(sensor: SensorInfo) -> SensorInfo:
+    """Clear the fields that differ when an operator repeats the same changes after a restore."""
+    return replace(
+        sensor,
+        address=-1,
+        valid_from=None,
+        valid_until=None if sensor.valid_until is None else 0,
+        is_start_provisional=False,
+        is_end_redated=False,
+        is_end_provisional=False,
+        changes=(),
     )

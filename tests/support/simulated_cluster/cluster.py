@@ -35,6 +35,7 @@ class ClusterOptions:
 
     seed: int = 0
     node_count: int = 5
+    joining_nodes: str = ""
     replica_count: int = 5
     link_count: int = 1
     sensor_count: int = 6
@@ -157,7 +158,12 @@ def build_configuration(options: ClusterOptions) -> Configuration:
     links = [f"link-{index}" for index in range(options.link_count)]
     return Configuration(
         cluster_id="simulated",
-        nodes={name: NodeInfo(name, "localhost", 0) for name in names},
+        nodes={
+            name: NodeInfo(
+                name, "localhost", 0, state="joining" if name in options.joining_nodes else "active"
+            )
+            for name in names
+        },
         replica_count=options.replica_count,
         max_age=options.max_age,
         links={

@@ -125,7 +125,7 @@ class NodeConfigurationStore(ConfigurationStore):
 
     def load_configuration(self) -> Configuration:
         """Return the stored configuration, unless it is damaged or the provisioned one is newer."""
-        provisioned_version = (0, 0)
+        provisioned_version = (0, 0), 0, 0
         with contextlib.suppress(*READ_ERRORS):
             provisioned_version = self._provisioned.read_configuration().version
         try:

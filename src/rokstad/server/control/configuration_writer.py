@@ -12,6 +12,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from rokstad.configuration.ancestry import advance_generation
 from rokstad.configuration.encoding import (
     compute_digest,
     encode_compressed,
@@ -102,7 +103,8 @@ class ConfigurationWriter:
 
     def encode_version(self) -> bytes:
         """Return the value that `VERSION_KEY` has if it agrees with this node."""
-        return msgspec.json.encode(self._replica.copy.configuration.version)
+        configuration = self._replica.copy.configuration
+        return msgspec.json.encode((configuration.generation, configuration.updated_at_ns))
 
     async def publish_version(self) -> None:
         """Write this node's version to etcd, where nodes that have missed it notice it."""
@@ -137,7 +139,7 @@ class ConfigurationWriter:
             edited = edited.advance_recovery_epoch(get_recovery_epoch(ballot))
         if edited.links is not base.links:
             edited = replace(edited, inventory_digest=await self._store_inventory(base, edited))
-        edited = replace(edited, generation=base.generation + 1, updated_at_ns=time.time_ns())
+        edited = advance_generation(edited, time.time_ns())
         await replica.run_operation(commit_change(ballot, base, edited))
         await replica.apply_update(CopyUpdate(configuration=edited), replica.copy.name)
 
@@ -175,7 +177,7 @@ def _apply_edit(edit: ConfigurationEdit, base: Configuration) -> Configuration:
     validate_successor(base, edited)
     # The other fields are bounded, and a revocation or a replica move must never be refused.
     is_extended = (
-        edited.documents != base.documents
+        edited.user_documents != base.user_documents
         or len(edited.links) > len(base.links)
         or len(edited.tokens) > len(base.tokens)
     )

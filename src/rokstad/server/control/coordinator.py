@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Iterable
 from functools import partial
 
 import structlog
@@ -30,6 +31,7 @@ from rokstad.server.control.removal import is_node_stopped
 
 _INTERVAL_SECONDS = 0.5
 _RECENT_JOIN_SECONDS = 30.0
+_COMPARISON_INTERVAL_SECONDS = 5.0
 
 _logger = structlog.get_logger()
 
@@ -52,6 +54,7 @@ class Coordinator:
     async def run(self) -> None:
         await run_concurrently(
             self._update_absent_nodes(),
+            self._update_all_nodes(),
             self._settle_changes(),
             self._propagate_revocations(),
             self._probe_removed_nodes(),
@@ -65,8 +68,23 @@ class Coordinator:
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
             if self._membership.is_coordinator() or not context.has_lease():
-                absent = context.configuration.nodes.keys() - context.live_nodes
-                await self._replica.run_operation(update_outdated_nodes(self._copy, absent))
+                await self._update_nodes(context.configuration.nodes.keys() - context.live_nodes)
+
+    async def _update_all_nodes(self) -> None:
+        """Such a node may also be live, be the coordinator, or be unreachable from it."""
+        context = self._context
+        live_nodes, deadline = set[str](), 0.0
+        while True:
+            if time.monotonic() > deadline or not live_nodes.issuperset(context.live_nodes):
+                live_nodes = set(context.live_nodes)
+                deadline = time.monotonic() + _COMPARISON_INTERVAL_SECONDS
+                await self._update_nodes(context.configuration.nodes.keys() - {context.name})
+            await asyncio.sleep(_INTERVAL_SECONDS)
+
+    async def _update_nodes(self, names: Iterable[str]) -> None:
+        """Use one operation for each of `names`, so that a silent node delays no other."""
+        operations = [update_outdated_nodes(self._copy, [name]) for name in names]
+        await asyncio.gather(*map(self._replica.run_operation, operations))
 
     async def _settle_changes(self) -> None:
         while True:

@@ -69,6 +69,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
     router = APIRouter(include_in_schema=False)
     files, tickets = _list_static_files(), _create_tickets(context)
     sign_outs = SignOuts(context)
+    sign_outs.resume_commit()
     sign_in_page = Template((_DIRECTORY / "sign-in.html").read_text(encoding="utf-8"))
     index_page = Template((_DIRECTORY / "index.html").read_text(encoding="utf-8"))
     sign_out_page = Template((_DIRECTORY / "sign-out.html").read_text(encoding="utf-8"))
@@ -130,7 +131,7 @@ def create_page_router(context: NodeContext) -> APIRouter:
             error = "This host and others may still be signed in. Sign out in its dashboard."
             return render_sign_in(error, status.HTTP_403_FORBIDDEN, action=SIGN_IN_PATH)
         if ticket.session_id:
-            sign_outs.record_sign_out(ticket.session_id)
+            await sign_outs.record_sign_out(ticket.session_id)
         remaining_urls = form.get("remaining_urls", "")
         browser_time, return_url = form.get("time", ""), form.get("return_url", "")
         response = render_sign_in("", status.HTTP_200_OK, "Signed out", SIGN_IN_PATH)
