@@ -1,10 +1,12 @@
 """Merges of histories in which one address denotes different installations."""
 
+import errno
 import itertools
 import os
 import shutil
 from contextlib import closing, suppress
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -16,8 +18,10 @@ from rokstad.configuration.sensor_changes import add_sensors, reinstall_sensors
 from rokstad.protocol.records import StateRecord
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
+from rokstad.storage.backup import merge_store
 from rokstad.storage.coverage import MAX_SECOND
-from rokstad.storage.readdressing import readdress_link, transfer_link
+from rokstad.storage.errors import DiskFullError
+from rokstad.storage.readdressing import readdress_link
 from rokstad.storage.store import Store
 from rokstad.storage.summary import get_restored_start
 from tests.cluster.test_alarm_log import create_chunk
@@ -264,11 +268,8 @@ def test_interrupted_readdressing_can_be_repeated(tmp_path, monkeypatch):
             readdress_store(store)
             is_complete = True
         with closing(Store(directory / "store")) as store:
-            if store.identities.links[LINK] != new:
+            if store.identities.links[LINK] != new or store.identities.get_pending_transfer(LINK):
                 readdress_store(store)
-            elif not is_complete:
-                with closing(Store(*directory.glob("superseded/*/store"))) as superseded:
-                    transfer_link(superseded, store, LINK, lambda _: 1, 0)
             summary = store.get_summary(LINK)
             assert (set(summary.covered), set(summary.chunks), summary.states) == (
                 {0, 2},
@@ -281,3 +282,37 @@ def test_interrupted_readdressing_can_be_repeated(tmp_path, monkeypatch):
             summary = store.get_summary(LINK)
             assert summary.covered == {1: [(START, START + 4000)]}
             assert (set(summary.chunks), set(summary.states)) == ({"1"}, {"alarms"})
+
+
+def test_backup_that_filled_its_disk_while_readdressing_can_be_repeated(tmp_path, monkeypatch):
+    identities, real_open = (("weir", 0.05), ("gauge", 0.05)), Path.open
+    symbols, real_fsync = generate_symbols(2, 100), os.fsync
+    with closing(Store(tmp_path / "original/store")) as store:
+        store.identities.extend_link(LINK, identities)
+        write_symbols(store, symbols)
+        run_maintenance(store)
+    with closing(Store(source := tmp_path / "node/store")) as store:
+        store.identities.extend_link(LINK, identities[::-1])
+
+    def consume_space():
+        if next(remaining_writes, None) is None:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def open_file(path, mode="r", *arguments, **options):
+        if "w" in mode:
+            consume_space()
+        return real_open(path, mode, *arguments, **options)
+
+    for write_count in itertools.count():
+        backup = shutil.copytree(tmp_path / "original", tmp_path / str(write_count)) / "store"
+        remaining_writes = iter(range(write_count))
+        with monkeypatch.context() as patch, suppress(DiskFullError):
+            patch.setattr(Path, "open", open_file)
+            patch.setattr(os, "fsync", lambda descriptor: consume_space() or real_fsync(descriptor))
+            merge_store(source, backup, now=0, is_backup=True)
+        assert merge_store(source, backup, now=0, is_backup=True).damage == []
+        with closing(Store(backup)) as store:
+            ranges = [(address, START, START + 100) for address in (1, 0)]
+            assert np.array_equal(store.read_ranges(LINK, ranges), symbols.ravel())
+        if list(remaining_writes):
+            break

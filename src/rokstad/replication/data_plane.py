@@ -168,6 +168,8 @@ class DataPlane:
 
     def _has_conflict(self, link: str, identities: Identities) -> bool:
         """Return whether an address that is stored or in use has another of `identities`."""
+        if self._runtime.store.identities.get_pending_transfer(link):
+            return True  # The resolution of an earlier conflict was interrupted.
         disk = self._runtime.disk
         used = [self._runtime.store.identities.links.get(link, ())]
         if link in self._shards or disk.has_pending_write(link):

@@ -46,6 +46,7 @@ from rokstad.storage.identities import (
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, RecordLog
 from rokstad.storage.readdressing import (
     ChunkInspector,
+    complete_transfer,
     identify_addresses,
     readdress_link,
     transfer_link,
@@ -121,6 +122,11 @@ def merge_store(
                     merge.back_up_links(store, previous_contents, now)
                 else:
                     merge.restore_links(store, now)
+                    if store.quarantined_log:
+                        merge.report.damage.append(
+                            "any unreadable entries of the node's own log, which was corrupt and "
+                            f"is now in {store.quarantined_log}"
+                        )
     return merge.report
 
 
@@ -160,6 +166,7 @@ class _Merge:
         write_contents(store, previous_contents)
         losses = []
         for link, stored in list(store.identities.links.items()):
+            complete_transfer(store, link, self._inventories.inspect_chunk, now)
             target = _choose_identities(self._inventories.target, self._identities, link)
             if target and not is_prefix(stored, target):
                 listed = previous_contents.pop(link, LinkSummary())

@@ -1,7 +1,7 @@
 """The segments of one link, and the atomic changes to their directory.
 
 The index files are the source of truth. The manifest caches their `Segment` entries, so that
-start-up reads one file per link, and it is never synced. Segments may overlap, so a crash between
+start-up reads one file per link, and it needs no sync. Segments may overlap, so a crash between
 the installation of a merged segment and the removal of its sources needs no recovery step.
 """
 
@@ -16,7 +16,7 @@ from pathlib import Path
 
 import structlog
 
-from rokstad.storage.checksums import read_document, write_document
+from rokstad.storage.checksums import encode_document, read_document, write_document
 from rokstad.storage.errors import DamagedDataError
 from rokstad.storage.files import (
     ARCHIVE_DIRECTORY,
@@ -25,6 +25,7 @@ from rokstad.storage.files import (
     quarantine_files,
     sync_path,
 )
+from rokstad.storage.private_files import write_private_file
 from rokstad.storage.segment import (
     ARCHIVE_VERSION,
     INDEX_SUFFIX,
@@ -103,7 +104,12 @@ class Catalog:
         with self._lock:
             remaining = self.segments.copy()
             removed = [remaining.pop(name) for name in names if name in remaining]
-            if removed:
+            if removed and is_synced:
+                # A backup would report the segments of an outdated manifest as lost.
+                manifest = encode_document(ARCHIVE_VERSION, list(remaining.values()))
+                write_private_file(self.directory / MANIFEST_NAME, manifest)
+                self.segments = remaining
+            elif removed:
                 self._publish_segments(remaining)
         for segment in removed:
             paths = list_segment_paths(self.directory, segment.name)

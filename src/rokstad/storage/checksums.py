@@ -3,14 +3,19 @@
 import errno
 import io
 import zlib
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 import msgspec
 
-from rokstad.storage.errors import DamagedDataError, UnsupportedFormatError, translate_os_errors
+from rokstad.storage.errors import (
+    DamagedDataError,
+    StorageError,
+    UnsupportedFormatError,
+    translate_os_errors,
+)
 from rokstad.storage.files import evict_cached_pages
 
 EXTENT_BYTES = 1 << 15
@@ -18,6 +23,8 @@ EXTENT_BYTES = 1 << 15
 _CHECKSUM_BYTES = 4
 # Other errors, such as EMFILE or EACCES, say nothing about the data.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG)
+# The number of consecutive failures with EIO after which a read counts as a media error.
+_READ_ATTEMPT_COUNT = 3
 
 _Value = TypeVar("_Value")
 
@@ -67,15 +74,57 @@ def read_document(path: Path, expected_version: int, value_type: type[_Value]) -
 
 @contextmanager
 def open_stored_file(path: Path) -> Iterator[BinaryIO]:
-    """Open a file that must exist. Its absence and media errors raise `DamagedDataError`."""
+    """Open a file that must exist. Its absence and media errors raise `DamagedDataError`.
+
+    An I/O error is a media error only if it repeats while another file of the directory is
+    readable. If none is, the disk is unavailable, which raises `StorageError`.
+    """
     with translate_os_errors():
         try:
-            with path.open("rb") as file:
+            with _RetryingReader(_retry_read(path, lambda: path.open("rb", buffering=0))) as file:
                 yield file
         except OSError as error:
             if error.errno in _DAMAGE_ERRNOS:
                 raise DamagedDataError(f"{path}: {error.strerror}") from error
             raise
+
+
+class _RetryingReader(io.BufferedReader):
+    def read(self, size: int | None = -1, /) -> bytes:
+        offset, read_bytes = self.tell(), super().read
+
+        def read_from_offset() -> bytes:
+            self.seek(offset)
+            return read_bytes(size)
+
+        return _retry_read(self.name, read_from_offset)
+
+
+def _retry_read(path: Path | str, read_value: Callable[[], _Value]) -> _Value:
+    for _ in range(_READ_ATTEMPT_COUNT - 1):
+        try:
+            return read_value()
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            if _is_disk_unavailable(Path(path)):
+                raise StorageError(f"{path} and the files beside it: {error.strerror}") from error
+    return read_value()
+
+
+def _is_disk_unavailable(path: Path) -> bool:
+    """Return whether `path` has non-empty siblings, and none of them can be read."""
+    siblings = [
+        each
+        for each in path.parent.iterdir()
+        if each != path and each.is_file() and each.stat().st_size
+    ]
+    for sibling in siblings:
+        with suppress(OSError), sibling.open("rb") as file:
+            evict_cached_pages(file)
+            file.read(1)
+            return False
+    return bool(siblings)
 
 
 def compute_file_checksums(path: Path) -> FileChecksums:

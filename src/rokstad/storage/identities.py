@@ -5,15 +5,19 @@ installation, but a restore frees addresses, and later commands can assign them 
 store saves the identities of a link's addresses before any record of them.
 """
 
+import hashlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
+
+import msgspec
 
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.storage.catalog import derive_directory_name
 from rokstad.storage.checksums import encode_document, read_document
 from rokstad.storage.errors import DamagedDataError, StorageError, translate_os_errors
+from rokstad.storage.files import sync_path
 from rokstad.storage.private_files import write_private_file
 
 # (sensor id, error bound): with the link and the address, all that a device's key depends on.
@@ -29,6 +33,8 @@ UNKNOWN_IDENTITY = ("", ERROR_BOUND)
 _DIRECTORY = "identities"
 # The format version of those files.
 _VERSION = 1
+# Beside `_DIRECTORY`. It has an empty file for each pending transfer, named as its source.
+_TRANSFERS_DIRECTORY = "transfers"
 
 
 def list_identities(sensors: Iterable[SensorInfo]) -> Identities:
@@ -71,6 +77,12 @@ def map_addresses(source: Identities, target: Identities) -> dict[int, int]:
     }
 
 
+def derive_superseded_name(link: str, identities: Identities) -> str:
+    """Return the directory name of the backup for the link's records with `identities`."""
+    digest = hashlib.blake2s(msgspec.msgpack.encode(identities), digest_size=8).hexdigest()
+    return f"{derive_directory_name(link)}_{digest}"
+
+
 def _number_occurrences(identities: Identities) -> Iterator[tuple[Identity, int]]:
     """A replaced sensor has several installations with one identity, which match in order."""
     counts = Counter[Identity]()
@@ -96,6 +108,29 @@ class IdentityTable:
                 self.links[link] = identities
             except DamagedDataError as error:
                 self.damage.append(str(error))
+        paths = store_directory.glob(f"{_TRANSFERS_DIRECTORY}/*") if store_directory else ()
+        # Keyed by the link's directory name.
+        self._transfer_paths = {path.name.rpartition("_")[0]: path for path in paths}
+
+    def get_pending_transfer(self, link: str) -> str | None:
+        """Return the name of the superseded backup whose readings `link` has yet to receive."""
+        path = self._transfer_paths.get(derive_directory_name(link))
+        return path.name if path else None
+
+    def begin_transfer(self, link: str) -> None:
+        """Sync that the superseded backup of the link's present identities must be transferred."""
+        assert self._directory
+        name = derive_superseded_name(link, self.links[link])
+        path = self._directory.with_name(_TRANSFERS_DIRECTORY) / name
+        write_private_file(path, b"")
+        self._transfer_paths[derive_directory_name(link)] = path
+
+    def end_transfer(self, link: str) -> None:
+        """Sync that the link's pending transfer is complete."""
+        path = self._transfer_paths[derive_directory_name(link)]
+        path.unlink(missing_ok=True)
+        sync_path(path.parent)
+        del self._transfer_paths[derive_directory_name(link)]
 
     def extend_link(self, link: str, identities: Identities) -> None:
         """Sync the addresses that `identities` adds. Raise `StorageError` if it reassigns one."""

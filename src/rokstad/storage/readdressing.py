@@ -4,17 +4,14 @@ Readings can move to another address. States and the alarm log contain addresses
 higher layers, so they are used only where those addresses keep their installations.
 """
 
-import hashlib
 from collections.abc import Callable, Mapping
 from contextlib import closing
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from rokstad.protocol.records import LinkSummary, LogChunk, Record, StateRecord
 from rokstad.storage.buffer import require_complete
-from rokstad.storage.catalog import derive_directory_name
 from rokstad.storage.coverage import (
     DAY_SECONDS,
     Coverage,
@@ -30,6 +27,8 @@ from rokstad.storage.identities import (
     IdentityMap,
     count_common_addresses,
     create_sensors,
+    derive_superseded_name,
+    is_prefix,
     map_addresses,
 )
 from rokstad.storage.segment import Segment
@@ -58,10 +57,10 @@ def readdress_link(
 
     The records of reassigned addresses move to a new backup beside `store`, whose directory is
     returned. Readings of installations that have another address are copied to that address.
-    The call can be repeated after an interruption. If only that copy was interrupted, a restore
-    of the new backup completes it.
+    The call can be repeated after an interruption.
     """
     assert store.directory
+    complete_transfer(store, link, inspect_chunk, now)
     stored, summary = store.identities.links.get(link, ()), store.get_summary(link)
     common_count = count_common_addresses(stored, identities)
     chunks = [
@@ -69,10 +68,7 @@ def readdress_link(
         for chunk in store.read_chunks(link, summary.chunks)
         if inspect_chunk(chunk) >= common_count
     ]
-    digest = hashlib.blake2s(msgspec.msgpack.encode(stored), digest_size=8).hexdigest()
-    directory = (
-        store.directory.parent / SUPERSEDED_DIRECTORY / f"{derive_directory_name(link)}_{digest}"
-    )
+    directory = store.directory.parent / SUPERSEDED_DIRECTORY / derive_superseded_name(link, stored)
     has_records = bool(chunks) or _find_highest_address(summary) >= common_count
     if common_count == len(stored) or not (has_records or directory.exists()):
         store.erase_released_entries()
@@ -96,9 +92,25 @@ def readdress_link(
         common_addresses = {address: address for address in range(common_count)}
         store.replace_log_entries(link, _translate_metadata(summary, common_addresses), chunks)
         store.erase_released_entries()
-        store.identities.replace_link(link, identities)
-        transfer_link(superseded, store, link, inspect_chunk, now)
+    store.identities.begin_transfer(link)
+    store.identities.replace_link(link, identities)
+    complete_transfer(store, link, inspect_chunk, now)
     return directory
+
+
+def complete_transfer(store: Store, link: str, inspect_chunk: ChunkInspector, now: float) -> None:
+    """Copy the readings that `readdress_link` has yet to copy to their new addresses, if any."""
+    assert store.directory
+    if (name := store.identities.get_pending_transfer(link)) is None:
+        return
+    directory = store.directory.parent / SUPERSEDED_DIRECTORY / name / STORE_DIRECTORY
+    if directory.exists():
+        with closing(Store(directory)) as superseded:
+            previous = superseded.identities.links.get(link, ())
+            # Otherwise the identities were not replaced, and `readdress_link` starts again.
+            if not is_prefix(previous, store.identities.links.get(link, previous)):
+                transfer_link(superseded, store, link, inspect_chunk, now)
+    store.identities.end_transfer(link)
 
 
 def transfer_link(

@@ -33,6 +33,7 @@ from rokstad.storage.files import acquire_deletion_lock, lock_directory, quarant
 from rokstad.storage.identities import IdentityTable
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
 from rokstad.storage.rollups import RollupQuery, Rollups
+from rokstad.storage.salvage import salvage_entries
 from rokstad.storage.stored_link import StoredLink
 from rokstad.storage.summary import (
     get_horizon,
@@ -71,10 +72,14 @@ class Store:
         self._rebuild_entries: dict[str, list[Entry]] = {}
         self._links: dict[str, StoredLink] = defaultdict(StoredLink)
         self._damage_listeners: list[Callable[[str], None]] = []
+        # The directory to which this constructor has moved a corrupt log, if any.
+        self.quarantined_log: Path | None = None
         with translate_os_errors(), ExitStack() as cleanup:
             if directory is not None:
                 cleanup.enter_context(lock_directory(directory))
-            database = Database(None, snapshot) if directory is None else _open_database(directory)
+            database, salvaged_entries = (
+                self._open_database(directory) if directory else (Database(None, snapshot), [])
+            )
             cleanup.callback(database.close)
             self.log = RecordLog(database)
             self.archive = Archive(directory)
@@ -82,6 +87,9 @@ class Store:
             for link in self.archive.get_links():
                 self._links[link] = StoredLink(LinkSummary(self.archive.get_coverage(link)))
             self._apply_entries(self.log.replay_entries())
+            if salvaged_entries:
+                self.log.append_entries(salvaged_entries)
+                self._apply_entries(salvaged_entries)
             if directory is not None:
                 for path in self.import_segment_files(directory):
                     path.unlink()
@@ -324,6 +332,27 @@ class Store:
         if has_loss:
             self._report_loss(link)
 
+    def _open_database(self, directory: Path) -> tuple[Database, list[Entry]]:
+        """Return the log's database, and the intact entries of a corrupt one that it replaces."""
+        path = directory / DATABASE_NAME
+        # SQLite reports some failed reads as corruption, so a second attempt must confirm it.
+        with suppress(CorruptDatabaseError):
+            return Database(path), []
+        try:
+            return Database(path), []
+        except CorruptDatabaseError as error:
+            entries = salvage_entries(directory)
+            # The main file moves last, so that a crash cannot pair a new database with the old WAL.
+            paths = [directory / f"{DATABASE_NAME}{suffix}" for suffix in ("-wal", "-shm", "")]
+            self.quarantined_log = quarantine_files(directory, paths)
+            _logger.error(
+                "database_quarantined",
+                error=str(error),
+                directory=str(self.quarantined_log),
+                salvaged_entry_count=len(entries),
+            )
+            return Database(path), entries
+
     def _report_loss(self, link: str) -> None:
         for listener in self._damage_listeners:
             listener(link)
@@ -407,15 +436,3 @@ def _omit_stored_blocks(
         if not isinstance(record, Block)
         or find_gaps(covered.get(record.address, ()), max(record.start, horizon), record.end)
     ]
-
-
-def _open_database(directory: Path) -> Database:
-    path = directory / DATABASE_NAME
-    try:
-        return Database(path)
-    except CorruptDatabaseError as error:
-        # The main file moves last, so that a crash cannot pair a new database with the old WAL.
-        paths = [directory / f"{DATABASE_NAME}{suffix}" for suffix in ("-wal", "-shm", "")]
-        destination = quarantine_files(directory, paths)
-        _logger.error("database_quarantined", error=str(error), directory=str(destination))
-        return Database(path)
