@@ -8,8 +8,11 @@ from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.messages import LatestReport
 from rokstad.delivery.overview import build_latest_list
+from rokstad.delivery.query import QueryPlan
+from rokstad.delivery.selection import select_device
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_stream import MOVED
+from tests.support.delivery import create_block, list_rows
 
 
 def test_aggregate_applies_a_valid_range_that_the_owner_lacks():
@@ -32,6 +35,28 @@ def test_query_waits_for_an_owner_that_lacks_an_abandonment():
         assert not plan.done()
         service.served.links["x"].source.sensors = sensors
         assert (await plan).count_rows() == 1
+
+    asyncio.run(run_test())
+
+
+async def read_states(service, plan):
+    return [row[3] for row in list_rows([batch async for batch in service.execute_query(plan)])]
+
+
+def test_query_keeps_the_inventory_of_its_plan_during_a_redating():
+    async def run_test():
+        sensors = [replace(SENSORS[0], valid_until=5)]
+        node = Node({"x": "live"}, sensors)
+        service, source = node.service, node.service.served.links["x"].source
+        source.sensors, service.served.links["x"].owned.has_read_quorum = sensors, True
+        node.harness.commit_records("x", create_block(0, 2, [1]))
+        plan = QueryPlan(sensors, {"x": {0: (0, 3)}}, (0, 3), None)
+        redated = [replace(sensors[0], valid_until=1, is_end_redated=True)]
+        node.configuration.links, source.sensors = {"x": redated}, redated
+        assert await read_states(service, plan) == ["ok", "undecoded", "ok"]
+        # The successor provides the gap, so this device will never send it.
+        plan = QueryPlan(select_device(redated, 0), {"x": {0: (0, 3)}}, (0, 3), None)
+        assert await read_states(service, plan) == ["ok", "lost", "ok"]
 
     asyncio.run(run_test())
 

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.packing import unpack_symbols
@@ -27,7 +28,7 @@ from rokstad.delivery.batches import (
 from rokstad.delivery.grids import SECONDS, Grid, find_indices
 from rokstad.delivery.intervals import COLUMN_COUNT, VALID_COUNT, merge_intervals
 from rokstad.delivery.messages import ReadRequest
-from rokstad.delivery.selection import Catalog, get_installed_range
+from rokstad.delivery.selection import Catalog, SelectedDevice, get_installed_range
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import InvalidInputError
@@ -61,13 +62,17 @@ class Page:
     options: RowOptions
 
     def build_requests(self) -> list[ReadRequest]:
-        """Return a request per link."""
+        """Return a request per link, with the installations from which the spans were planned."""
         requests: dict[str, ReadRequest] = {}
         for sensor, start, end in self.segments:
             if sensor.link not in requests:
                 requests[sensor.link] = ReadRequest(sensor.link, [], self.grid)
             request = requests[sensor.link]
             request.spans.append((sensor.address, start, end))
+            if sensor.address not in request.sensors:
+                request.sensors[sensor.address] = replace(
+                    sensor, description="", attributes=(), changes=()
+                )
             for flagged in self.options.annotations.find_flagged_ranges(sensor, start, end):
                 add_range(request.flagged.setdefault(sensor.address, []), *flagged)
         return list(requests.values())
@@ -249,7 +254,7 @@ def _join_extents(
         )
         position = MIN_SECOND
         for index, (sensor, start, end) in enumerate(chain):
-            if sensor.is_end_redated:
+            if sensor.is_end_redated and not isinstance(sensor, SelectedDevice):
                 end = min(end, get_installed_range(sensor)[1])
             if index < newest:
                 end = max(end, get_installed_range(sensor)[1])

@@ -68,6 +68,10 @@ def group_addresses(sensors: Iterable[SensorInfo]) -> dict[str, list[int]]:
     return dict(addresses)
 
 
+class SelectedDevice(SensorInfo, frozen=True):
+    """An installation whose query includes the readings after a redated end."""
+
+
 def select_device(sensors: Iterable[SensorInfo], address: int) -> list[SensorInfo]:
     """Return the one installation at `address`, with its readings outside the sensor's series."""
     matches = [sensor for sensor in sensors if sensor.address == address]
@@ -76,7 +80,8 @@ def select_device(sensors: Iterable[SensorInfo], address: int) -> list[SensorInf
             f"address must match exactly one selected installation, got {address} with "
             f"{len(matches)} matches; select its sensor or link"
         )
-    return [msgspec.structs.replace(matches[0], valid_from=None, is_end_redated=False)]
+    device = SelectedDevice(*msgspec.structs.astuple(matches[0]))
+    return [msgspec.structs.replace(device, valid_from=None)]
 
 
 class Catalog:

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from typing import Literal
 
 import pyarrow as pa
-from msgspec.structs import replace
 
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, upgrade_annotations
 from rokstad.delivery.batches import RowOptions
@@ -211,16 +210,9 @@ class DeliveryService:
             self._stream_count -= 1
 
     def _request_page(self, page: Page) -> dict[str, asyncio.Task[bytes]]:
-        requests = page.build_requests()
-        for request in requests:
-            sensors = self._context.configuration.links[request.link]
-            request.sensors = {
-                address: replace(sensors[address], description="", attributes=(), changes=())
-                for address in {address for address, _, _ in request.spans}
-            }
         return {
             request.link: asyncio.create_task(
                 calls.call_owner(self._context, request.link, calls.READ, request)
             )
-            for request in requests
+            for request in page.build_requests()
         }
