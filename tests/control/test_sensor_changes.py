@@ -2,6 +2,7 @@ import pytest
 
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.register import Author, SensorFields
+from rokstad.configuration.sensor_commands import EndInstallations
 from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, Change, FieldChange, SensorInfo
@@ -28,6 +29,18 @@ def test_retired_id_continues_where_it_ended_on_a_new_link():
     added = sensor_changes.add_sensors(retired, [SensorInfo("0/0", "dam", "new", "strain")])
     assert added.links["new"][0].valid_from == 1000
     assert added.placements == BASE.placements | {"new": added.placements["new"]}
+
+
+@pytest.mark.parametrize("is_provisional", [False, True])
+def test_start_of_a_retired_id_is_provisional_only_if_its_end_was(is_provisional):
+    command = EndInstallations("retired", ("0/0",), 1000, AUTHOR, is_provisional=is_provisional)
+    edited = sensor_changes.edit_sensors(
+        command.apply_to(BASE), ["0/0"], SensorFields(unit="mm"), AUTHOR
+    )
+    added = sensor_changes.add_sensors(edited, [SensorInfo("0/0", "dam", "new", "strain")])
+    links = sensor_changes.redate_installation(added, "new", 0, 400, AUTHOR).links
+    expected = 400 if is_provisional else 1000
+    assert links["link-0"][0].valid_until == links["new"][0].valid_from == expected
 
 
 def test_invalid_changes_name_the_value():

@@ -1,6 +1,7 @@
 """Pure edits of the installations in a configuration. `second` is Unix seconds of link time."""
 
 from collections.abc import Collection, Iterable, Sequence
+from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import (
     MAX_LINK_ADDRESSES,
     ChangeAction,
+    FieldChange,
     SensorInfo,
     assign_addresses,
     group_by_link,
@@ -26,18 +28,22 @@ def add_sensors(
     author: Author | None = None,
     radio_key_index: int = 0,
 ) -> Configuration:
-    """Install sensors at new addresses. A retired id continues its series where it ended."""
+    """Install sensors at new addresses. A retired id continues its series where it ended.
+
+    That start is provisional unless an operator chose the end.
+    """
     existing = [sensor for members in configuration.links.values() for sensor in members]
     validate_spellings(sensors, existing)
     installations = index_installations(configuration, {sensor.sensor_id for sensor in sensors})
     added = []
     for sensor in sensors:
-        valid_from = None
+        valid_from, is_provisional = None, False
         if chain := installations[sensor.sensor_id]:
             valid_from = chain[-1].valid_until
             if valid_from is None:
                 raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
-        sensor = _begin_installation(sensor, valid_from, is_provisional=valid_from is not None)
+            is_provisional = not _has_explicit_end(chain[-1])
+        sensor = _begin_installation(sensor, valid_from, is_provisional=is_provisional)
         added.append(log_change(sensor, "added", author))
     return _append_installations(configuration, added, radio_key_index)
 
@@ -47,14 +53,30 @@ def retire_sensors(
     sensor_ids: Collection[str],
     second: int,
     author: Author | None = None,
+    *,
+    is_explicit: bool = False,
 ) -> Configuration:
-    """Collect no reading of the sensors from `second` on. Their stored readings stay."""
-    retired = _end_installations(configuration, sensor_ids, second, author)
+    """Collect no reading of the sensors from `second` on. Their stored readings stay.
+
+    With `is_explicit`, an operator chose `second`, and the log entry records it.
+    """
+    fields: tuple[FieldChange, ...] = ()
+    if is_explicit:
+        end = datetime.fromtimestamp(second, UTC)
+        fields = (FieldChange("valid_until", None, f"{end:%Y-%m-%dT%H:%M:%SZ}"),)
+    retired = [
+        log_change(sensor, "retired", author, fields)
+        for sensor in _end_installations(configuration, sensor_ids, second)
+    ]
     return _clear_provisional_ends(_update_installations(configuration, retired), retired)
 
 
+def _has_explicit_end(sensor: SensorInfo) -> bool:
+    return any(change.action == "retired" and change.fields for change in sensor.changes)
+
+
 def _end_installations(
-    configuration: Configuration, sensor_ids: Collection[str], second: int, author: Author | None
+    configuration: Configuration, sensor_ids: Collection[str], second: int
 ) -> list[SensorInfo]:
     retired = []
     for sensor in find_installed(configuration, sensor_ids):
@@ -63,7 +85,7 @@ def _end_installations(
                 f"--at must not precede the installation of {sensor.sensor_id!r} at Unix "
                 f"second {sensor.valid_from}, got {second}"
             )
-        retired.append(log_change(replace(sensor, valid_until=second), "retired", author))
+        retired.append(replace(sensor, valid_until=second))
     return retired
 
 
@@ -84,7 +106,7 @@ def reinstall_sensors(
         _validate_link(configuration, new.link)
         new = _begin_installation(new, second, is_provisional=is_provisional)
         added.append(log_change(new, action, author, compare_fields(old, new)))
-    ended = _end_installations(configuration, sensor_ids, second, None)
+    ended = _end_installations(configuration, sensor_ids, second)
     configuration = _append_installations(_update_installations(configuration, ended), added)
     return _clear_provisional_ends(configuration, ended)
 

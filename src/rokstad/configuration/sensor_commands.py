@@ -34,7 +34,11 @@ class EndInstallations(Command, frozen=True):
         ended = sensor_changes.find_installed(configuration, self.sensor_ids)
         if self.action == "retired":
             configuration = sensor_changes.retire_sensors(
-                configuration, self.sensor_ids, self.second, self.author
+                configuration,
+                self.sensor_ids,
+                self.second,
+                self.author,
+                is_explicit=not self.is_provisional,
             )
         else:
             configuration = sensor_changes.reinstall_sensors(
