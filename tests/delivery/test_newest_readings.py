@@ -52,3 +52,9 @@ def test_new_owner_reports_a_slow_sensors_newest_reading_behind_an_empty_block()
     harness.replace_owner()
     reading = read_latest(harness, LatestSamples(harness.sources["x"]), 330)
     assert (reading.age, reading.value) == (30, pytest.approx(30, abs=0.05))
+
+
+def test_latest_keeps_a_reading_that_was_stored_before_an_earlier_end_was_committed():
+    harness = create_backlog(valid_until=290)
+    reading = read_latest(harness, LatestSamples(harness.sources["x"]), 305)
+    assert (reading.age, reading.value) == (5, pytest.approx(30, abs=0.05))

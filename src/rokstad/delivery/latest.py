@@ -51,10 +51,11 @@ class LatestSamples:
         """
         found, plans, second_count = [], [], 0
         for series in map(self._source.get_series, addresses):
-            if not (series.newest or series.covered):
+            newest = self._source.get_newest_reading(series.sensor.address)
+            if not (newest or series.covered):
                 continue
             # Later blocks of a slow sensor may have no sample.
-            if newest := self._source.get_newest_reading(series.sensor.address):
+            if newest:
                 self.examine_block(newest, ())
             for block in reversed(self._source.get_recent_blocks(series.sensor.address)):
                 if block.end > self._searches[block.address].second + 1:
@@ -77,7 +78,7 @@ class LatestSamples:
         add_range(search.examined, MIN_SECOND, search.second)
 
     def _plan_read(self, series: StoredSeries) -> SpanPlan | None:
-        start, end = _get_search_range(series)
+        start, end = self._get_search_range(series)
         examined = self._searches[series.sensor.address].examined
         pending = subtract_ranges(clip_ranges(series.covered, start, end), examined)
         if not pending:
@@ -90,7 +91,8 @@ class LatestSamples:
     def _build_reports(self, found: list[StoredSeries], now: int) -> dict[int, LatestReport]:
         seconds, symbols = [], []
         for series in found:
-            search, (start, end) = self._searches[series.sensor.address], _get_search_range(series)
+            search = self._searches[series.sensor.address]
+            start, end = self._get_search_range(series)
             has_sample = start <= search.second < end
             seconds.append(search.second if has_sample else end - 1)
             symbols.append(search.symbol if has_sample else MISSING)
@@ -101,10 +103,11 @@ class LatestSamples:
             for series, second, value in zip(found, seconds, values.tolist(), strict=True)
         }
 
-
-def _get_search_range(series: StoredSeries) -> Range:
-    """A sensor that samples every second reports its newest second, even if that has no sample."""
-    interval = series.sensor.interval_seconds
-    end = series.newest.end if series.newest else series.covered[-1][1]
-    length = 1 if interval == 1 else interval + _MAX_OVERDUE_SECONDS
-    return max(end - length, series.covered[0][0] if series.covered else end - 1), end
+    def _get_search_range(self, series: StoredSeries) -> Range:
+        """A sensor that samples every second reports its newest second, even without a sample."""
+        interval = series.sensor.interval_seconds
+        end = series.covered[-1][1] if series.covered else MIN_SECOND
+        if newest := self._source.get_newest_reading(series.sensor.address):
+            end = max(end, newest.end)
+        length = 1 if interval == 1 else interval + _MAX_OVERDUE_SECONDS
+        return max(end - length, series.covered[0][0] if series.covered else end - 1), end

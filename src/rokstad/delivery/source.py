@@ -87,10 +87,13 @@ class LinkSource:
         return self._recent_blocks.get(address, ())
 
     def get_newest_reading(self, address: int) -> NewestReading | None:
-        """Return the last reading of the installation that arrived ahead of its block."""
-        start, end = get_installed_range(self.sensors[address])
+        """Return the last reading of the installation that arrived ahead of its block.
+
+        It is after `valid_until` if it was stored before the owner learned of that end.
+        """
+        start, _ = get_installed_range(self.sensors[address])
         newest = self._summary.newest.get(address)
-        return newest if newest and start <= newest.second < end else None
+        return newest if newest and start <= newest.second else None
 
     def get_link_end(self) -> int:
         """Return the end of the newest series."""
