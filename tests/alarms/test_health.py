@@ -148,3 +148,16 @@ def test_link_is_dead_although_no_ownership_lasts_max_age(values_by_address):
             harness.commit_state()
             harness.fail_over()
     assert harness.get_events() == [("raised", "dead_link")]
+
+
+@pytest.mark.parametrize("turn_seconds", [30, 120, 130, 270])
+def test_changes_of_ownership_do_not_delay_dead_link(turn_seconds):
+    harness = MonitorHarness(DEFAULT_RULES)
+    run_link(harness, 0, 100, {0: 1.0})
+    for second in range(100, 284, 2):
+        assert harness.get_events() == []
+        harness.monitor.check_timeouts(second, now=NOW)
+        if second % turn_seconds == 0:
+            harness.commit_state()
+            harness.fail_over()
+    assert harness.get_events() == [("raised", "dead_link")]

@@ -210,6 +210,14 @@ class HealthEvaluator:
             )
             silent_since = min(starts, default=newest_end)
         silent_since = max(silent_since, self._service_start)
+        if newest_end is not None and not table.is_active(LINK_ADDRESS, "dead_link"):
+            silence = second - max(silent_since, self._delivery_second)
+            if newest_end != self._checked_end:
+                overdue_seconds = 0
+            # Owners must observe `max_age` of silence, since a gateway may have retained packets.
+            # The count begins before the timeout, so that a change of ownership adds no delay.
+            if silence > max(timeout - 2 * self._max_age, self._max_age):
+                self._progress.overdue_seconds = overdue_seconds + elapsed
         if second - silent_since <= timeout:
             if newest_end is not None and newest_end != self._checked_end:
                 table.clear_alarm(LINK_ADDRESS, "dead_link", newest_end, now=now)
@@ -229,9 +237,6 @@ class HealthEvaluator:
         ):
             due = [each for each in triggers if second - silent_since > _get_timeout(each)]
             table.raise_most_severe(LINK_ADDRESS, due, triggers, silent_since, now=now)
-        else:
-            # The delay lets a new owner decode the packets that the gateway has retained.
-            self._progress.overdue_seconds = overdue_seconds + elapsed
 
     def _check_sensors(self, newest_end: int, now: float) -> None:
         if self._next_silence_check is not None and newest_end <= self._next_silence_check:
