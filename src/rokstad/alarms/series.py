@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from rokstad.delivery.selection import get_installed_range
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.storage.coverage import clip_ranges
 
@@ -63,11 +63,7 @@ def has_same_offset(earlier: SensorInfo, later: SensorInfo) -> bool:
 
 def find_installation(series: Series, second: int) -> SensorInfo | None:
     """Return the installation that is in service at link time `second`."""
-    for sensor in series:
-        has_begun = sensor.valid_from is None or sensor.valid_from <= second
-        if has_begun and not has_ended(sensor, second):
-            return sensor
-    return None
+    return next((sensor for sensor in series if is_in_service(sensor, second)), None)
 
 
 def has_ended(sensor: SensorInfo, second: int) -> bool:

@@ -121,6 +121,7 @@ class LinkReport(_Message):
     age: int | None
     drifting_count: int | None
     paths: PathSummary | None = None
+    link_second: int | None = None
 
 
 class NodeReport(_Message):

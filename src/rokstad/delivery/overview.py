@@ -1,5 +1,6 @@
 """Assembly of the JSON response bodies from the owners' reports."""
 
+import time
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import fields
@@ -13,7 +14,7 @@ from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.messages import GapReport, LatestReport, NodeReport, SensorReport
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.validity import find_invalid_values
 
 # More than the gaps that `a51c5a4` left in the longest backlog of a link.
@@ -27,8 +28,16 @@ def build_sensor_list(
     """Return a view per sensor id, which describes the last of its installations.
 
     One with another unit is omitted until it begins, so that the unit is that of `latest`.
+    The age and the radio statistics are those of the installation in service.
     """
     by_id: dict[str, views.SensorView] = {}
+    in_service = {
+        sensor.sensor_id: report
+        for sensor in sensors
+        if (report := reports.get(sensor.link, {}).get(sensor.address))
+        and report.link_second is not None
+        and is_in_service(sensor, report.link_second)
+    }
     for sensor in _omit_scheduled_units(sensors, reports):
         view = views.SensorView(
             sensor.sensor_id,
@@ -47,13 +56,14 @@ def build_sensor_list(
         )
         if sensor.link in reports:
             report = reports[sensor.link][sensor.address]
-            view.series_start, view.age = convert_optional_second(report.series_start), report.age
-            view.is_stale = None if report.age is None else _is_late(report.age, max_age)
-            if status := report.status:
+            current = in_service.get(sensor.sensor_id, report)
+            view.series_start, view.age = convert_optional_second(report.series_start), current.age
+            view.is_stale = None if current.age is None else _is_late(current.age, max_age)
+            if status := current.status:
                 view.mode, view.rate_version = status.mode, status.rate_version
-            if status and sensor.valid_until is None:
+            if status and sensor.sensor_id in in_service:
                 view.loss, view.retries_per_block = status.loss, status.retries_per_block
-                view.airtime_share, view.is_weak = status.airtime_share, report.is_weak
+                view.airtime_share, view.is_weak = status.airtime_share, current.is_weak
             view.is_drifting, view.drift_score = report.is_drifting, report.drift_score
         if earlier := by_id.get(sensor.sensor_id):
             view.series_start = earlier.series_start or view.series_start
@@ -197,8 +207,10 @@ def _build_link_view(
     dams: Collection[str],
 ) -> views.LinkView:
     placement, counts = configuration.placements.get(link), Counter[str]()
+    report = reports[owner].links.get(link) if owner and owner in reports else None
+    second = report.link_second if report and report.link_second is not None else int(time.time())
     for sensor in configuration.links[link]:
-        counts[sensor.dam] += sensor.valid_until is None
+        counts[sensor.dam] += is_in_service(sensor, second)
     visible_dams = sorted(dam for dam in counts if not dams or dam in dams)
     view = views.LinkView(
         link,
@@ -207,7 +219,7 @@ def _build_link_view(
         owner=owner,
         replicas=list(placement.nodes) if placement else [],
     )
-    if owner and owner in reports and (report := reports[owner].links.get(link)):
+    if report:
         view.is_available, view.is_recovered, view.epoch = True, report.is_recovered, report.epoch
         view.age, view.drifting_count = report.age, report.drifting_count
         view.gateway_idle_seconds, view.paths = report.gateway_idle_seconds, report.paths

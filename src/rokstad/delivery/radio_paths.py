@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from statistics import median_low
 
 from rokstad.collector.status import SensorStatus
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_in_service
 
 # A sensor is weak if its loss exceeds the median of its link by this much.
 WEAK_LOSS_MARGIN = 0.25
@@ -33,13 +33,13 @@ class PathSummary:
 
 
 def find_weak_sensors(
-    sensors: Sequence[SensorInfo], statuses: Sequence[SensorStatus]
+    sensors: Sequence[SensorInfo], statuses: Sequence[SensorStatus], second: int
 ) -> dict[int, float]:
-    """Return the loss by weak address, worst first. Both arguments are indexed by address."""
+    """Return the loss by weak address, worst first, among those in service at `second`."""
     losses = {
         sensor.address: status.loss
         for sensor, status in zip(sensors, statuses, strict=False)
-        if sensor.valid_until is None and status.loss is not None
+        if is_in_service(sensor, second) and status.loss is not None
     }
     threshold = median_low(losses.values() or [0]) + WEAK_LOSS_MARGIN
     weak = (item for item in losses.items() if item[1] >= threshold)
@@ -47,13 +47,13 @@ def find_weak_sensors(
 
 
 def summarize_paths(
-    sensors: Sequence[SensorInfo], statuses: Sequence[SensorStatus], addresses: Container[int]
+    sensors: Sequence[SensorInfo], statuses: Sequence[SensorStatus], addresses: Container[int], second: int = 0
 ) -> PathSummary:
     """Return the summary of those of a link's `sensors` that have one of `addresses`."""
     selected = [status for address, status in enumerate(statuses) if address in addresses]
     weak_sensors = [
         WeakSensor(sensors[address].sensor_id, loss)
-        for address, loss in find_weak_sensors(sensors, statuses).items()
+        for address, loss in find_weak_sensors(sensors, statuses, second).items()
         if address in addresses
     ]
     return PathSummary(

@@ -98,6 +98,12 @@ def is_collectable(sensor: SensorInfo) -> bool:
     return not (sensor.is_abandoned or is_empty)
 
 
+def is_in_service(sensor: SensorInfo, second: int) -> bool:
+    """Return whether an installation has begun and not ended at link time `second`."""
+    has_begun = sensor.valid_from is None or sensor.valid_from <= second
+    return has_begun and (sensor.valid_until is None or second < sensor.valid_until)
+
+
 def is_new_instrument(sensor: SensorInfo) -> bool:
     """Return whether an installation has another instrument than its predecessor."""
     return not any(change.action in ("reconfigured", "moved") for change in sensor.changes)

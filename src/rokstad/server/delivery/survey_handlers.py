@@ -16,6 +16,7 @@ from rokstad.delivery.messages import (
 from rokstad.delivery.overview import compute_delay
 from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
 from rokstad.errors import UnavailableError
+from rokstad.protocol.inventory import is_in_service
 from rokstad.protocol.ranges import Range
 from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
@@ -149,7 +150,7 @@ class SurveyHandlers:
         addresses = {
             sensor.address
             for sensor in owned.sensors
-            if sensor.valid_until is None and (not dams or sensor.dam in dams)
+            if is_in_service(sensor, now) and (not dams or sensor.dam in dams)
         }
         delays = (_measure_delay(owned, address, now) for address in addresses)
         statuses = owned.collector.get_sensor_statuses() if owned.collector else []
@@ -161,7 +162,8 @@ class SurveyHandlers:
             gateway_idle_seconds=served.sample_idle_seconds(),
             age=max((delay for delay in delays if delay is not None), default=None),
             drifting_count=len(addresses.intersection(drift.drifting_since)) if drift else None,
-            paths=summarize_paths(owned.sensors, statuses, addresses) if statuses else None,
+            paths=summarize_paths(owned.sensors, statuses, addresses, now) if statuses else None,
+            link_second=now,
         )
 
 
@@ -177,7 +179,7 @@ async def _iterate_in_slices(links: Iterable[ServedLink]) -> AsyncIterator[tuple
 def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, SensorReport]:
     owned, now, reports = served.owned, served.estimate_second(), {}
     statuses = owned.collector.get_sensor_statuses() if owned.collector else []
-    weak_addresses = find_weak_sensors(owned.sensors, statuses)
+    weak_addresses = find_weak_sensors(owned.sensors, statuses, now)
     for address in addresses:
         reports[address] = SensorReport(
             statuses[address] if address < len(statuses) else None,
