@@ -47,7 +47,10 @@ def find_weak_sensors(
 
 
 def summarize_paths(
-    sensors: Sequence[SensorInfo], statuses: Sequence[SensorStatus], addresses: Container[int], second: int = 0
+    sensors: Sequence[SensorInfo],
+    statuses: Sequence[SensorStatus],
+    addresses: Container[int],
+    second: int = 0,
 ) -> PathSummary:
     """Return the summary of those of a link's `sensors` that have one of `addresses`."""
     selected = [status for address, status in enumerate(statuses) if address in addresses]

@@ -18,6 +18,10 @@ from rokstad.protocol.ranges import Range
 
 # One read compares this many seconds.
 _PAGE_SECONDS = 6 * 3600
+# A batch of redatings that may still grow is committed after this long without growth.
+_BATCH_IDLE_SECONDS = 6.0
+# It is committed after this long in any case.
+_BATCH_TIMEOUT_SECONDS = 60.0
 
 # Returns the symbols of an installation in `[start, end)`, with UNDECODED and LOST in its gaps.
 ReadSymbols = Callable[[SensorInfo, int, int], Awaitable[IntArray]]
@@ -42,6 +46,34 @@ class Redating(NamedTuple):
     second: int
     replaces_readings: bool = False
     is_provisional: bool = False
+
+
+class _Batch(NamedTuple):
+    size: int
+    start_time: float
+    growth_time: float
+
+
+class RedatingBatcher:
+    """Delays a link's redatings while further devices report, which a restart would interrupt."""
+
+    def __init__(self) -> None:
+        self._batches: dict[str, _Batch] = {}
+
+    def poll_commit(self, link: str, due_count: int, *, expects_more: bool, now: float) -> bool:
+        """Return whether to commit the `due_count` redatings of `link` at monotonic time `now`."""
+        batch = self._batches.pop(link, _Batch(0, now, now))
+        if not (due_count and expects_more):
+            return due_count > 0
+        if due_count > batch.size:
+            batch = _Batch(due_count, batch.start_time, now)
+        if (
+            now - batch.growth_time >= _BATCH_IDLE_SECONDS
+            or now - batch.start_time >= _BATCH_TIMEOUT_SECONDS
+        ):
+            return True
+        self._batches[link] = batch
+        return False
 
 
 def report_installation(series: StoredSeries, start: int = MIN_SECOND) -> InstallationReport:

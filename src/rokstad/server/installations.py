@@ -1,9 +1,11 @@
 """The changes of installations that depend on the readings which their links have stored."""
 
 import asyncio
+import math
 import time
 from collections.abc import Mapping, Sequence
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import structlog
@@ -12,14 +14,21 @@ from rokstad.alarms.findings import Finding
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.configuration import sensor_changes
+from rokstad.configuration.model import Configuration
 from rokstad.configuration.register import Author
 from rokstad.delivery.messages import ReadRequest, SurveyRequest
-from rokstad.delivery.redating import InstallationReport, choose_start, report_installation
+from rokstad.delivery.redating import (
+    InstallationReport,
+    Redating,
+    RedatingBatcher,
+    choose_start,
+    report_installation,
+)
 from rokstad.delivery.selection import get_installed_range, group_addresses
 from rokstad.delivery.times import MIN_SECOND, format_time
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.calls import Call
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range
 from rokstad.replication.events import OwnedLink
 from rokstad.server.admin.calls import RESOLVE_END, EndRequest
@@ -47,6 +56,12 @@ class _LinkSurvey(msgspec.Struct, array_like=True):
     reports: dict[int, InstallationReport]
 
 
+class _StartChange(NamedTuple):
+    sensor: SensorInfo
+    redating: Redating
+    hidden_start: int | None
+
+
 _SURVEY_INSTALLATIONS = Call("inventory/1/survey", SurveyRequest, dict[str, _LinkSurvey])
 
 
@@ -57,6 +72,7 @@ class InstallationService:
         self._context, self._delivery = context, delivery
         # By link and address: the restored start to which it has moved back as far as it can.
         self._checked_starts: dict[tuple[str, int], int | None] = {}
+        self._batcher = RedatingBatcher()
         RESOLVE_END.register_handler(context.transport, self._resolve_end)
         _SURVEY_INSTALLATIONS.register_handler(context.transport, self._answer_survey)
 
@@ -69,14 +85,10 @@ class InstallationService:
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             for served in list(self._delivery.served.links.values()):
-                for sensor in served.owned.sensors:
-                    try:
-                        if self._may_move_start(served, sensor) and served.has_read_quorum:
-                            await self._check_start(served, sensor)
-                    except UnavailableError as error:
-                        _logger.warning(
-                            "redating_delayed", sensor_id=sensor.sensor_id, error=str(error)
-                        )
+                try:
+                    await self._redate_starts(served)
+                except UnavailableError as error:
+                    _logger.warning("redating_delayed", link=served.owned.link, error=str(error))
 
     def list_overdue_backlogs(self, owned: OwnedLink) -> list[Finding] | None:
         """Return the ended installations of a link whose last readings are overdue."""
@@ -168,12 +180,53 @@ class InstallationService:
         hidden_start = served.source.get_series(sensor.address).find_hidden_start()
         return hidden_start not in (None, self._checked_starts.get((sensor.link, sensor.address)))
 
-    async def _check_start(self, served: ServedLink, sensor: SensorInfo) -> None:
-        hidden_start = served.source.get_series(sensor.address).find_hidden_start()
+    async def _redate_starts(self, served: ServedLink) -> None:
+        """Commit the link's due redatings together, since each commit restarts its collector."""
+        changes, expects_more = await self._list_start_changes(served)
+        if not self._batcher.poll_commit(
+            served.owned.link, len(changes), expects_more=expects_more, now=time.monotonic()
+        ):
+            return
+        await self._context.update_configuration(
+            partial(
+                _apply_start_changes, changes=changes, node=self._context.name, now=int(time.time())
+            )
+        )
+        for sensor, _, hidden_start in changes:
+            if not sensor.is_start_provisional:
+                self._checked_starts[sensor.link, sensor.address] = hidden_start
+
+    async def _list_start_changes(self, served: ServedLink) -> tuple[list[_StartChange], bool]:
+        """Return at most one change per sensor id, and whether first reports may add others."""
+        changes: dict[str, _StartChange] = {}
+        expects_more, deadline = False, math.inf
+        for sensor in served.owned.sensors:
+            if sensor.sensor_id in changes or not (
+                self._may_move_start(served, sensor) and served.has_read_quorum
+            ):
+                continue
+            if time.monotonic() > deadline:
+                # The first change would be outdated by the readings that are stored meanwhile.
+                return list(changes.values()), False
+            series = served.source.get_series(sensor.address)
+            hidden_start = series.find_hidden_start()
+            try:
+                redating = await self._choose_start(served, sensor)
+            except UnavailableError as error:
+                _logger.warning("redating_delayed", sensor_id=sensor.sensor_id, error=str(error))
+                continue
+            if redating:
+                changes[sensor.sensor_id] = _StartChange(sensor, redating, hidden_start)
+                deadline = min(deadline, time.monotonic() + _CHECK_INTERVAL_SECONDS)
+            elif is_collectable(sensor) and series.may_start_earlier():
+                expects_more = True
+        return list(changes.values()), expects_more
+
+    async def _choose_start(self, served: ServedLink, sensor: SensorInfo) -> Redating | None:
         valid_from = get_installed_range(sensor)[0]
         chain = (await self._delivery.get_catalog()).chains.get(sensor.sensor_id, ())
         earlier = [each for each in chain if get_installed_range(each)[0] < valid_from]
-        redating = await choose_start(
+        return await choose_start(
             served.source,
             sensor.address,
             earlier,
@@ -181,26 +234,6 @@ class InstallationService:
             self._read_symbols,
             served.owned.second,
         )
-        if redating is None:
-            return
-        reason = (
-            f"the new device's first sample precedes the assumed time {format_time(valid_from)}; "
-            "`rokstad export --address` reads all that one device has delivered"
-        )
-        await self._context.update_configuration(
-            partial(
-                sensor_changes.redate_installation,
-                link=sensor.link,
-                address=sensor.address,
-                second=redating.second,
-                replaces_readings=redating.replaces_readings,
-                is_provisional=redating.is_provisional,
-                is_restored=not sensor.is_start_provisional,
-                author=Author(self._context.name, int(time.time()), reason),
-            )
-        )
-        if not sensor.is_start_provisional:
-            self._checked_starts[sensor.link, sensor.address] = hidden_start
 
     async def _survey_predecessors(
         self, sensors: Sequence[SensorInfo], start: int
@@ -233,6 +266,28 @@ async def abandon_backlogs(
         partial(sensor_changes.abandon_backlogs, installations=waiting, author=author)
     )
     return [configuration.links[sensor.link][sensor.address] for sensor in waiting]
+
+
+def _apply_start_changes(
+    configuration: Configuration, changes: Sequence[_StartChange], node: str, now: int
+) -> Configuration:
+    for sensor, redating, _ in changes:
+        valid_from = get_installed_range(sensor)[0]
+        reason = (
+            f"the new device's first sample precedes the assumed time {format_time(valid_from)}; "
+            "`rokstad export --address` reads all that one device has delivered"
+        )
+        configuration = sensor_changes.redate_installation(
+            configuration,
+            sensor.link,
+            sensor.address,
+            redating.second,
+            Author(node, now, reason),
+            replaces_readings=redating.replaces_readings,
+            is_provisional=redating.is_provisional,
+            is_restored=not sensor.is_start_provisional,
+        )
+    return configuration
 
 
 def _validate_clocks(surveys: Mapping[str, _LinkSurvey], second: int) -> None:
