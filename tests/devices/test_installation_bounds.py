@@ -10,6 +10,7 @@ import pytest
 from rokstad.delivery.times import format_time, parse_time
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.admin.administrator import Administrator
 from tests.support.cluster import run_command, start_cluster
 from tests.support.devices import DeviceLink, start_with_wrong_clock
 from tests.support.link import START
@@ -18,12 +19,15 @@ SLOW = SensorInfo("slow", "dam", "simulated", "joint", interval_seconds=20)
 EARLY = SensorInfo("early", "dam", "real", "strain", valid_max=100)
 RECENT = SensorInfo("c", "dam", "recent", "strain")
 UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "abde"]
+SCHEDULED = [SensorInfo(name, "dam", "scheduled", "strain") for name in ("retired", "moved")]
+BATCH = [SensorInfo(f"batch-{index}", "dam", "batch", "strain") for index in range(8)]
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("bounds") / "cluster"
-    with start_cluster(directory, [SLOW, EARLY, RECENT, *UNCONNECTED], max_age=6) as started:
+    sensors = [SLOW, EARLY, RECENT, *UNCONNECTED, *SCHEDULED, *BATCH]
+    with start_cluster(directory, sensors, max_age=6) as started:
         yield started
 
 
@@ -57,6 +61,48 @@ def test_samples_before_a_future_installation_are_stored_outside_the_series(clus
     assert not link.get_alarm_messages("invalid_value")
 
 
+def collect_readings(cluster, directory, sensors, start):
+    write_scenario(directory, ScenarioSettings(), sensors, start, np.ones((len(sensors), 20)))
+    options = f"--cluster={cluster.directory}", f"--output={directory}/field", "--speed=500"
+    run_command("field", directory / "scenario.toml", f"--links={sensors[0].link}", *options)
+
+
+def get_document(cluster, path):
+    with cluster.create_client() as client:
+        return client.send_request("GET", f"/api/v1/{path}").json()
+
+
+def test_sensor_stays_in_the_statistics_of_its_link_until_a_scheduled_end(cluster, tmp_path):
+    at = f"--at={format_time(int(time.time()) + 86_400)}"
+    run_command("cluster", "retire-sensors", cluster.directory, "retired", at)
+    run_command("cluster", "move-sensors", cluster.directory, "moved", "--link=unconnected", at)
+    collect_readings(cluster, tmp_path, SCHEDULED, int(time.time()) - 30)
+    links = {each["link"]: each for each in get_document(cluster, "cluster")["links"]}
+    assert [links[name]["sensor_count"] for name in ("scheduled", "unconnected")] == [2, 4]
+    assert None not in (links["scheduled"]["age"], links["scheduled"]["paths"]["max_loss"])
+    sensors = {each["sensor_id"]: each for each in get_document(cluster, "sensors")["sensors"]}
+    assert None not in [
+        sensors[name][key] for name in ("retired", "moved") for key in ("age", "loss")
+    ]
+
+
+def test_starts_that_are_reported_together_are_fixed_in_one_configuration(cluster, tmp_path):
+    ids = [each.sensor_id for each in BATCH]
+    run_command("cluster", "replace-sensors", cluster.directory, *ids, "--abandon-backlog")
+    generation = get_document(cluster, "cluster")["generation"]
+    collect_readings(cluster, tmp_path, BATCH, int(time.time()) + 1)
+    with Administrator(cluster.directory) as administrator:
+        cluster.wait_until(
+            lambda: (
+                not any(
+                    each.is_start_provisional
+                    for each in administrator.fetch_configuration().links["batch"]
+                )
+            )
+        )
+    assert get_document(cluster, "cluster")["generation"] < generation + len(BATCH) // 2
+
+
 def replace_sensor(cluster, sensor_id, clock_error_seconds, *options):
     arguments = "cluster", "replace-sensors", cluster.directory, sensor_id, *options
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
@@ -74,20 +120,21 @@ def restart_with_slow_clock(cluster):
     cluster.wait_until_healthy()
 
 
-@pytest.mark.xfail(strict=True, reason="of two clocks that disagree, the later one is used")
 def test_fast_administrator_clock_does_not_postdate_an_end(cluster):
-    assert parse_end(replace_sensor(cluster, "e", 600)) <= time.time()
+    assert "needs --at" in replace_sensor(cluster, "e", 600)
+    assert int(time.time()) <= parse_end(replace_sensor(cluster, "e", 0)) <= time.time()
 
 
 def test_one_wrong_clock_does_not_backdate_an_end(cluster, tmp_path):
     write_scenario(tmp_path, ScenarioSettings(), [RECENT], int(time.time()) - 30, np.ones((1, 20)))
     options = f"--cluster={cluster.directory}", f"--output={tmp_path}/field", "--speed=500"
     run_command("field", tmp_path / "scenario.toml", "--links=recent", *options)
-    assert int(time.time()) <= parse_end(replace_sensor(cluster, "a", -600)) <= time.time()
+    assert "needs --at" in replace_sensor(cluster, "a", -600)
     restart_with_slow_clock(cluster)
     assert "correct the clocks" in replace_sensor(cluster, "c", -600)
     assert "needs --at" in replace_sensor(cluster, "b", 0, "--abandon-backlog")
-    assert int(time.time()) <= parse_end(replace_sensor(cluster, "b", 0)) <= time.time()
+    assert "needs --at" in replace_sensor(cluster, "b", 0)
+    assert int(time.time()) <= parse_end(replace_sensor(cluster, "c", 0)) <= time.time()
 
 
 @pytest.mark.xfail(strict=True, reason="no other clock and no stored reading shows the error")

@@ -33,6 +33,7 @@ async def vote_link_time(
     """Return the lower and the upper median of the clocks. With one wrong, they enclose link time.
 
     `owner_second` is the owner's extrapolation from the link's last tick, if it has had one.
+    `other_seconds` may be from a voter's machine, so they count only against a single clock.
     """
     configuration = context.configuration
     voters = select_voters(configuration.placements[link].nodes, configuration.nodes)
@@ -45,7 +46,9 @@ async def vote_link_time(
     if not reports:
         raise UnavailableError(f"no replica of link {link!r} has reported its clock")
     times_us += [each.system_us for each in reports]
-    seconds = [*other_seconds, *(time_us // MICROSECONDS for time_us in times_us)]
+    seconds = [time_us // MICROSECONDS for time_us in times_us]
+    if len(seconds) == 1:
+        seconds += other_seconds
     if owner_second is None:
         return median_low(seconds), median_high(seconds)
     return max(median_low(seconds), owner_second), max(median_high(seconds), owner_second)

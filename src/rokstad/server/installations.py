@@ -40,10 +40,8 @@ from rokstad.server.delivery.service import DeliveryService
 
 # The time between two checks of the provisional starts of the owned links.
 _CHECK_INTERVAL_SECONDS = 2.0
-# Two clocks agree on the time of a command within this, since its request can be repeated.
-_CLOCK_TOLERANCE_SECONDS = 60
-# A clock that is further behind a stored reading is wrong.
-_MAX_CLOCK_LAG_SECONDS = 5
+# A clock disagrees with another one, or with a stored reading, beyond this difference.
+_CLOCK_TOLERANCE_SECONDS = 5
 
 _logger = structlog.get_logger()
 
@@ -54,6 +52,7 @@ class _LinkSurvey(msgspec.Struct, array_like=True):
     second: int | None
     has_read_quorum: bool
     reports: dict[int, InstallationReport]
+    has_recent_tick: bool = False
 
 
 class _StartChange(NamedTuple):
@@ -119,27 +118,22 @@ class InstallationService:
 
     async def _resolve_end(self, request: EndRequest) -> int:
         """Return the second at which the installations end, or raise `InvalidInputError`."""
+        arrival_time = time.monotonic()
         installed = await self._delivery.query_workers.run_function(
             sensor_changes.find_installed, self._context.configuration, request.sensor_ids
         )
         # No read quorum is needed, since an end that precedes stored readings does not hide them.
         surveys = await _survey_installations(self._context, installed)
-        times = list((await _vote_link_times(self._context, surveys)).values())
+        votes = []
         if request.administrator_second is not None:
-            # It may be a node's clock again, so the vote with it can only add to the one without.
-            votes = [request.administrator_second]
-            times += (await _vote_link_times(self._context, surveys, votes)).values()
+            votes.append(request.administrator_second + int(time.monotonic() - arrival_time))
+        voted = await _vote_link_times(self._context, surveys, votes)
+        times = {link: _narrow_vote(voted[link], survey) for link, survey in surveys.items()}
         stored_ends = [surveys[each.link].reports[each.address].stored_end for each in installed]
         # An end that is too early drops samples. One that is too late is redated by the successor.
-        now = max([0, *stored_ends, *(latest for _, latest in times)])
+        now = max([0, *stored_ends, *(latest for _, latest in times.values())])
         if request.second is None:
-            _validate_clocks(surveys, max((latest for _, latest in times), default=0))
-            spread = max((latest - earliest for earliest, latest in times), default=0)
-            if request.abandons_backlog and spread > _CLOCK_TOLERANCE_SECONDS:
-                raise InvalidInputError(
-                    f"--abandon-backlog needs --at while the clocks of the nodes and of this "
-                    f"machine differ by {spread:,} s"
-                )
+            _validate_clocks(surveys, times)
             # Streams do not wait for an empty installation, although its start may move back.
             return now + any(
                 each.is_start_provisional and each.valid_from == now for each in installed
@@ -167,6 +161,7 @@ class InstallationService:
                     address: report_installation(served.source.get_series(address), request.start)
                     for address in addresses
                 },
+                served.sample_idle_seconds() <= _CLOCK_TOLERANCE_SECONDS,
             )
             for link, addresses in request.addresses.items()
             if (served := self._delivery.served.links.get(link))
@@ -290,11 +285,33 @@ def _apply_start_changes(
     return configuration
 
 
-def _validate_clocks(surveys: Mapping[str, _LinkSurvey], second: int) -> None:
-    """Raise `InvalidInputError` if a link without a tick has readings after the voted `second`."""
+def _narrow_vote(vote: Range, survey: _LinkSurvey) -> Range:
+    """Return `vote` without a median that the gateway's ticks or the stored readings refute."""
+    earliest, latest = vote
+    if latest - earliest <= _CLOCK_TOLERANCE_SECONDS:
+        return vote
+    if survey.second is None:
+        stored_end = max(report.stored_end for report in survey.reports.values())
+        if stored_end - earliest > _CLOCK_TOLERANCE_SECONDS:
+            return latest, latest
+    elif survey.has_recent_tick and earliest - survey.second <= _CLOCK_TOLERANCE_SECONDS:
+        return earliest, earliest
+    return vote
+
+
+def _validate_clocks(surveys: Mapping[str, _LinkSurvey], times: Mapping[str, Range]) -> None:
+    """Raise `InvalidInputError` if the voted `times` are undecided, or precede stored readings."""
+    for link, (earliest, latest) in times.items():
+        if latest - earliest > _CLOCK_TOLERANCE_SECONDS:
+            raise InvalidInputError(
+                f"the change needs --at: the clocks of the nodes and of this machine give link "
+                f"{link!r} the times {format_time(earliest)} and {format_time(latest)}, and no "
+                "majority decides; nothing was changed"
+            )
+    second = max((latest for _, latest in times.values()), default=0)
     for link, survey in surveys.items():
         stored_end = max(report.stored_end for report in survey.reports.values())
-        if survey.second is None and stored_end - second > _MAX_CLOCK_LAG_SECONDS:
+        if survey.second is None and stored_end - second > _CLOCK_TOLERANCE_SECONDS:
             raise InvalidInputError(
                 f"the clocks show {format_time(second)}, but link {link!r} has readings until "
                 f"{format_time(stored_end)}; correct the clocks, or pass --at"

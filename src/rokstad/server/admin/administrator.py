@@ -57,6 +57,15 @@ class Administrator:
 
     def resolve_end(self, request: EndRequest) -> int:
         """Return the second at which installations can end without preceding a stored reading."""
+        start_time = time.monotonic()
+        try:
+            return self._runner.run(self._session.send_query(RESOLVE_END, request))
+        except InvalidInputError:
+            delay_seconds = int(time.monotonic() - start_time)
+            if request.administrator_second is None or not delay_seconds:
+                raise
+            # A request that has waited for a node appears to come from a slow clock.
+            request.administrator_second += delay_seconds
         return self._runner.run(self._session.send_query(RESOLVE_END, request))
 
     def add_nodes(
