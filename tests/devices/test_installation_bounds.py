@@ -77,10 +77,10 @@ def test_sensor_stays_in_the_statistics_of_its_link_until_a_scheduled_end(cluste
     run_command("cluster", "retire-sensors", cluster.directory, "retired", at)
     run_command("cluster", "move-sensors", cluster.directory, "moved", "--link=unconnected", at)
     collect_readings(cluster, tmp_path, SCHEDULED, int(time.time()) - 30)
+    sensors = {each["sensor_id"]: each for each in get_document(cluster, "sensors")["sensors"]}
     links = {each["link"]: each for each in get_document(cluster, "cluster")["links"]}
     assert [links[name]["sensor_count"] for name in ("scheduled", "unconnected")] == [2, 4]
     assert None not in (links["scheduled"]["age"], links["scheduled"]["paths"]["max_loss"])
-    sensors = {each["sensor_id"]: each for each in get_document(cluster, "sensors")["sensors"]}
     assert None not in [
         sensors[name][key] for name in ("retired", "moved") for key in ("age", "loss")
     ]
