@@ -46,3 +46,18 @@ old device's values until the new one reports. Two clocks do not show which is w
 `test_fast_administrator_clock_does_not_postdate_an_end` is marked as expected to fail.
 
 A later model found that queries are corrected only if the new device keeps sampling until its first report. Otherwise they had 0 of 60 samples.
+
+## Refusal instead of a guess
+
+**Cause of both remainders.** Of two clocks that disagreed, the later one was used.
+
+**Fix.** If the medians differ by over 5 s, the command changes nothing and names `--at`. The gateway's current ticks, or stored readings
+after the earlier median, still decide. The command's clock counts only against a single other clock, since it may be a voter's.
+A request that has waited for a node looks like one from a slow clock, so the command repeats it once.
+
+**Cost.** With the gateway down, at most two nodes and a wrong clock, a change needs `--at`, also where the later clock was right.
+
+**Test.** `test_fast_administrator_clock_does_not_postdate_an_end` passes now.
+
+**Still open.** The slow clock of the only machine. Every input equals that of a correct clock at the earlier time, so only
+refusing every change on one machine without its gateway would prevent it.

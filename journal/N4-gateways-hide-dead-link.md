@@ -9,3 +9,17 @@
 **Cost.** A commit every 10 s while a link is overdue, or has never delivered, until `dead_link` raises.
 
 **Tests.** `test_link_is_dead_although_no_ownership_lasts_max_age`. `two_gateways_hide_dead_link.py` exits 0.
+
+## The alarm came late
+
+With two gateways, `dead_link` came 199 to 252 s after the link died.
+
+**Cause.** The sum began at the timeout, so any recent change of ownership added up to `max_age`.
+
+**Fix.** It begins twice `max_age` before the timeout, but not before `max_age` of silence.
+
+**Cost.** The commits every 10 s begin after 60 s of silence, with the defaults.
+
+**Limit.** On a link that has never delivered, each change of ownership still forgets up to 10 s.
+
+**Test.** `test_changes_of_ownership_do_not_delay_dead_link`.
