@@ -165,7 +165,7 @@ def test_backup_after_an_older_restore_has_the_later_configuration(node, tmp_pat
         pytest.param(
             6,
             marks=pytest.mark.xfail(
-                strict=True, reason="N61: a configuration does not identify its ancestors"
+                strict=True, reason="N61: an erased node's higher generation prevails"
             ),
         ),
     ],
