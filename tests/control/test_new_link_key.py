@@ -1,6 +1,7 @@
 """The radio key of a link that is added during a rotation."""
 
 import asyncio
+import hashlib
 
 import pytest
 
@@ -9,6 +10,8 @@ from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator
+from rokstad.server.key_service import KEY_STATUS, KeyStatus
+from rokstad.server.settings import read_radio_key
 from tests.support.configuration_nodes import start_configuration_nodes
 
 
@@ -19,9 +22,20 @@ def test_new_link_gets_a_radio_key_that_no_link_uses_yet(tmp_path):
             return administrator.add_sensors(command, **options).radio_key_indices
 
     async def run_nodes():
-        async with start_configuration_nodes(tmp_path, asyncio.Lock()):
+        async with start_configuration_nodes(tmp_path, asyncio.Lock()) as nodes:
+            digests = {"node-00": b"old", "node-01": b"old"}
+            for node, name in zip(nodes, digests, strict=False):
+
+                async def get_key_status(_request, name=name):
+                    return KeyStatus(b"", digests[name])
+
+                KEY_STATUS.register_handler(node.transport, get_key_status)
             rotate_radio_key(tmp_path)
             assert await asyncio.to_thread(add_sensor, "link") == {}
+            for name in digests:
+                with pytest.raises(UnavailableError, match=f"{name}.* did not confirm"):
+                    await asyncio.to_thread(add_sensor, "new", is_forced=True)
+                digests[name] = hashlib.sha256(read_radio_key(tmp_path / name)).digest()
             with pytest.raises(UnavailableError, match="did not confirm the current radio"):
                 await asyncio.to_thread(add_sensor, "new")
             assert await asyncio.to_thread(add_sensor, "new", is_forced=True) == {"new": 1}

@@ -57,7 +57,7 @@ def add_sensors(
     sensors: Annotated[Path, typer.Option(metavar="CSV", help="The new sensors, as sensors.csv.")],
     reason: ReasonOption = "",
     force: Annotated[
-        bool, typer.Option("--force", help="Add a link although a node lacks the new radio key.")
+        bool, typer.Option("--force", help="Add a link without checking a dead node's radio key.")
     ] = False,
 ) -> None:
     """Add sensors, on existing or new links."""

@@ -237,7 +237,7 @@ class Administrator:
         path = self._directory.path
         self._confirm_keys(
             lambda name, status: status.tls_digest == Credentials(path / name).compute_digest(),
-            "the current .pem files; copy them there",
+            "the current .pem files; copy them there, or pass --force",
         )
 
     def rotate_link_key(self, link: str, *, is_forced: bool = False) -> Configuration:
@@ -261,10 +261,12 @@ class Administrator:
         """Return the newest key's index. Above `confirmed_index`, every node must have that key."""
         radio_key = read_radio_key(self._directory.path / SENSOR_DIRECTORY)
         index, digest = len(radio_key) // MASTER_KEY_BYTES - 1, hashlib.sha256(radio_key).digest()
-        if index > confirmed_index and not is_forced:
+        if index > confirmed_index:
             self._confirm_keys(
                 lambda _, status: status.radio_key_digest == digest,
-                "the current radio.key; copy it there and restart the node",
+                "the current radio.key; copy it there and restart the node, or if it is down, pass "
+                "--force",
+                is_forced=is_forced,
             )
         return index
 
@@ -278,18 +280,28 @@ class Administrator:
     def _write_configurations(self, configuration: Configuration) -> None:
         self._directory.write_configurations(configuration, self._session.inventory_data)
 
-    def _confirm_keys(self, is_current: Callable[[str, KeyStatus], bool], description: str) -> None:
-        pending = set(self.fetch_configuration().nodes)
+    def _confirm_keys(
+        self,
+        is_current: Callable[[str, KeyStatus], bool],
+        description: str,
+        *,
+        is_forced: bool = False,
+    ) -> None:
+        """Wait for every node, or if `is_forced`, for a majority and every node that responds."""
+        configuration = self.fetch_configuration()
+        pending = set(configuration.nodes)
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             request = KEY_STATUS.gather_replies(self._session.transport, pending, None)
-            for name, status in self._runner.run(request).items():
+            replies = self._runner.run(request)
+            for name, status in replies.items():
                 if is_current(name, status):
                     pending.remove(name)
-            if not pending:
+            has_majority = configuration.is_majority(configuration.voters - pending)
+            if not pending or (is_forced and has_majority and pending.isdisjoint(replies)):
                 return
             if time.monotonic() > deadline:
                 raise UnavailableError(
-                    f"{', '.join(sorted(pending))} did not confirm {description}, or pass --force"
+                    f"{', '.join(sorted(pending))} did not confirm {description}"
                 )
             time.sleep(_POLL_SECONDS)
