@@ -9,12 +9,14 @@ from msgspec.structs import replace
 
 from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.alarms.moves import Predecessor
+from rokstad.alarms.rules import NoDataRule
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.protocol.inventory import Change
 from tests.alarms.test_series import HIGH, RATE, list_periods
 from tests.support.alarms import NOW, MonitorHarness
 
 MOVE_SECOND = 150
+NO_DATA = NoDataRule(name="silence")
 
 
 def create_links(rule):
@@ -166,3 +168,71 @@ def test_shelved_alarm_is_raised_silently():
     new.commit_state()
     events = [(each.type, each.is_silent) for each in new.state.log.get_committed_events()]
     assert events == [("raised", True), ("shelved", False)]
+
+
+def create_silent_links(move_second, *, is_provisional=False, link_end=None):
+    """Sensor 0 has its last value at second 99. Sensor 1 keeps each link alive."""
+    old, new = (MonitorHarness([NO_DATA], 2) for _ in range(2))
+    old.retire_sensor(0, move_second)
+    new.sensors[0] = replace(
+        new.sensors[0], valid_from=move_second, is_start_provisional=is_provisional
+    )
+    new.predecessors = {0: [Predecessor(old.sensors[0])]}
+    new.fail_over()
+    old.add_values(0, [0] * 100)
+    advance_link(old, 0, link_end or move_second - 10)
+    advance_link(new, 0, move_second)
+    old.state.waiting_addresses = frozenset([0] if is_provisional else [])
+    return old, new
+
+
+def advance_link(harness, start, end):
+    for second in range(start, end, 10):
+        harness.add_values(second, [0] * 10, 1)
+        harness.monitor.check_timeouts(second + 10, now=NOW)
+
+
+def transfer_silence(old, new):
+    old.monitor.check_timeouts(old.sensors[0].valid_until, now=NOW)
+    old.commit_state()
+    if request := new.monitor.handovers.create_request(0, new.predecessors[0][0]):
+        handover = old.monitor.handovers.export_series(request)
+        new.monitor.handovers.continue_series(0, handover, now=NOW)
+    new.commit_state()
+    new.fail_over()
+
+
+@pytest.mark.parametrize("is_provisional", [False, True])
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_no_data_continues_on_the_new_link(is_acknowledged, is_provisional):
+    old, new = create_silent_links(900, is_provisional=is_provisional)
+    if is_acknowledged:
+        old.acknowledge_alarms()
+    new.add_values(900, [np.nan] * 5)
+    for _ in range(2):
+        transfer_silence(old, new)
+        [alarm] = new.get_open_alarms()
+        assert (alarm.started_at, alarm.is_active, alarm.occurrence_count) == (100, True, 1)
+        assert bool(alarm.acknowledgement) == is_acknowledged
+    new.add_values(905, [0])
+    transfer_silence(old, new)
+    advance_link(new, 900, 1100)
+    assert new.get_events()[-1] == ("cleared", "no_data")
+
+
+@pytest.mark.parametrize(("link_end", "deadline"), [(None, 700), (100, 1100)])
+def test_no_data_timeout_continues_unless_the_old_link_was_silent(link_end, deadline):
+    old, new = create_silent_links(500, link_end=link_end)
+    transfer_silence(old, new)
+    advance_link(new, 500, deadline)
+    assert not new.get_open_alarms()
+    advance_link(new, deadline, deadline + 10)
+    assert new.get_events() == [("raised", "no_data")]
+
+
+def test_late_handover_raises_no_data_for_no_sensor_that_has_returned():
+    old, new = create_silent_links(900)
+    new.add_values(900, [0, np.nan])
+    transfer_silence(old, new)
+    advance_link(new, 900, 1100)
+    assert new.get_events() == []

@@ -1,17 +1,26 @@
 """Both sides of the handover of a moved series. `now` is wall-clock time."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
+import numpy as np
 from msgspec.structs import replace
 
 from rokstad.alarms.history import get_pairing_tolerance
 from rokstad.alarms.model import Alarm, AlarmEvent, Condition, Sample
-from rokstad.alarms.moves import Handover, HandoverRequest, OpenRun, Predecessor, is_unreported
+from rokstad.alarms.moves import (
+    Handover,
+    HandoverRequest,
+    OpenRun,
+    Predecessor,
+    Silence,
+    is_unreported,
+)
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.series import StoredRanges, has_ended
 from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers
 from rokstad.alarms.values import ValueEvaluator
+from rokstad.arrays import FloatArray
 from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
@@ -20,7 +29,7 @@ from rokstad.storage.coverage import MIN_SECOND, clip_ranges
 _CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
 # The old link's state enters the new link's as the seconds this far before the move. Each is
 # evaluated once, and they have the order of the readings that they stand for. From the last:
-# no reading, so that the `no_data` timeout starts at the move;
+# no reading, so that the `no_data` timeout starts at the move at the latest;
 _MOVE_OFFSET = 1
 # the runs that last until the move, once the old link has all their readings;
 _COMPLETE_OFFSET = 2
@@ -33,35 +42,50 @@ _PROVISIONAL_OFFSET = max(_CLEAR_OFFSETS.values()) + 1
 class SeriesHandovers:
     """Exports the series that leave one link, and continues those that join it."""
 
-    def __init__(self, update: RuleUpdate, stored: StoredRanges, values: ValueEvaluator) -> None:
+    def __init__(
+        self, update: RuleUpdate, stored: StoredRanges, values: ValueEvaluator, max_age: int
+    ) -> None:
         self._update, self._stored, self._values = update, stored, values
         self._state, self._progress = update.state, update.state.progress
+        # A healthy sensor's newest reading can be this old.
+        self._max_delay_seconds = 2 * max_age
+
+    def observe_values(self, address: int, values: FloatArray) -> None:
+        """Record that a value among `values` supersedes a silence before the series' move."""
+        first = self._update.series[address][0]
+        if self._needs_silence(first) and not np.isnan(values).all():
+            self._progress.known_silence_addresses.append(first.address)
 
     def create_request(self, address: int, predecessor: Predecessor) -> HandoverRequest | None:
         """Return what the moved installation `address` still needs from `predecessor`."""
         sensor = self._update.sensors[address]
-        if (end := sensor.valid_from) is None or end > self._update.second or is_unreported(sensor):
+        if (end := sensor.valid_from) is None or end > self._update.second:
             return None
-        installed = get_installed_range(predecessor.sensor)
-        required = clip_ranges(self._find_required_ranges(address, end), *installed)
-        missing, start = subtract_ranges(required, predecessor.known_ranges), None
-        if predecessor is self._state.predecessors[address][-1] and self._is_pending(sensor):
+        installed, missing, start = get_installed_range(predecessor.sensor), [], None
+        is_last = predecessor is self._state.predecessors[address][-1]
+        if has_reported := not is_unreported(sensor):
+            required = clip_ranges(self._find_required_ranges(address, end), *installed)
+            missing = subtract_ranges(required, predecessor.known_ranges)
+        if has_reported and is_last and self._is_pending(sensor):
             triggers = list_value_triggers(self._update.triggers[address])
             start = end - 1 - max((each.persistence_seconds for each in triggers), default=0)
             continued = self._find_continued_alarms(address, end).values()
             start = min([start, *(each.started_at - 1 for each in continued)])
-        if not missing and start is None:
+        needs_silence = is_last and self._needs_silence(sensor)
+        if not (missing or needs_silence) and start is None:
             return None
-        return HandoverRequest(predecessor.sensor.address, installed[1], start, missing)
+        old_address = predecessor.sensor.address
+        return HandoverRequest(old_address, installed[1], start, missing, needs_silence)
 
     def export_series(self, request: HandoverRequest) -> Handover | None:
         """Return the handover without its blocks, or None if the installation has not ended."""
         address, update = request.address, self._update
+        needs_final_end = request.start is not None or bool(request.missing_ranges)
         if (
             address >= len(update.sensors)
             or (sensor := update.sensors[address]).valid_until != request.end
             or not has_ended(sensor, update.second)
-            or address in self._state.waiting_addresses
+            or (needs_final_end and address in self._state.waiting_addresses)
         ):
             return None
         series, empty, known = update.series[address], list[Range](), list[Range]()
@@ -74,16 +98,20 @@ class SeriesHandovers:
             add_range(known, MIN_SECOND, get_installed_range(series[0])[0])
         missing = request.missing_ranges
         ranges = subtract_ranges(missing, subtract_ranges(missing, known))
+        silence = self._find_silence(address, request.end) if request.needs_silence else None
         if request.start is None:
-            return Handover(request, [], [], False, ranges)
+            return Handover(request, [], [], False, ranges, silence=silence)
         runs = list(self._find_open_runs(address, request.end, empty))
         start = min([request.start, *(r.run.samples[0].second - 1 for r in runs if r.run.samples)])
         alarms = [a for each in _CONDITIONS for a in self._state.table.list_alarms(address, each)]
-        return Handover(request, runs, alarms, not find_gaps(known, start, request.end), ranges)
+        is_complete = not find_gaps(known, start, request.end)
+        return Handover(request, runs, alarms, is_complete, ranges, silence=silence)
 
     def continue_series(self, address: int, handover: Handover, *, now: float) -> None:
-        """Apply the runs of `handover` to installation `address`. A repetition has no effect."""
+        """Apply `handover` to installation `address`. A repetition has no effect."""
         sensor, end = self._update.sensors[address], handover.request.end
+        if handover.silence and self._needs_silence(sensor):
+            self._continue_silence(address, handover.silence, now)
         if (
             handover.request.start is None
             or end != sensor.valid_from
@@ -108,6 +136,55 @@ class SeriesHandovers:
             and not self._is_evaluated(sensor.address, start - _COMPLETE_OFFSET)
         )
 
+    def _needs_silence(self, sensor: SensorInfo) -> bool:
+        """Return whether `sensor` has moved here, and can still be in a silence of its old link."""
+        return (
+            sensor.address in self._state.predecessors
+            and get_installed_range(sensor)[0] >= self._progress.legacy_end
+            and sensor.address not in self._progress.known_silence_addresses
+        )
+
+    def _find_silence(self, address: int, end: int) -> Silence | None:
+        """Return the silence that lasts until the move at `end`, or None while that is unknown."""
+        if self._needs_silence(self._update.series[address][0]):
+            return None
+        start = self._progress.get_value_end(self._update.find_reporting_address(address))
+        if start is None:
+            return Silence()
+        alarm = self._state.table.find_alarm(address, "no_data")
+        # A backlog can deliver values after the move has cancelled the alarm.
+        if (
+            alarm
+            and (alarm.is_active or alarm.is_cancelled)
+            and (alarm.cleared_at or end) >= end
+            and (start <= alarm.last_raise.second or end - start > (alarm.trigger.limit or 0))
+        ):
+            return Silence(start, alarm)
+        # The sensors of a silent link have a full timeout to return.
+        is_overdue = start < end - self._max_delay_seconds <= (self._progress.newest_end or start)
+        return Silence(start if is_overdue else None)
+
+    def _continue_silence(self, address: int, silence: Silence, now: float) -> None:
+        self._progress.known_silence_addresses.append(address)
+        if silence.start is None:
+            return
+        update, table, old = self._update, self._state.table, silence.alarm
+        self._progress.silent_since[update.find_reporting_address(address)] = silence.start
+        address = update.series[address][-1].address
+        if not (old and (trigger := update.triggers[address].get("no_data"))):
+            return
+        # The old timeout has its extension for `max_age` and the sampling interval.
+        old_timeout = old.trigger.limit or 0
+        timeout = max(trigger.limit or 0, old_timeout)
+        if timeout > max(old_timeout, update.second - silence.start):
+            return
+        sequence, first = self._state.log.next_sequence, old.last_raise
+        if alarm := table.find_active_alarm(address, "no_data"):
+            table.correct_start(alarm, first, first, now=now)
+        else:
+            table.raise_alarm(address, replace(trigger, limit=timeout), first.second, now=now)
+        self._continue_responses(address, [old], sequence, now)
+
     def _find_required_ranges(self, address: int, end: int) -> list[Range]:
         """Return the seconds before the move at `end` on which uncompared readings depend."""
         required: list[Range] = []
@@ -124,12 +201,19 @@ class SeriesHandovers:
     def _add_runs(self, address: int, second: int, runs: list[OpenRun], now: float) -> None:
         if self._is_evaluated(address, second):
             return
-        log, start = self._state.log, self._state.log.next_sequence
+        sequence = self._state.log.next_sequence
         self._values.continue_runs(address, second, runs, now=now)
-        for each in runs:
-            self._copy_responses(address, each.alarm, now)
+        self._continue_responses(address, (each.alarm for each in runs), sequence, now)
+
+    def _continue_responses(
+        self, address: int, old_alarms: Iterable[Alarm | None], sequence: int, now: float
+    ) -> None:
+        """Copy the responses to `old_alarms`, which the events from `sequence` have continued."""
+        log = self._state.log
+        for old in old_alarms:
+            self._copy_responses(address, old, now)
         # A copied shelf also suppresses the event that has raised its alarm.
-        for event in log.take_new_entries(start):
+        for event in log.take_new_entries(sequence):
             assert isinstance(event, AlarmEvent)
             alarm = self._state.table.find_alarm(address, event.alarm.trigger.condition)
             is_shelved = bool(alarm and alarm.shelf and alarm.id == event.alarm.id and event.sample)

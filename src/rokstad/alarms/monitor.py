@@ -72,7 +72,7 @@ class LinkMonitor:
         update.apply_to_state(series_starts, second=second, now=now)
         self._update, self._stored = update, StoredRanges(series_starts, self._covered, self._lost)
         self._values = ValueEvaluator(update, self._stored)
-        self.handovers = SeriesHandovers(update, self._stored, self._values)
+        self.handovers = SeriesHandovers(update, self._stored, self._values, self._max_age)
         self._health.apply_update(update, second=second, now=now)
         bounds = (bound for each in self._sensors for bound in (each.valid_from, each.valid_until))
         self._change_seconds = sorted({bound for bound in bounds if bound is not None})
@@ -158,6 +158,7 @@ class LinkMonitor:
                 if type(block) is NewestReading:
                     newest_readings.append(block)
                 part = values[start - origin : end - origin]
+                self.handovers.observe_values(address, part)
                 if end > previous_end and math.isnan(part[-1]):
                     progress.silent_since.setdefault(address, previous_end)
                 if (

@@ -1,7 +1,7 @@
 """What a series takes along when it moves to another link, whose owner has its own state.
 
-The new link cannot evaluate the old one's readings. It gets the runs that last until the move, and
-the readings of the last rate window.
+The new link cannot evaluate the old one's readings. It gets the runs that last until the move, the
+readings of the last rate window, and the start of a silence.
 """
 
 from collections.abc import Iterable, Sequence
@@ -40,6 +40,17 @@ class HandoverRequest(msgspec.Struct, frozen=True):
     start: int | None
     # The seconds whose readings the successor lacks.
     missing_ranges: list[Range]
+    needs_silence: bool = False
+
+
+class Silence(msgspec.Struct, frozen=True):
+    """The time from `start` until a move without a value, and the `no_data` alarm that it raised.
+
+    `start` is None if the old link has observed no silence. The timeout then starts at the move.
+    """
+
+    start: int | None = None
+    alarm: Alarm | None = None
 
 
 class OpenRun(msgspec.Struct, frozen=True):
@@ -61,6 +72,8 @@ class Handover(msgspec.Struct):
     is_complete: bool
     ranges: list[Range]
     blocks: list[Block] = []
+    # None unless it was requested, and the old link has the silence of its own predecessor.
+    silence: Silence | None = None
 
 
 class Predecessor:

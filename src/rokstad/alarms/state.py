@@ -68,6 +68,8 @@ class Progress(msgspec.Struct, array_like=True):
     legacy_end: int = MIN_SECOND
     # For each threshold: the `newest_end` when it last came into force for evaluated sensors.
     threshold_starts: dict[Threshold, int] = {}
+    # The addresses that a move has begun, and whose series has its former silence or a value.
+    known_silence_addresses: list[int] = []
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""

@@ -339,7 +339,7 @@ class AlarmTable:
     def remove_closed_alarms(self, is_retained: Callable[[Alarm], bool]) -> None:
         """Forget the closed alarms for which `is_retained` is false.
 
-        Those of readings stay if another installation's backlog or a handover can need them.
+        They stay if another installation's backlog or a handover can need them.
         """
         self._index_alarms(
             [
@@ -350,7 +350,7 @@ class AlarmTable:
                 or is_retained(alarm)
                 # Otherwise an earlier alarm would become the newest, and get the next occurrence.
                 or (alarm is alarms[-1] and any(each.is_open for each in alarms))
-                or (alarm.address in self._newest_addresses and alarm.peak.value is not None)
+                or (alarm.address in self._newest_addresses and _can_span_change(alarm))
             ]
         )
 
@@ -515,6 +515,12 @@ def _find_transition(
                 transitions.append(Sample(alarm.cleared_at))
     later = (each for each in transitions if each.second > (last.end or last.peak.second))
     return min(later, key=lambda each: each.second, default=None)
+
+
+def _can_span_change(alarm: Alarm) -> bool:
+    """Return whether `alarm` is of readings, or of a silence that a move may have cancelled."""
+    is_silence = alarm.trigger.condition == "no_data"
+    return alarm.peak.value is not None or (is_silence and alarm.is_cancelled)
 
 
 def _is_repeated_request(
