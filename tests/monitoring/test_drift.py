@@ -131,6 +131,8 @@ def test_acceptance_ends_the_alarms_and_is_logged_once(run):
     assert run.client.accept_departures(link="b", comment="gate opened").num_rows > 3
     run.cluster.kill_nodes(run.cluster.get_owner("a"))
     run.cluster.wait_until(lambda: run.get_active_alarms() == set())
+    assert "a0" in run_command("drift", "accept", *options).stdout
+    assert run.client.accept_departures(link="b", comment="gate opened").num_rows > 3
     assert run.client.get_departures().num_rows == 0
     assert run.get_json("drift/series", sensor="a0")["accepted"]["comment"] == "seal replaced"
     log = run.get_json("alarms/events")

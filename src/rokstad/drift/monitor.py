@@ -110,11 +110,20 @@ class DriftMonitor:
     def accept_departures(
         self, addresses: Collection[int], acceptance: Acceptance, *, is_link_wide_only: bool
     ) -> list[Departure]:
-        """End the active departures of `addresses`, whose behaviour is then learned anew."""
+        """End the active departures of `addresses`, whose behaviour is then learned anew.
+
+        Return them, or else the newest ones that an identical request has accepted before.
+        """
         accepted = {}
         addresses = {self._newest[each].address for each in addresses if each in self._newest}
-        for (address, is_link_wide), departure in self._active.items():
-            if address in addresses and (is_link_wide or not is_link_wide_only):
+        newest = {(each.address, each.is_link_wide): each for each in self.departures}
+        repeated, request = [], (acceptance.user, acceptance.comment)
+        for (address, is_link_wide), departure in newest.items():
+            if address not in addresses or (is_link_wide_only and not is_link_wide):
+                continue
+            if (earlier := departure.acceptance) and (earlier.user, earlier.comment) == request:
+                repeated.append(departure)
+            elif departure.end is None:
                 group = self._find_group(address)
                 end = max(self._intake.get_end(group, address), departure.reported_at)
                 accepted[departure] = replace(
@@ -124,7 +133,7 @@ class DriftMonitor:
                     group.detector.forget_sensor(group.columns[address])
         if accepted:
             self._set_departures([accepted.get(each, each) for each in self.departures])
-        return list(accepted.values())
+        return list(accepted.values()) or repeated
 
     def get_score(self, address: int) -> float | None:
         """Return a sensor's recent RMS residual in standard deviations, if it is being judged."""

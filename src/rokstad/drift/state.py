@@ -56,13 +56,30 @@ class RetainedReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class _State(msgspec.Struct, array_like=True):
     version: Literal[2, 3]
     departures: list[Departure]
-    # Version 2 has none.
+    # Version 2 has neither of these.
     retained: Sequence[RetainedReference] = ()
+    unlogged_acceptances: Sequence[Acceptance] | None = None
 
 
-def encode_state(departures: list[Departure], retained: Sequence[RetainedReference] = ()) -> bytes:
+def encode_state(
+    departures: list[Departure],
+    retained: Sequence[RetainedReference] = (),
+    unlogged_acceptances: Sequence[Acceptance] = (),
+) -> bytes:
     """Return the value of `STATE_KEY`."""
-    return msgspec.msgpack.encode(_State(3, departures, retained))
+    return msgspec.msgpack.encode(_State(3, departures, retained, unlogged_acceptances))
+
+
+def decode_unlogged_acceptances(records: Mapping[str, StateRecord]) -> Sequence[Acceptance]:
+    """Return the acceptances in a link's state records that its alarm log may lack."""
+    if STATE_KEY not in records:
+        return []
+    state = msgspec.msgpack.decode(records[STATE_KEY].value, type=_State)
+    if state.unlogged_acceptances is not None:
+        return state.unlogged_acceptances
+    # Only the last one can be missing, and version 2 records no order but the wall-clock times.
+    acceptances = (each.acceptance for each in state.departures if each.acceptance)
+    return sorted(acceptances, key=lambda each: each.wall_time)[-1:]
 
 
 def decode_retained_references(records: Mapping[str, StateRecord]) -> list[RetainedReference]:

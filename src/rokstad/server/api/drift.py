@@ -104,7 +104,8 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
             raise InvalidInputError("sensor or link is required")
         addresses, accepted = group_addresses(await select_sensors(scope, body)), []
         replies = await survey_owners(context, calls.DEPARTURES, SurveyRequest(addresses))
-        for link in sorted(link for link, views in replies.items() if views):
+        # Without an active departure, the request may repeat one whose reply was lost.
+        for link in sorted([link for link, views in replies.items() if views] or replies):
             acceptance = calls.AcceptRequest(
                 link,
                 addresses[link],

@@ -13,6 +13,7 @@ from rokstad.drift.state import (
     Departure,
     decode_retained_references,
     decode_state,
+    decode_unlogged_acceptances,
     encode_state,
 )
 from rokstad.errors import UnavailableError
@@ -70,10 +71,8 @@ class DriftWorker(LinkEvaluator):
         self._sensors = self._get_sensors()
         self._publish_departures(decode_state(self.owned.summary.states))
         self._retained = decode_retained_references(self.owned.summary.states)
-        # Acceptances are logged in order, so a predecessor can have missed only the last one.
-        actions = list_acceptance_actions(self.departures, self._sensors)
-        last_time = max((action.wall_time for action in actions), default=0.0)
-        self._logged_actions = {action for action in actions if action.wall_time < last_time}
+        unlogged = decode_unlogged_acceptances(self.owned.summary.states)
+        self._logged_acceptances = {each.acceptance for each in self.departures} - set(unlogged)
         self._served.drift = self
 
     def _discard_state(self) -> None:
@@ -120,16 +119,17 @@ class DriftWorker(LinkEvaluator):
 
     async def _commit_state(self, monitor: DriftMonitor) -> None:
         departures, retained = monitor.departures, monitor.list_retained_references()
+        unlogged = [each for each in departures if each.acceptance not in self._logged_acceptances]
+        acceptances = list(dict.fromkeys(each.acceptance for each in unlogged if each.acceptance))
         if (departures, retained) != (self.departures, self._retained):
-            await self._checkpoint.write_value(encode_state(departures, retained))
+            await self._checkpoint.write_value(encode_state(departures, retained, acceptances))
             self._retained = retained
         if departures is self.departures:
             return
         # An alarm ends by acceptance only after the log shows who accepted.
-        for action in list_acceptance_actions(departures, self._sensors):
-            if action not in self._logged_actions:
-                await self._alarms.record_action(self.owned.link, action)
-                self._logged_actions.add(action)
+        for action in list_acceptance_actions(unlogged, self._sensors):
+            await self._alarms.record_action(self.owned.link, action)
+        self._logged_acceptances.update(acceptances)
         self._publish_departures(departures)
 
     def _publish_departures(self, departures: list[Departure]) -> None:
