@@ -1,6 +1,7 @@
 """An owner continues from an old checkpoint, and the records of its predecessor then return."""
 
 import random
+import re
 import time
 from collections import Counter
 from itertools import pairwise
@@ -342,6 +343,47 @@ def test_backfill_after_a_merge_ends_the_earlier_occurrence(tmp_path, is_acknowl
         await second.add_values(3, [20, 0, 0])
         [alarm] = second.worker.committer.open_alarms
         assert (alarm.last_raise.second, alarm.occurrence_count) == (8, 2 - is_acknowledged)
+        await check_receiver(second)
+
+    run_owners(tmp_path, run_scenario)
+
+
+# Each "^" is a second beyond the limit, each "_" one inside it, and each "A" an acknowledgement.
+@pytest.mark.parametrize(
+    ("common", "rolled_back", "current", "expected"),
+    [
+        ("_", "^A__^^", "__^^A", [(4, 1, False), (8, 1, True)]),
+        ("_", "^^__^^", "__^^A__^", [(1, 2, False), (13, 1, False)]),
+        ("_", "^^__A", "__^^A__^^__A", []),
+        ("^^", "__A^^", "__^^A", [(4, 2, False)]),
+        ("^^__", "_A", "_^^", [(6, 1, False)]),
+    ],
+)
+def test_merge_keeps_each_acknowledgement_for_its_own_occurrences(
+    tmp_path, common, rolled_back, current, expected
+):
+    async def run_steps(owner, start, steps):
+        for step in re.findall(r"A|[_^]+", steps):
+            if step == "A":
+                await acknowledge_alarms(owner, str(start))
+            else:
+                await owner.add_values(start, [20 * (each == "^") for each in step])
+                start += len(step)
+        return start
+
+    async def run_scenario(first, second):
+        await start_owner(first, 1)
+        fork = await run_steps(first, 0, common)
+        second.copy_records(first.records)
+        end = await run_steps(first, fork, rolled_back)
+        await start_owner(second, 2)
+        await run_steps(second, end, current)
+        await merge_owners(first, second)
+        await second.take_over(3)
+        assert expected == [
+            (each.started_at, each.occurrence_count, bool(each.acknowledgement))
+            for each in second.worker.committer.open_alarms
+        ]
         await check_receiver(second)
 
     run_owners(tmp_path, run_scenario)

@@ -53,7 +53,9 @@ def _is_repeat(alarm: Alarm, saved: Alarm, state: LinkAlarmState) -> bool:
         return False
     # Backfill withdraws it for a further occurrence, or for a new peak of a closed alarm.
     was_closed = not saved.is_active or alarm.withdrawn_acknowledgement == saved.acknowledgement
-    is_extended = alarm.occurrence_count > saved.occurrence_count or (
+    # A merge can have given the first occurrence of `saved` to an earlier alarm.
+    known_count = max(saved.occurrence_count - (saved.started_at < alarm.started_at), 1)
+    is_extended = alarm.occurrence_count > known_count or (
         was_closed and alarm.trigger.select_peak(alarm.peak, saved.peak).value != saved.peak.value
     )
     first_second = last_second = alarm.last_raise.second

@@ -1,7 +1,6 @@
 """The union of the alarms that two branches of the log have for one address and condition."""
 
 from collections.abc import Collection, Sequence
-from functools import reduce
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -13,12 +12,16 @@ _MAX_COMMENT_COUNT = 5
 
 
 def merge_alarms(
-    own: Sequence[Alarm], others: Sequence[Alarm], replayed_ids: Collection[str]
+    own: Sequence[Alarm],
+    others: Sequence[Alarm],
+    replayed_ids: Collection[str],
+    logged: Sequence[Alarm],
 ) -> list[Alarm]:
-    """Return the merged alarms. The last is the table's, and no other is open.
+    """Return the merged alarms in time order. Only the last can be active.
 
-    Both arguments are in time order, and only `own` is current. An active alarm of `others` is
-    known to last until the next of `own` only if its id is in `replayed_ids`.
+    `own` and `others` are in time order, and only `own` is current. An active alarm of `others` is
+    known to last until the next of `own` only if its id is in `replayed_ids`. `logged` has the
+    alarms of the own branch's events.
     """
     alarms, merged = list(own), []
     for other, successor in zip(others, [*others[1:], None], strict=True):
@@ -45,9 +48,18 @@ def merge_alarms(
         if alarm.is_active:
             end = max(merged[index + 1].started_at, alarm.last_raise.second)
             merged[index] = replace(alarm, cleared_at=end)
-    if open_alarms := [each for each in merged if each.is_open]:
-        return [*(each for each in merged if not each.is_open), reduce(_join_alarms, open_alarms)]
-    return merged
+    joined: list[Alarm] = []
+    for alarm in (_restore_acknowledgement(each, logged) for each in merged):
+        # An acknowledged alarm stays apart, since a join would withdraw its acknowledgement.
+        if (
+            joined
+            and joined[-1].is_open
+            and (joined[-1].id == alarm.id or not alarm.acknowledgement)
+        ):
+            joined[-1] = _join_alarms(joined[-1], alarm)
+        else:
+            joined.append(alarm)
+    return joined
 
 
 def correct_occurrences(
@@ -92,10 +104,55 @@ def correct_occurrences(
     return alarms
 
 
+def separate_acknowledged_alarm(
+    alarm: Alarm, others: Sequence[Alarm], logged: Sequence[Alarm]
+) -> Alarm:
+    """Return `alarm` without the earlier `others` that repair has added since its acknowledgement.
+
+    Their readings arrive as backfill, which joins the next alarm. `logged` has its former states.
+    """
+    states = (each for each in reversed(logged) if each.id == alarm.id and each.acknowledgement)
+    if alarm.acknowledgement or (saved := next(states, None)) is None:
+        return alarm
+    prefix = [
+        each
+        for each in others
+        if alarm.started_at <= each.last_raise.second and each.started_at < saved.started_at
+    ]
+    if not prefix or any(
+        each.started_at < alarm.started_at or _is_overlapping(saved, each) for each in prefix
+    ):
+        return alarm
+    alarm = _remove_prefix(alarm, prefix, saved)
+    return replace(
+        alarm,
+        last_raise=max(alarm.last_raise, saved.last_raise, key=attrgetter("second")),
+        occurrence_count=max(alarm.occurrence_count, saved.occurrence_count),
+    )
+
+
 def spans_second(alarm: Alarm, second: int) -> bool:
     """Return whether `second` is between the start and the end of `alarm`."""
     is_before_end = alarm.cleared_at is None or second < alarm.cleared_at
     return alarm.started_at <= second and (is_before_end or second <= alarm.last_raise.second)
+
+
+def _restore_acknowledgement(alarm: Alarm, logged: Sequence[Alarm]) -> Alarm:
+    """Return `alarm` with the acknowledgement that `logged` has of exactly its occurrences.
+
+    Repaired readings can have withdrawn it for an occurrence that belongs to another alarm.
+    """
+    for saved in () if alarm.acknowledgement else reversed(logged):
+        if (
+            saved.acknowledgement not in (None, alarm.withdrawn_acknowledgement)
+            and saved.trigger.is_equivalent(alarm.trigger)
+            and saved.occurrence_count == alarm.occurrence_count
+            and saved.started_at >= alarm.started_at
+            and saved.last_raise.second >= alarm.last_raise.second
+            and spans_second(alarm, saved.last_raise.second)
+        ):
+            return replace(alarm, acknowledgement=saved.acknowledgement)
+    return alarm
 
 
 def _is_overlapping(own: Alarm, other: Alarm) -> bool:

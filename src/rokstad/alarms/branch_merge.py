@@ -6,7 +6,12 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from rokstad.alarms.alarm_merge import correct_occurrences, merge_alarms, spans_second
+from rokstad.alarms.alarm_merge import (
+    correct_occurrences,
+    merge_alarms,
+    separate_acknowledged_alarm,
+    spans_second,
+)
 from rokstad.alarms.branches import DUPLICATE_PREFIX, AlarmKey, Branch, get_alarm_key
 from rokstad.alarms.model import Alarm, AlarmEvent, EventType, LogEntry, Sample, derive_id
 from rokstad.alarms.rules import SEVERITY_RANKS
@@ -38,8 +43,10 @@ class BranchMerge:
         The own branch has evaluated those seconds without the rule, or without an acknowledgement
         after which a recurrence begins a new alarm.
         """
+        own_states = self._index_own_states()
         for key in self._other.alarms:
-            alarm, own = self._other.list_alarms(key)[-1], self._list_own_alarms(key)
+            others = self._other.list_alarms(key)
+            alarm, own = others[-1], self._list_own_alarms(key, others, own_states[key])
             second, rule_start = alarm.last_raise.second, self._get_threshold_start(alarm)
             first = alarm.cleared_at or second
             is_missed = first + 1 < rule_start or not any(
@@ -51,7 +58,7 @@ class BranchMerge:
                 is_missed
                 and alarm.address in in_force
                 and not alarm.is_cancelled
-                and (alarm.is_open or self._has_sampled_event(alarm))
+                and (alarm.is_open or self._has_changed(alarm))
             ):
                 known_start = max(second + 1, rule_start)
                 starts = (each.started_at for each in own if each.started_at >= known_start)
@@ -99,15 +106,14 @@ class BranchMerge:
             for event in sorted(logged.values(), key=attrgetter("wall_time"))
             if event.type in ("shelved", "unshelved")
         }
-        own_states: dict[AlarmKey, list[Alarm]] = defaultdict(list)
-        for event in own.events.values():
-            own_states[get_alarm_key(event.alarm)].append(event.alarm)
+        own_states = self._index_own_states()
         for key in other.alarms:
-            *closed, alarm = self._merge_key(key, shelf_events.get(key), own_states[key])
+            *earlier, alarm = self._merge_key(key, shelf_events.get(key), own_states[key])
             if alarm.trigger.condition == "link_unavailable":
                 continue  # The watchdog has sent the end of each outage.
-            alarms = {each.id: each for each in closed}
-            for alarm_id, last in reported[key].items():
+            alarms = {each.id: each for each in earlier}
+            open_alarms = {each.id: each for each in earlier if each.is_open}
+            for alarm_id, last in (reported[key] | open_alarms).items():
                 stated = [view.get(alarm_id) for view in views]
                 if alarm_id in alarms and alarm_id != alarm.id:
                     self._restate_alarm(alarms[alarm_id], stated, now)
@@ -119,13 +125,28 @@ class BranchMerge:
         """Return the second before which the own branch can have lacked the limit of `alarm`."""
         return self._state.progress.threshold_starts.get(alarm.trigger.threshold, MIN_SECOND)
 
-    def _has_sampled_event(self, alarm: Alarm) -> bool:
-        return any(each.sample for each in self._other.events.values() if each.alarm.id == alarm.id)
+    def _has_changed(self, alarm: Alarm) -> bool:
+        """Return whether a reading or an acknowledgement of the other branch concerns `alarm`."""
+        events = (each for each in self._other.events.values() if each.alarm.id == alarm.id)
+        return any(each.sample or each.type == "acknowledged" for each in events)
 
-    def _list_own_alarms(self, key: AlarmKey) -> list[Alarm]:
+    def _index_own_states(self) -> dict[AlarmKey, list[Alarm]]:
+        """Return the alarm of each event of the own branch, by key."""
+        states: dict[AlarmKey, list[Alarm]] = defaultdict(list)
+        for event in self._own.events.values():
+            states[get_alarm_key(event.alarm)].append(event.alarm)
+        return states
+
+    def _list_own_alarms(
+        self, key: AlarmKey, others: Sequence[Alarm], logged: Sequence[Alarm]
+    ) -> list[Alarm]:
         """Return the closed alarms of the own branch, and then the table's."""
         alarms = self._state.table.list_alarms(*key)
-        current = {each.id: each for each in alarms if each.is_open or each is alarms[-1]}
+        current = {
+            each.id: separate_acknowledged_alarm(each, others, logged)
+            for each in alarms
+            if each.is_open or each is alarms[-1]
+        }
         closed = [each for each in self._own.list_alarms(key) if not each.is_open]
         return [*(each for each in closed if each.id not in current), *current.values()]
 
@@ -136,11 +157,11 @@ class BranchMerge:
         others = sorted(
             (self._other.alarms[key] | replayed).values(), key=attrgetter("last_raise.second")
         )
-        own = self._list_own_alarms(key)
+        own = self._list_own_alarms(key, others, logged)
         if replayed:
             start = self._get_threshold_start(others[-1])
             own = correct_occurrences(own, others, start, logged)
-        *closed, alarm = merge_alarms(own, others, replayed)
+        *earlier, alarm = merge_alarms(own, others, replayed, logged)
         if shelf_event and alarm.shelf:
             # The newest request decides, unless the severity has risen since.
             rank, shelved_rank = (
@@ -151,8 +172,8 @@ class BranchMerge:
         if alarm.is_active and not table.is_active(*key) and alarm.address in in_force:
             # As under a new threshold, the next `RuleUpdate` compares it with the newest reading.
             in_force.remove(alarm.address)
-        table.restore_alarm(alarm, closed)
-        return [*closed, alarm]
+        table.restore_alarm(alarm, earlier)
+        return [*earlier, alarm]
 
     def _restate_alarm(self, alarm: Alarm, stated: Sequence[Alarm | None], now: float) -> None:
         """Log the state of `alarm`, unless it is `stated` in every view of a receiver."""

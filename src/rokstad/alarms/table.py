@@ -290,17 +290,18 @@ class AlarmTable:
                 replace(alarm, acknowledgement=acknowledgement, later_comments=comments)
             )
 
-    def restore_alarm(self, alarm: Alarm, closed: Sequence[Alarm] = ()) -> None:
+    def restore_alarm(self, alarm: Alarm, earlier: Sequence[Alarm] = ()) -> None:
         """Make `alarm` the newest of its address and condition, without an event.
 
-        It replaces the newest alarm, and all that are open. Backfill can extend those of `closed`.
+        It and its predecessors `earlier` replace the newest alarm, and all that are open.
         """
         alarms = self.list_alarms(alarm.address, alarm.trigger.condition)
-        earlier = {each.id: each for each in (*alarms[:-1], *closed)}.values()
+        closed = (each for each in alarms[:-1] if not each.is_open)
+        candidates = {each.id: each for each in (*closed, *earlier)}.values()
         alarms[:] = [
             each
-            for each in sorted(earlier, key=lambda each: each.last_raise.second)
-            if not each.is_open and each.id != alarm.id and each.started_at < alarm.started_at
+            for each in sorted(candidates, key=lambda each: each.last_raise.second)
+            if each.id != alarm.id and (each.is_open or each.started_at < alarm.started_at)
         ]
         self._put_alarm(alarm)
 
