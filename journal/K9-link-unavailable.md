@@ -13,3 +13,13 @@
 - **Cost.** A new file, and a changed survey message. If a watcher returns after its successor has ended the outage, the receiver gets a second `cleared`, which is not logged.
 - **Test.** `tests/monitoring/test_link_outages.py`
 - **Regression.** A node kept its copy of a former watcher's outage after it had stopped asking that node. A model that tested the fix made it the watcher later, and the stale copy suppressed the next alarm. Only the last survey's copies are kept now (`tests/server/test_watchdog.py`).
+
+## Second attempt
+
+| Option | Objection |
+|---|---|
+| Report only if the others refuse connections | Machines without power time out, like a partition. |
+| Ask etcd or a gateway | The same partition or power loss silences them. |
+| The majority ends the alarm under a predictable id | It cannot know whether one was sent, so each dead node would cause an event for every link. |
+
+The message now says that the node reaches no other, and no longer states that the readings are not collected. `tests/server/test_watchdog.py` has the expected failure.

@@ -15,3 +15,10 @@ The unrestricted test found other faults, which are fixed:
 - A batch skipped one installation's normal block, although another's in the same batch raised the condition.
 
 After these fixes, seeds 0 to 20,999 pass.
+
+## A count that is one too high after a rollback
+`test_random_branches_merge` with 1,240 further seeds found one history that counted 3 occurrences for 2. The owner gave a new alarm the other branch's id, although an earlier alarm of its own had that id. The merge then lost the earlier one, and did not subtract its occurrence. Such an alarm now keeps its id until the merge (seed 517).
+
+That needs acknowledgements and the merge, so it does not explain seed 7302, whose cause stays unknown.
+
+Another history had one event twice in the log (seed 1262). The range in which chunks are compared ended with the own branch, and now includes the end of the other.

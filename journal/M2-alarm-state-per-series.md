@@ -10,7 +10,7 @@
 
 After a move, the new link's owner fetches the open runs and the last window of readings from the old link's (`alarms/handovers.py`). They enter its state as late readings, so the order does not matter and no alarm waits for the other link.
 
-**Cost.** A real step exactly at a replacement raises no rate alarm. What spans a change waits for the old device's last readings, or for their abandonment. A moved alarm gets a new id, and its earlier occurrences stay with the cancelled one. A move restarts the `no_data` timeout.
+**Cost.** A real step exactly at a replacement raises no rate alarm. What spans a change waits for the old device's last readings, or for their abandonment. A moved alarm gets a new id, and its earlier occurrences stay with the cancelled one.
 
 **Tests.** `tests/alarms/test_series.py`, `test_moves.py`, `test_reference_evaluator.py` and `tests/monitoring/test_moved_sensors.py`. `alarms/device_change_misses_alarms.py` exits 0.
 

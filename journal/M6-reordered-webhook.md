@@ -8,3 +8,15 @@
 - **Regression.** The first fix set aside every earlier event as soon as a later one was accepted. We took the window for an instant, but it lasts as long as trying all pending events. A model that tested it lost 26 of 40 critical alarms when its receiver's database came back, and 13 of 40 by email. The earlier events are now tried again first. In that case one event arrives early and is repeated in its place, which a receiver that drops repeats sees as a change of order.
 - **Test.** `tests/monitoring/test_refusals.py`. The finder's script passes.
 - **Second regression.** Each earlier event got one more attempt, so another model lost 2 of 40 to a single status 500. Giving each the full series of repetitions was wrong too: a third model saw 60 refused warnings delay a critical alarm by 160 s. The first event now gets the series, and the others only once one has succeeded.
+
+## The early request cannot be avoided
+Take one receiver that refuses event A for good, and one that fails all events until it is repaired just before event B. Their replies are equal until B is sent. The first must get B, so the second gets it too, and then A is either late or lost.
+
+| Option | Objection |
+|---|---|
+| Probe with a repeat of the last confirmed event | A new filter can refuse that one too, and then blocks the link for good. A time limit only moves the window. |
+| Try a copy of B as a `reminder` first | A receiver whose schema lacks some event types refuses the copy, with the same result. |
+| Try a copy of B under another id | A receiver would act on it twice. |
+| Send a test email first | A filter that rejects it would block every later email. |
+
+These were rejected by argument, and not built. `test_webhook_that_is_repaired_while_later_events_are_tried_gets_none_early` is expected to fail.

@@ -43,4 +43,4 @@ The seeded test of exact times also showed that backfill under a new threshold c
 
 **Limit.** A sensor without an alarm in the other branch is not replayed, so a crossing that begins and ends while its limit is rolled back is missed (K7). Repaired readings from before the rule was set are evaluated under it, so a merged alarm can start at an earlier reading beyond the limit than it first did.
 
-**Open.** The merge can withdraw an acknowledgement that was given during the rollback, and join the next alarm to that one. With acknowledgements on both sides, 4 of 24 sensors showed this, before and after these fixes. One had gained an occurrence; the cause of the others is not known.
+The merge could also withdraw an acknowledgement that was given during the rollback: see [N51](N51-acknowledgement-during-a-rollback.md).

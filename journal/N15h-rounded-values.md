@@ -4,7 +4,7 @@
 
 **Cause.** The dashboard and the report rounded to the bound's decimals, but quantization already uses 99.9 % of the bound.
 
-**Fix.** They round by at most the remaining 0.1 %. The peak in an alarm's message still has the old rounding, since the release tests compare that text with three releases' responses. It has an expected failure; `peak_value` is not rounded.
+**Fix.** They round by at most the remaining 0.1 %. The peak in an alarm's message first kept the old rounding, since the release tests compare that text with three releases' responses. It now has the same decimals, and those tests round it before they compare.
 
 **Cost.** Two or three more decimals: 0.9990 for 1.00.
 

@@ -248,7 +248,8 @@ def test_crossing_whose_start_was_corrected_is_raised_once(tmp_path, is_collecte
     run_owners(tmp_path, run_scenario)
 
 
-@pytest.mark.parametrize("seed", range(60))
+# 517 splits one alarm into three, and 1262 has a common event beyond the end of the own branch.
+@pytest.mark.parametrize("seed", [*range(60), 517, 1262])
 def test_random_branches_merge(tmp_path, seed):
     rng = random.Random(seed)
     values = [0, *(value for _ in range(14) for value in [rng.choice([0, 20])] * 3)]

@@ -169,6 +169,20 @@ def test_webhook_that_is_repaired_while_later_events_are_tried_misses_none(tmp_p
     assert post_alarms(tmp_path, 5, get_status)[0][-5:] == [0, 1, 2, 3, 4]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="until event 3 is accepted, the replies equal those of a filter of events 0 to 2",
+)
+def test_webhook_that_is_repaired_while_later_events_are_tried_gets_none_early(tmp_path):
+    def get_status(body):
+        requests.append([event["sequence"] for event in json.loads(body)["events"]])
+        return 200 if not requests[-1] or [3] in requests else 400
+
+    requests = []
+    assert post_alarms(tmp_path, 5, get_status)[0] == [0, 1, 2, 3, 4]
+
+
 def test_server_that_is_repaired_while_an_email_is_split_misses_no_event(
     tmp_path, mailbox, channel, smtp_filter, monkeypatch
 ):

@@ -54,7 +54,8 @@ class Branch:
     def omit_repeats(self, state: LinkAlarmState, start: int) -> None:
         """Remove the new events of `state`, from sequence number `start`, that this branch has.
 
-        An alarm that such an event has begun gets the id that it has in this branch.
+        An alarm that such an event has begun gets the id that it has in this branch, unless an
+        earlier alarm of `state` has that id.
         """
         entries, alarm_ids = state.log.take_new_entries(start), dict[str, str]()
         retained = state.log.get_entries(0, start) if entries else ()
@@ -66,7 +67,7 @@ class Branch:
                 self._repeated_ids.add(original.id)
                 if not alarm.is_open:
                     self.closed_repeats.append(alarm)
-                if alarm.id not in logged_ids and _is_first_event(event):
+                if logged_ids.isdisjoint((alarm.id, original.id)) and _is_first_event(event):
                     alarm_ids.setdefault(alarm.id, original.id)
             elif not self._may_continue_alarm(event):
                 logged_ids.add(alarm.id)

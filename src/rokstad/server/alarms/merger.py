@@ -102,7 +102,8 @@ class BranchMerger:
             replay = await self._replay_readings(items, sensors, rules)
             merge.add_replay(replay, [get_alarm_key(alarm) for alarm, _ in items])
         if start < self._state.log.next_sequence:
-            add_range(known.diverged_ranges, start, self._state.log.next_sequence)
+            end = max(self._state.log.next_sequence, *(each.end for each in self._headers))
+            add_range(known.diverged_ranges, start, end)
         merge.apply_to_state(now=time.time())
         known.merged_ends |= {each.key: each.end for each in self._headers}
         self._discard_branch()

@@ -66,6 +66,8 @@ class LinkWatchdog:
         # The wall-clock times of the consecutive surveys that have missed each link.
         self._miss_times: dict[str, list[float]] = {}
         self._unavailable_links: set[str] = set()
+        # Whether the cluster has other nodes, and none of them answered the last survey.
+        self._is_isolated = False
         self._file = OutageFile(context.settings.data_directory / "outages.bin")
         # The outages of the nodes with lower names that answered last. Older ones may have ended.
         self._copies: dict[str, dict[str, Outage]] = {}
@@ -129,6 +131,8 @@ class LinkWatchdog:
                 merge_replies(each).keys() >= configuration.placements.keys()
             ),
         )
+        others = configuration.nodes.keys() - {self._context.name}
+        self._is_isolated = bool(others) and others.isdisjoint(replies)
         return merge_replies(replies)
 
     def _create_outage(self, link: str, start: int) -> dict[str, Outage]:
@@ -137,6 +141,11 @@ class LinkWatchdog:
             f"{self._context.name} finds no owner with a majority of replicas: "
             "the link's readings are not collected or checked"
         )
+        if self._is_isolated:
+            message = (
+                f"{self._context.name} reaches no other node: unless only this node is cut off, "
+                "the link's readings are not collected or checked"
+            )
         state.log.set_channels([each.name for each in self._settings.get_value().channels])
         state.table.raise_alarm(LINK_ADDRESS, _TRIGGER, start, now=time.time(), message=message)
         _logger.error("link_unavailable", link=link)
