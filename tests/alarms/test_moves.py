@@ -236,3 +236,19 @@ def test_late_handover_raises_no_data_for_no_sensor_that_has_returned():
     transfer_silence(old, new)
     advance_link(new, 900, 1100)
     assert new.get_events() == []
+
+
+@pytest.mark.parametrize("persistence_seconds", [0, 5])
+def test_limit_change_before_the_old_links_backlog_adds_no_occurrence(persistence_seconds):
+    old, new = create_links(rule := replace(HIGH, persistence_seconds=persistence_seconds))
+    old.add_values(0, [20] * 130)
+    old.acknowledge_alarms()
+    transfer_series(old, new)
+    new.add_values(150, [20] * 10)
+    for harness in (old, new):
+        harness.set_rules([replace(rule, high=12)])
+    old.add_values(130, [20] * 20)
+    transfer_series(old, new)
+    [alarm] = new.get_open_alarms()
+    assert alarm.is_active and alarm.acknowledgement and alarm.occurrence_count == 1
+    assert not old.get_open_alarms()

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -221,3 +222,23 @@ def test_each_further_refused_event_is_posted_alone_only_twice(tmp_path):
     requests = []
     assert post_alarms(tmp_path, 10, get_status)[0] == [9]
     assert [requests.count([sequence]) for sequence in range(1, 9)] == [2] * 8
+
+
+def test_known_refusal_is_not_repeated_with_delays_for_each_event(tmp_path, monkeypatch):
+    def get_status(body):
+        return 422 if any(e["sequence"] % 2 for e in json.loads(body)["events"]) else 200
+
+    compute_delay = Mock(return_value=0)
+    monkeypatch.setattr("rokstad.server.alarms.webhooks.compute_retry_delay", compute_delay)
+    assert post_alarms(tmp_path, 9, get_status)[0] == [0, 2, 4, 6, 8]
+    assert compute_delay.call_count == 6
+
+
+def test_rate_limit_does_not_split_a_request(tmp_path):
+    def get_status(body):
+        event_counts.append(len(json.loads(body)["events"]))
+        return 200 if len(event_counts) % 4 == 0 else 429
+
+    event_counts = []
+    assert post_alarms(tmp_path, 8, get_status)[0] == list(range(8))
+    assert event_counts == [8] * 4

@@ -251,15 +251,21 @@ class RuleUpdate:
             by_condition = self._progress.boundaries.setdefault(address, {})
             by_condition[trigger.condition] = RangeBoundaries(by_start=by_start)
 
+    def _lasts_until_end(self, alarm: Alarm, address: int, newest: Boundary | None) -> bool:
+        """Return whether only its series' end has cancelled `alarm`, so a backlog continues it."""
+        end = self.find_end(address, alarm.trigger.condition)
+        is_ended = end is not None and alarm.is_cancelled and (alarm.cleared_at or 0) >= end.second
+        return is_ended and newest is not None and newest.is_raised_at_end
+
     def _apply_newest_reading(
         self, address: int, trigger: Trigger, range_start: int, now: float
     ) -> Boundary | None:
         """Return the boundary of the evaluated range from `range_start`, which has that reading."""
         alarm = self._table.find_alarm(address, trigger.condition)
-        if alarm and alarm.is_active:
+        boundary = self._compare_newest_reading(address, trigger)
+        if alarm and (alarm.is_active or self._lasts_until_end(alarm, address, boundary)):
             second = max(alarm.last_raise.second, range_start)
             return Boundary(Sample(second, alarm.last_raise.value), True)
-        boundary = self._compare_newest_reading(address, trigger)
         if boundary and boundary.is_raised_at_end:
             key = address, trigger.condition
             if self.find_end(*key) or self.has_persistence(*key):

@@ -49,6 +49,8 @@ class WebhookPoster:
         self._batch_bytes = MAX_BATCH_BYTES
         # The ids of the events that were refused alone, and are not set aside yet.
         self.refused_ids: set[str] = set()
+        # The errors for which an event was set aside. They are known to depend on the content.
+        self._content_errors: set[str] = set()
         self._has_accepted_probe, self._failed_probe_count = False, 0
 
     async def post_prefix(self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]) -> int:
@@ -60,12 +62,14 @@ class WebhookPoster:
             views, size = self._create_batch(events, sensors)
             try:
                 await self._sender.send_webhook(self._channel, views)
+            except DeferralError:
+                raise
             except NotificationError as error:
                 # A body that is too large can also cause a reset, a timeout or status 500.
                 self._batch_bytes = size // 2
                 if len(views) > 1 and isinstance(error, RefusalError):
                     continue
-                if len(views) > 1 or isinstance(error, DeferralError):
+                if len(views) > 1:
                     raise
                 count = await self._skip_refused_events(events, sensors, error)
             else:
@@ -98,7 +102,7 @@ class WebhookPoster:
             self._record_refusal(events[0], error)
         if all(event.id in self.refused_ids for event in events):
             raise error
-        for delay in _list_repeat_delays(error):
+        for delay in self._list_repeat_delays(error):
             if not await self._probe_receiver(is_refusal):
                 raise error
             await asyncio.sleep(delay)
@@ -120,12 +124,14 @@ class WebhookPoster:
         is_repaired = False
         for event in events[:-1]:
             # Unless the first one shows a repair, repeating the others would delay later events.
-            for delay in _list_repeat_delays(error) if is_repaired or event is events[0] else [0.0]:
+            for delay in self._list_repeat_delays(error) if is_repaired or event is events[0] else [0.0]:
                 if await self._post_event(event, sensors, error) is None:
                     is_repaired = True
                     break
                 await asyncio.sleep(delay)
-        if is_repaired and (failure := await self._post_event(events[-1], sensors, error)):
+        if not is_repaired:
+            self._content_errors.add(str(error))
+        elif failure := await self._post_event(events[-1], sensors, error):
             raise failure
 
     async def _probe_receiver(self, is_refusal: bool) -> bool:
@@ -160,8 +166,10 @@ class WebhookPoster:
             self.refused_ids.add(event.id)
             self._report_refusal([event], str(error))
 
-
-def _list_repeat_delays(error: NotificationError) -> list[float]:
-    """Return the delay of each repetition that must fail before `error` is blamed on an event."""
-    count = _REFUSAL_REPEAT_COUNT if isinstance(error, RefusalError) else _FAILURE_REPEAT_COUNT
-    return [compute_retry_delay(min(index + 1, _MAX_BACKOFF_COUNT)) for index in range(count)]
+    def _list_repeat_delays(self, error: NotificationError) -> list[float]:
+        """Return the delay of each repetition that must fail before an event is the cause."""
+        is_refusal = isinstance(error, RefusalError)
+        count = _REFUSAL_REPEAT_COUNT if is_refusal else _FAILURE_REPEAT_COUNT
+        if is_refusal and str(error) in self._content_errors:
+            return [0.0]
+        return [compute_retry_delay(min(index + 1, _MAX_BACKOFF_COUNT)) for index in range(count)]
