@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from rokstad.alarms.channels import WebhookChannel
+from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Shelf
 from rokstad.alarms.rules import DeadLinkRule, DriftRule, LimitRule, NoDataRule, RateOfChangeRule
@@ -78,3 +80,24 @@ def test_invalid_value_that_becomes_critical_is_one_occurrence():
     harness.add_values(1, [500])
     (alarm,) = harness.get_open_alarms()
     assert (alarm.trigger.severity, alarm.occurrence_count) == ("critical", 1)
+
+
+def change_severity(old, new):
+    """Return the harness and the events of an alarm that changes its severity, and then clears."""
+    harness = MonitorHarness([DriftRule(name="a", severity=old)])
+    for severity, findings in ((old, 1), (new, 1), (new, 0)):
+        harness.set_rules([DriftRule(name="a", severity=severity)])
+        harness.monitor.apply_findings("drift", [Finding(0, 0, "")] * findings, now=NOW)
+    assert [each for each, _ in harness.get_events()] == ["raised", "limit_changed", "cleared"]
+    return harness, harness.state.log.get_committed_events()
+
+
+def test_change_to_critical_is_as_urgent_as_a_critical_raise():
+    _, events = change_severity("warning", "critical")
+    assert list(map(get_urgency, events)) == ["warning", "critical", "advisory"]
+
+
+def test_channel_that_got_an_alarm_gets_its_end_at_a_lower_severity():
+    harness, events = change_severity("critical", "warning")
+    channel = WebhookChannel(name="hook", url="http://127.0.0.1/", min_severity="critical")
+    assert all(channel.is_subscribed(each.alarm, harness.sensors) for each in events)

@@ -45,7 +45,7 @@ class _Channel(
 
     def is_subscribed(self, alarm: Alarm, sensors: Sequence[SensorInfo]) -> bool:
         """Return whether this channel gets the events of `alarm`, whose link has `sensors`."""
-        is_severe = SEVERITY_RANKS[alarm.trigger.severity] >= SEVERITY_RANKS[self.min_severity]
+        is_severe = SEVERITY_RANKS[alarm.max_severity] >= SEVERITY_RANKS[self.min_severity]
         return is_severe and (
             not self.dams or any(dam in self.dams for dam in list_dams(alarm, sensors))
         )

@@ -19,7 +19,7 @@ MAX_DETAILED_COUNT = 20
 # The events that an email lists.
 MAX_ENTRY_COUNT = 500
 # The events that ask for an operator's response.
-_URGENT_TYPES: tuple[EventType, ...] = ("raised", "reminder", "unshelved")
+_URGENT_TYPES: tuple[EventType, ...] = ("raised", "reminder", "unshelved", "limit_changed")
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):

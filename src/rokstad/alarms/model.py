@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from rokstad.alarms.rules import Severity
+from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.arrays import FloatArray
 from rokstad.configuration.actions import OperatorAction
 from rokstad.protocol.inventory import SensorInfo
@@ -161,6 +161,13 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shelf: Shelf | None = None
     # The newest requests to acknowledge it that took no effect.
     later_comments: tuple[Acknowledgement, ...] = ()
+    # The greatest severity of its earlier triggers.
+    former_severity: Severity = "advisory"
+
+    @property
+    def max_severity(self) -> Severity:
+        """The greatest severity that it has had. The channels that got it also get its end."""
+        return max(self.trigger.severity, self.former_severity, key=SEVERITY_RANKS.__getitem__)
 
     @property
     def is_active(self) -> bool:
