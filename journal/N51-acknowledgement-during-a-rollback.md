@@ -15,4 +15,4 @@
 
 **Cost.** A sensor can have several open alarms of one condition after a merge.
 
-**Test.** `test_merge_keeps_each_acknowledgement_for_its_own_occurrences`.
+**Test.** `test_merge_keeps_each_acknowledgement_for_its_own_occurrences`. On three node processes with a rolled-back disk, the acknowledgement was withdrawn before the fix, and stays with it.

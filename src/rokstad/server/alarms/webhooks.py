@@ -124,7 +124,9 @@ class WebhookPoster:
         is_repaired = False
         for event in events[:-1]:
             # Unless the first one shows a repair, repeating the others would delay later events.
-            for delay in self._list_repeat_delays(error) if is_repaired or event is events[0] else [0.0]:
+            for delay in (
+                self._list_repeat_delays(error) if is_repaired or event is events[0] else [0.0]
+            ):
                 if await self._post_event(event, sensors, error) is None:
                     is_repaired = True
                     break
