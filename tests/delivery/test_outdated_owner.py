@@ -64,3 +64,8 @@ def test_query_keeps_the_inventory_of_its_plan_during_a_redating():
 def test_latest_has_no_reading_of_the_old_device_while_the_new_link_is_unavailable():
     body = build_latest_list(MOVED, {"x": {0: LatestReport(9, 1.0, 0)}}, 60, AnnotationIndex())
     assert (body.readings[0].value, body.unavailable_links) == (None, ["y"])
+
+
+def test_latest_has_the_old_devices_reading_until_its_move_to_an_unavailable_link():
+    body = build_latest_list(MOVED, {"x": {0: LatestReport(5, 1.0, 2)}}, 60, AnnotationIndex())
+    assert (body.readings[0].value, body.unavailable_links) == (1.0, ["y"])

@@ -102,8 +102,10 @@ def build_latest_list(
     newest: dict[str, SensorInfo] = {}
     for sensor in sensors:
         if sensor.link not in reports:
-            # This installation may have a newer reading than its predecessors.
-            newest.pop(sensor.sensor_id, None)
+            # Once it has begun, this installation may have a newer reading than its predecessors.
+            source = newest.get(sensor.sensor_id)
+            if source and _has_begun(sensor, reports[source.link][source.address]):
+                del newest[sensor.sensor_id]
         elif sensor.address in reports[sensor.link]:
             newest[sensor.sensor_id] = sensor
     # A reading has no unit, so consumers take that of the last installation that has begun.
@@ -111,7 +113,7 @@ def build_latest_list(
     for sensor in sensors:
         if sensor.valid_from is not None and (source := newest.get(sensor.sensor_id)):
             report = reports[source.link][source.address]
-            if sensor is source or sensor.valid_from <= report.second + report.age + 1:
+            if sensor is source or _has_begun(sensor, report):
                 units[sensor.sensor_id] = sensor.unit
     reporting = [sensor for sensor in newest.values() if sensor.unit == units[sensor.sensor_id]]
     values = np.array([reports[sensor.link][sensor.address].value for sensor in reporting])
@@ -131,6 +133,11 @@ def build_latest_list(
             error_bound=sensor.error_bound,
         )
     return views.LatestList(list(by_id.values()), _list_unavailable_links(sensors, reports))
+
+
+def _has_begun(sensor: SensorInfo, report: LatestReport) -> bool:
+    """Return whether the installation has begun at the link time of `report`."""
+    return sensor.valid_from is None or sensor.valid_from <= report.second + report.age + 1
 
 
 def compute_delay(sensor: SensorInfo, age: int) -> int:
