@@ -1,6 +1,7 @@
 """The flash file: locking, ownership, damage and migration from version 1."""
 
 import json
+import os
 import random
 import shutil
 import sqlite3
@@ -12,7 +13,7 @@ import numpy as np
 import pytest
 
 from rokstad.codec.quantizer import MISSING, OVERWRITTEN
-from rokstad.devices.file_flash import Installation, open_flash
+from rokstad.devices.file_flash import FileDevice, Installation, open_flash
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_monotonic_us
 
@@ -149,3 +150,16 @@ def test_file_of_layout_version_2_keeps_its_series_and_gets_the_current_label(pa
             assert reopened.series_id == flash.series_id
             assert reopened.read_block(0, 3).tolist() == [0, 1, 2]
     assert path.read_bytes().count(b"RKfl\x03") == 2
+
+
+def test_flipped_bit_in_the_write_mark_is_not_taken_for_a_copy(tmp_path):
+    with open_flash(tmp_path / "flash", OWNER, RNG):
+        pass
+    with (tmp_path / "flash").open("r+b") as file:
+        device = FileDevice(file)
+        status = device.read_status()
+        for offset in range(4056, 4096):
+            [byte] = device.read_bytes(0, offset, 1)
+            for mask in (1, 128, 0):
+                os.pwrite(file.fileno(), bytes([byte ^ mask]), offset)
+                assert not device.was_replaced(status, 0), offset

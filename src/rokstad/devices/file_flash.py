@@ -51,6 +51,8 @@ _WRITE_MARK_OFFSET = SECTOR_BYTES - _WRITE_MARK.size
 _FORK_MARK = struct.Struct("<4s4s")
 # The fork mark precedes the write mark, and is overwritten in place too.
 _FORK_MARK_OFFSET = _WRITE_MARK_OFFSET - _FORK_MARK.size
+# A copy of the write mark precedes the fork mark. It is erased in a file of version 2.
+_WRITE_MARK_OFFSETS = (_WRITE_MARK_OFFSET, _FORK_MARK_OFFSET - _WRITE_MARK.size)
 # Writes within this time share one mark.
 _WRITE_MARK_INTERVAL_US = 500_000
 # A file's status change time minus its mark, if only the sensor has changed it. The lower limit
@@ -82,20 +84,25 @@ class FileDevice:
     def was_replaced(self, status: os.stat_result, newest_sample_us: int) -> bool:
         """Return whether another program has copied or changed the file since the last write.
 
-        A file without a mark was last written at about `newest_sample_us`.
+        A file without a mark was last written at about `newest_sample_us`. One matching copy of
+        the mark suffices, since the other can be damaged.
         """
-        mark = self.read_bytes(0, _WRITE_MARK_OFFSET, _WRITE_MARK.size)
-        inode, written_us = status.st_ino, newest_sample_us
-        if mark.strip(ERASED_BYTE):
-            inode, written_us = _WRITE_MARK.unpack(mark)
-        delay_us = status.st_ctime_ns // 1000 - written_us
-        return inode != status.st_ino or delay_us not in _OWN_CHANGE_DELAYS_US
+        copies = [self.read_bytes(0, offset, _WRITE_MARK.size) for offset in _WRITE_MARK_OFFSETS]
+        marks = [(status.st_ino, newest_sample_us)]
+        if copies[0].strip(ERASED_BYTE):
+            marks = list(map(_WRITE_MARK.unpack, copies))
+        changed_us = status.st_ctime_ns // 1000
+        return not any(
+            inode == status.st_ino and changed_us - written_us in _OWN_CHANGE_DELAYS_US
+            for inode, written_us in marks
+        )
 
     def write_mark(self) -> None:
         """Declare the file's content current. Later writes renew the mark."""
         descriptor, self._marked_us = self._file.fileno(), read_system_us()
         mark = _WRITE_MARK.pack(os.fstat(descriptor).st_ino, self._marked_us)
-        os.pwrite(descriptor, mark, _WRITE_MARK_OFFSET)
+        for offset in _WRITE_MARK_OFFSETS:
+            os.pwrite(descriptor, mark, offset)
 
     def read_inherited_count(self) -> int:
         """Return the count in the fork mark."""
