@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.server.alarms import watchdog
 from rokstad.server.alarms.outage_file import Outage
 
@@ -56,3 +57,22 @@ def test_alarm_says_that_its_node_reaches_no_other(isolated_alarms):
 )
 def test_node_that_is_cut_off_from_a_serving_majority_raises_no_alarm(isolated_alarms):
     assert isolated_alarms == []
+
+
+@pytest.mark.parametrize("name", ["node-00", "node-01"])
+@pytest.mark.parametrize("state", ["shelved", "expired", "unshelved"])
+def test_outage_is_silent_under_the_last_known_shelf(tmp_path, monkeypatch, name, state):
+    context = Mock(settings=Mock(data_directory=tmp_path))
+    nodes = dict.fromkeys(["node-00", "node-01"])
+    context.name, context.configuration = name, Mock(voters=nodes, nodes=nodes)
+    settings = Mock(get_value=lambda: Mock(channels=()))
+    node = watchdog.LinkWatchdog(context, settings, Mock(), Mock(), dict)
+    shelves = {"link": Shelf(Acknowledgement("kari", 0), 1 if state == "expired" else 1e10)}
+    for each in shelves, {} if state == "unshelved" else shelves:
+        replies = {"node-00": watchdog._SurveyReply({"link": ""}, {}, each)}
+        monkeypatch.setattr(watchdog._SURVEY, "gather_replies", AsyncMock(return_value=replies))
+        if asyncio.run(node._is_watcher()):
+            asyncio.run(node._survey_links())
+    [outage] = node._create_outage("link", 100).values()
+    [event] = outage.decode_state().log.get_committed_events()
+    assert event.is_silent == bool(event.alarm.shelf) == (state == "shelved")

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.alarms.history import get_pairing_tolerance
+from rokstad.alarms.history import BlockHistory, get_pairing_tolerance, list_input_ranges
 from rokstad.alarms.model import Alarm, AlarmEvent, Condition, Sample
 from rokstad.alarms.moves import (
     Handover,
@@ -24,9 +24,11 @@ from rokstad.arrays import FloatArray
 from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
-from rokstad.storage.coverage import MIN_SECOND, clip_ranges
+from rokstad.protocol.records import SymbolRecord
+from rokstad.storage.coverage import MIN_SECOND, SensorRange, clip_ranges
 
 _CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
+_SHELVED_CONDITIONS: tuple[Condition, ...] = (*_CONDITIONS, "no_data", "drift")
 # The old link's state enters the new link's as the seconds this far before the move. Each is
 # evaluated once, and they have the order of the readings that they stand for. From the last:
 # no reading, so that the `no_data` timeout starts at the move at the latest;
@@ -99,33 +101,88 @@ class SeriesHandovers:
         missing = request.missing_ranges
         ranges = subtract_ranges(missing, subtract_ranges(missing, known))
         silence = self._find_silence(address, request.end) if request.needs_silence else None
+        shelved = [
+            alarm
+            for condition in _SHELVED_CONDITIONS
+            if (alarm := self._state.table.find_alarm(address, condition))
+            and alarm.shelf
+            and (alarm.cleared_at or request.end) < request.end
+        ]
+        handover = Handover(request, [], [], False, ranges, silence=silence, shelved_alarms=shelved)
         if request.start is None:
-            return Handover(request, [], [], False, ranges, silence=silence)
+            return handover
         runs = list(self._find_open_runs(address, request.end, empty))
         start = min([request.start, *(r.run.samples[0].second - 1 for r in runs if r.run.samples)])
         alarms = [a for each in _CONDITIONS for a in self._state.table.list_alarms(address, each)]
         is_complete = not find_gaps(known, start, request.end)
-        return Handover(request, runs, alarms, is_complete, ranges, silence=silence)
+        return replace(handover, runs=runs, alarms=alarms, is_complete=is_complete)
+
+    def find_newest_ranges(self, address: int) -> list[SensorRange]:
+        """Return the ranges whose blocks `compute_newest_samples` needs."""
+        if (second := self._update.find_value_second(address)) is None:
+            return []
+        address = self._update.find_reporting_address(address)
+        return list_input_ranges(self._update.sensors[address], second, self._get_window(address))
+
+    def compute_newest_samples(
+        self, address: int, blocks: Iterable[SymbolRecord]
+    ) -> dict[int, Sample]:
+        """Return the `Handover.newest_samples` of the series of `address`."""
+        if (second := self._update.find_value_second(address)) is None:
+            return self._update.get_moved_samples(address)
+        address = self._update.find_reporting_address(address)
+        history = BlockHistory(blocks, self._update.sensors)
+        return {
+            window: Sample(second, value)
+            for window in (0, self._get_window(address))
+            if not np.isnan(value := history.compute_value(address, second, window))
+        }
 
     def continue_series(self, address: int, handover: Handover, *, now: float) -> None:
         """Apply `handover` to installation `address`. A repetition has no effect."""
         sensor, end = self._update.sensors[address], handover.request.end
         if handover.silence and self._needs_silence(sensor):
             self._continue_silence(address, handover.silence, now)
+            self._inherit_shelves(address, handover, now)
         if (
             handover.request.start is None
             or end != sensor.valid_from
             or not self._is_pending(sensor)
         ):
             return
+        if not self._is_evaluated(address, end - _MOVE_OFFSET):
+            self._inherit_shelves(address, handover, now)
         self._add_runs(address, end - _MOVE_OFFSET, [], now)
         runs = handover.runs
         if self._is_evaluated(address, end - _PROVISIONAL_OFFSET):
             runs = self._correct_provisional_runs(address, handover, now)
         if handover.is_complete:
+            self._progress.moved_samples[address] = handover.newest_samples
+            runs = [*self._create_newest_runs(address, end), *runs]
             self._add_runs(address, end - _COMPLETE_OFFSET, runs, now)
         elif raised := [each for each in runs if each.alarm]:
             self._add_runs(address, end - _PROVISIONAL_OFFSET, raised, now)
+
+    def _get_window(self, address: int) -> int:
+        trigger = self._update.triggers[address].get("rate_of_change")
+        return trigger.window_seconds if trigger else 0
+
+    def _inherit_shelves(self, address: int, handover: Handover, now: float) -> None:
+        for alarm in handover.shelved_alarms:
+            self._state.table.inherit_shelf(address, alarm, now=now)
+
+    def _create_newest_runs(self, address: int, end: int) -> Iterator[OpenRun]:
+        """Yield the runs of the newest value, for limits set between the move and its handover."""
+        samples = self._update.get_moved_samples(address)
+        for trigger in list_value_triggers(self._update.triggers[address]):
+            sample = samples.get(trigger.window_seconds)
+            if (
+                sample
+                and trigger.compute_level(sample.value or 0.0) >= trigger.raise_level
+                and not self._update.has_persistence(address, trigger.condition)
+                and not self._state.table.is_active(address, trigger.condition)
+            ):
+                yield OpenRun(trigger, Run(end, end, (sample, sample, sample), True))
 
     def _is_pending(self, sensor: SensorInfo) -> bool:
         """Return whether `sensor` has moved here, and lacks the complete handover of its runs."""

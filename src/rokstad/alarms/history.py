@@ -12,6 +12,7 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.records import SymbolRecord
 from rokstad.protocol.validity import get_validity
+from rokstad.storage.coverage import SensorRange
 
 
 class BlockHistory:
@@ -42,6 +43,12 @@ class BlockHistory:
         values[get_validity(sensor).find_invalid(values)] = np.nan
         return values
 
+    def compute_value(self, address: int, second: int, window: int) -> float:
+        """Return the change at `second` over `window` seconds, or the value if `window` is 0."""
+        if window:
+            return float(self.compute_changes(address, second, second + 1, window)[0])
+        return float(self.get_values(address, second, second + 1)[0])
+
     def compute_changes(self, address: int, start: int, end: int, window: int) -> FloatArray:
         """Return the absolute changes of the values of `[start, end)` over `window` seconds."""
         later = self.get_values(address, start, end)
@@ -56,6 +63,13 @@ def compute_changes(later: FloatArray, earlier: FloatArray, tolerance: int) -> F
         earlier = _select_nearest_values(earlier, tolerance)
     with np.errstate(invalid="ignore", over="ignore"):
         return np.abs(later - earlier)
+
+
+def list_input_ranges(sensor: SensorInfo, second: int, window: int) -> list[SensorRange]:
+    """Return the ranges that `BlockHistory.compute_value` reads."""
+    earlier, tolerance = second - window, get_pairing_tolerance(sensor)
+    ranges = [(sensor.address, earlier - tolerance, earlier + tolerance + 1)] if window else []
+    return [*ranges, (sensor.address, second, second + 1)]
 
 
 def get_pairing_tolerance(sensor: SensorInfo) -> int:

@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 
 from rokstad.alarms.chunks import Clock, get_entry_time
-from rokstad.alarms.model import LINK_ADDRESS, ActionEvent, LogEntry
+from rokstad.alarms.model import ActionEvent, LogEntry
 from rokstad.alarms.rule_effects import SELECTOR_NAMES
 from rokstad.alarms.rules import find_matched_scopes
 from rokstad.alarms.views import (
@@ -69,7 +69,7 @@ class LogScan:
     def add_entries(self, entries: Sequence[LogEntry], sensors: Sequence[SensorInfo]) -> None:
         """Consider `entries` of the link whose `sensors` are indexed by address."""
         query, selected = self._query, list(filter(self._query.selection.matches_sensor, sensors))
-        addresses = {LINK_ADDRESS, *(sensor.address for sensor in selected)} if selected else set()
+        addresses = {sensor.address for sensor in selected}
         actions = [entry.action for entry in entries if isinstance(entry, ActionEvent)]
         scopes = find_matched_scopes(
             [scope for each in actions for scope in _list_scopes(each)], selected
@@ -78,7 +78,9 @@ class LogScan:
             if isinstance(entry, ActionEvent):
                 is_selected = any(scope in scopes for scope in _list_scopes(entry.action))
             else:
-                is_selected = entry.alarm.address in addresses and not entry.is_copy
+                is_selected = not entry.is_copy and any(
+                    each.address in addresses for each in entry.alarm.select_sensors(sensors)
+                )
             if is_selected and query.start <= get_entry_time(entry, query.clock) < query.end:
                 position = _get_position(entry)
                 if query.before is None or position < query.before:

@@ -132,6 +132,14 @@ class Shelf(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expiry_time: float
 
 
+class Escalation(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A rise of an alarm's severity at an unchanged `occurrence_count`."""
+
+    occurrence_count: int
+    # The users whom the outcome `raised_again` has told of it.
+    notified_users: tuple[str, ...] = ()
+
+
 class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One condition of one sensor or link, from its start until it is cleared and acknowledged.
 
@@ -163,6 +171,7 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     later_comments: tuple[Acknowledgement, ...] = ()
     # The greatest severity of its earlier triggers.
     former_severity: Severity = "advisory"
+    escalation: Escalation | None = None
 
     @property
     def max_severity(self) -> Severity:
@@ -180,8 +189,16 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.is_active or self.acknowledgement is None or self.shelf is not None
 
     def select_sensors(self, sensors: Sequence[SensorInfo]) -> Sequence[SensorInfo]:
-        """Return those of its link's `sensors`, indexed by address, that the alarm concerns."""
-        return sensors if self.address == LINK_ADDRESS else [sensors[self.address]]
+        """Return those of its link's `sensors`, indexed by address, that the alarm concerns.
+
+        A link's alarm omits the installations that had ended before its newest occurrence. If all
+        had, it concerns those that ended last.
+        """
+        if self.address != LINK_ADDRESS:
+            return [sensors[self.address]]
+        ends = [math.inf if each.valid_until is None else each.valid_until for each in sensors]
+        min_end = min(self.last_raise.second + 1, max(ends, default=0))
+        return [each for each, end in zip(sensors, ends, strict=True) if end >= min_end]
 
     def is_open_at(self, second: int) -> bool:
         """Whether an occurrence at `second` belongs to this alarm, and not to a new one."""

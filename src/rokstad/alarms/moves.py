@@ -1,7 +1,7 @@
 """What a series takes along when it moves to another link, whose owner has its own state.
 
 The new link cannot evaluate the old one's readings. It gets the runs that last until the move, the
-readings of the last rate window, and the start of a silence.
+readings of the last rate window, the newest value, the shelves and the start of a silence.
 """
 
 from collections.abc import Iterable, Sequence
@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rokstad.alarms.history import BlockHistory
-from rokstad.alarms.model import Alarm, Trigger
+from rokstad.alarms.model import Alarm, Sample, Trigger
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.series import is_successor
 from rokstad.configuration.model import Configuration
@@ -74,6 +74,10 @@ class Handover(msgspec.Struct):
     blocks: list[Block] = []
     # None unless it was requested, and the old link has the silence of its own predecessor.
     silence: Silence | None = None
+    # The shelved alarms that had cleared before the move.
+    shelved_alarms: list[Alarm] = []
+    # If `is_complete`: the newest value under the key 0, and its change under the rate window.
+    newest_samples: dict[int, Sample] = {}
 
 
 class Predecessor:

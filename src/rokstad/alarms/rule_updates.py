@@ -3,9 +3,11 @@
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+import numpy as np
+
 from rokstad.alarms.boundaries import Boundary, RangeBoundaries
 from rokstad.alarms.excursions import Excursion, classify_values, find_boundary
-from rokstad.alarms.history import BlockHistory, get_pairing_tolerance
+from rokstad.alarms.history import BlockHistory, list_input_ranges
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Condition, Sample, Trigger
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rules import Rule
@@ -18,7 +20,7 @@ from rokstad.alarms.triggers import (
     select_triggers,
 )
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_ranges
+from rokstad.protocol.ranges import Range, add_ranges, find_gaps
 from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import MIN_SECOND, SensorRange
 
@@ -62,6 +64,25 @@ class RuleUpdate:
             if (end := state.progress.get_value_end(address)) is not None
             and address == self.find_reporting_address(address)
         }
+        for address in self._newest_seconds:
+            if self.get_moved_samples(address):
+                # The second before the move stands for the old link's readings.
+                self._newest_seconds[address] = (self.sensors[address].valid_from or 0) - 1
+
+    def find_value_second(self, address: int) -> int | None:
+        """Return the second of the newest value that the series of `address` has on this link."""
+        address = self.find_reporting_address(address)
+        end, start = self._progress.get_value_end(address), self.sensors[address].valid_from
+        if end is None or (start is not None and end <= start):
+            return None
+        return (
+            None if find_gaps(self._progress.evaluated.get(address, ()), end - 1, end) else end - 1
+        )
+
+    def get_moved_samples(self, address: int) -> dict[int, Sample]:
+        """Return the `Handover.newest_samples` of a series that has no value since its move."""
+        samples = self._progress.moved_samples.get(self.series[address][0].address)
+        return samples if samples and self.find_value_second(address) is None else {}
 
     def find_reporting_address(self, address: int) -> int:
         """Return the address that has the newest value of the series of `address`."""
@@ -112,11 +133,9 @@ class RuleUpdate:
     def find_newest_ranges(self) -> Iterator[SensorRange]:
         """Yield the ranges of the readings with which the new thresholds are compared."""
         for address, second in self._newest_seconds.items():
-            if trigger := self._new_triggers.get((address, "rate_of_change")):
-                earlier = second - trigger.window_seconds
-                tolerance = get_pairing_tolerance(self.sensors[address])
-                yield address, earlier - tolerance, earlier + tolerance + 1
-            yield address, second, second + 1
+            trigger = self._new_triggers.get((address, "rate_of_change"))
+            window = trigger.window_seconds if trigger else 0
+            yield from list_input_ranges(self.sensors[address], second, window)
 
     def set_newest_blocks(self, blocks: Iterable[SymbolRecord]) -> None:
         """Supply the stored part of `find_newest_ranges`, and the newest readings."""
@@ -185,11 +204,10 @@ class RuleUpdate:
         """Return the boundary of the newest reading, if that is known and decisive."""
         if (second := self._newest_seconds.get(address)) is None:
             return None
-        if window := trigger.window_seconds:
-            values = self._history.compute_changes(address, second, second + 1, window)
-        else:
-            values = self._history.get_values(address, second, second + 1)
-        return find_boundary(classify_values(trigger, second, values))
+        window = trigger.window_seconds
+        own_sample = Sample(second, self._history.compute_value(address, second, window))
+        sample = self.get_moved_samples(address).get(window, own_sample)
+        return find_boundary(classify_values(trigger, sample.second, np.array([sample.value])))
 
     def _reset_progress(self) -> None:
         """Drop what belongs to former thresholds. A new window skips the evaluated seconds."""
@@ -272,6 +290,8 @@ class RuleUpdate:
                 return None
             excursion = Excursion(boundary.first, boundary.first)
             self._table.apply_newest_excursions(address, trigger, [excursion], now=now)
+        if boundary and boundary.first.second < range_start:
+            return Boundary(Sample(range_start, boundary.first.value), boundary.is_raised_at_end)
         return boundary
 
 

@@ -14,7 +14,7 @@ from rokstad.alarms.boundaries import RangeBoundaries
 from rokstad.alarms.chunks import KnownChunks
 from rokstad.alarms.event_ids import RecurringCauses
 from rokstad.alarms.event_log import EventLog, select_own_pages
-from rokstad.alarms.model import Alarm, Condition, LogEntry, Threshold
+from rokstad.alarms.model import Alarm, Condition, LogEntry, Sample, Threshold
 from rokstad.alarms.moves import Predecessor
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.table import AlarmTable
@@ -70,6 +70,8 @@ class Progress(msgspec.Struct, array_like=True):
     threshold_starts: dict[Threshold, int] = {}
     # The addresses that a move has begun, and whose series has its former silence or a value.
     known_silence_addresses: list[int] = []
+    # For an address that a move has begun: `Handover.newest_samples` of its complete handover.
+    moved_samples: dict[int, dict[int, Sample]] = {}
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""

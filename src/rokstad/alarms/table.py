@@ -14,6 +14,7 @@ from rokstad.alarms.model import (
     Alarm,
     AlarmEvent,
     Condition,
+    Escalation,
     EventType,
     Sample,
     Shelf,
@@ -21,7 +22,7 @@ from rokstad.alarms.model import (
     Trigger,
     derive_id,
 )
-from rokstad.alarms.rules import SEVERITY_RANKS
+from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.alarms.series import Series
 from rokstad.protocol.ranges import Range, find_gaps
 
@@ -168,7 +169,9 @@ class AlarmTable:
         ):
             return  # A repeated request, or another node's report of the same period.
         for event in events:
-            alarm = replace(_continue_alarm(previous, event.alarm), id=ended.id)
+            alarm = replace(
+                _continue_alarm(previous, replace(event.alarm, shelf=None)), id=ended.id
+            )
             self.restore_alarm(alarm)
             self._log.append_event(replace(event, alarm=alarm, is_silent=True))
 
@@ -262,28 +265,40 @@ class AlarmTable:
         logged = {event.alarm.id: event.alarm for event in self._log.get_committed_events()}
         return logged | {alarm.id: alarm for alarm in self.get_alarms()}
 
+    def resolve_alarm(self, alarm: Alarm) -> Alarm:
+        """Return the alarm that continues `alarm` under a later outage's id, or else `alarm`."""
+        newest = self.find_alarm(alarm.address, alarm.trigger.condition)
+        is_outage = alarm.is_open and alarm.trigger.condition == "link_unavailable"
+        return newest if is_outage and newest and newest.started_at <= alarm.started_at else alarm
+
     def acknowledge_alarms(
         self,
         alarm_ids: Collection[str],
         acknowledgement: Acknowledgement,
         occurrence_counts: Mapping[str, int] | None = None,
+        severities: Mapping[str, Severity] | None = None,
     ) -> list[tuple[Alarm, AcknowledgementOutcome]]:
         """Acknowledge the known alarms among `alarm_ids`, and return each with its outcome.
 
-        `occurrence_counts` has the counts that the operator saw, by id. For an alarm that has
-        more, or is acknowledged already, the request is only logged as a comment.
+        `occurrence_counts` and `severities` have what the operator saw, by id. For an alarm that
+        exceeds either, or is acknowledged already, the request is only logged as a comment.
         """
         alarms = self.index_known_alarms()
-        counts = occurrence_counts or {}
-        return [
-            self._acknowledge_alarm(alarms[alarm_id], acknowledgement, counts.get(alarm_id))
-            for alarm_id in sorted(alarms.keys() & alarm_ids)
-        ]
+        counts, severities, results = occurrence_counts or {}, severities or {}, []
+        for alarm_id in sorted(alarms.keys() & alarm_ids):
+            alarm, outcome = self._acknowledge_alarm(
+                self.resolve_alarm(alarms[alarm_id]),
+                acknowledgement,
+                counts.get(alarm_id),
+                severities.get(alarm_id),
+            )
+            results.append((replace(alarm, id=alarm_id), outcome))
+        return results
 
     def restore_acknowledgement(self, alarm: Alarm, acknowledgement: Acknowledgement) -> None:
         """Apply an `acknowledgement` that a rollback hid. A later one becomes a comment."""
         if alarm.acknowledgement is None:
-            self._acknowledge_alarm(alarm, acknowledgement, None)
+            self._acknowledge_alarm(alarm, acknowledgement)
         elif acknowledgement.wall_time < alarm.acknowledgement.wall_time:
             comments = (alarm.acknowledgement, *alarm.later_comments)[-_MAX_COMMENT_COUNT:]
             self._put_alarm(
@@ -324,12 +339,26 @@ class AlarmTable:
         unshelve, is only logged as a comment.
         """
         new_shelf = shelf if shelf.expiry_time > shelf.response.wall_time else None
-        alarms = self.index_known_alarms()
-        return [
-            self._shelve_alarm(alarms[alarm_id], shelf.response, new_shelf)
-            for alarm_id in sorted(alarms.keys() & alarm_ids)
-            if alarms[alarm_id].is_open or not new_shelf
-        ]
+        alarms, results = self.index_known_alarms(), []
+        for alarm_id in sorted(alarms.keys() & alarm_ids):
+            if (alarm := self.resolve_alarm(alarms[alarm_id])).is_open or not new_shelf:
+                alarm, outcome = self._shelve_alarm(alarm, shelf.response, new_shelf)
+                results.append((replace(alarm, id=alarm_id), outcome))
+        return results
+
+    def inherit_shelf(self, address: int, old: Alarm, *, now: float) -> None:
+        """Apply the shelf of `old`, which has cleared on another link, to its return at `address`.
+
+        Without an open alarm, a copy of `old` holds the shelf, so that it can be seen and ended.
+        """
+        alarm_id, shelf = derive_id(self._link, old.id), old.shelf
+        if not shelf or shelf.expiry_time <= now or alarm_id in self.index_known_alarms():
+            return
+        alarm = self.find_alarm(address, old.trigger.condition)
+        if alarm is None:
+            self._put_alarm(alarm := replace(old, id=alarm_id, address=address, shelf=None))
+        if alarm.is_open and not (alarm.shelf or _is_escalation(old, alarm.trigger)):
+            self._shelve_alarm(alarm, shelf.response, shelf)
 
     def expire_shelves(self, *, now: float) -> None:
         """Unshelve the alarms whose shelf has expired."""
@@ -387,9 +416,27 @@ class AlarmTable:
         self._record_event("raised", alarm, sample, now)
 
     def _acknowledge_alarm(
-        self, alarm: Alarm, response: Acknowledgement, shown_count: int | None
+        self,
+        alarm: Alarm,
+        response: Acknowledgement,
+        shown_count: int | None = None,
+        shown_severity: Severity | None = None,
     ) -> tuple[Alarm, AcknowledgementOutcome]:
         is_outdated = shown_count is not None and shown_count < alarm.occurrence_count
+        escalation = alarm.escalation
+        if shown_severity:
+            is_outdated |= SEVERITY_RANKS[shown_severity] < SEVERITY_RANKS[alarm.trigger.severity]
+        elif (
+            escalation
+            and alarm.acknowledgement is None
+            and shown_count is not None
+            and shown_count <= escalation.occurrence_count
+            and response.user not in escalation.notified_users
+        ):
+            # The count alone does not say whether the user has seen the escalation.
+            is_outdated, users = True, (*escalation.notified_users, response.user)
+            alarm = replace(alarm, escalation=replace(escalation, notified_users=users))
+            self._put_alarm(alarm)
         if alarm.acknowledgement is None and not is_outdated:
             alarm = replace(alarm, acknowledgement=response)
             self._record_event("acknowledged", alarm, None, response.wall_time, response)
@@ -468,6 +515,12 @@ class AlarmTable:
         event = AlarmEvent(0, event_type, now, alarm, sample, response)
         alarms = self.list_alarms(alarm.address, alarm.trigger.condition)
         current = next((each for each in alarms if each.id == alarm.id), None)
+        if (
+            current
+            and current.occurrence_count == alarm.occurrence_count
+            and _is_escalation(current, alarm.trigger)
+        ):
+            alarm = replace(alarm, escalation=Escalation(alarm.occurrence_count))
         # Only the shelf that has ended tells two expiries apart.
         context = () if sample or response else (current and current.shelf,)
         event_id = self._log.create_event_id(derive_id(self._link, *event.cause, *context))

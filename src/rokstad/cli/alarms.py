@@ -119,12 +119,12 @@ def acknowledge_alarms(
 
     if bool(alarm_ids) == (rule is not None):
         raise InvalidInputError("pass either alarm ids or --rule")
-    counts: dict[str, int] = {}
+    listed = {}
     if not alarm_ids:
         listing = call_api(cluster, "GET", "alarms", params={"limit": MAX_LISTED_COUNT})
         pending = [alarm for alarm in listing["alarms"] if alarm["acknowledged_by"] is None]
-        counts = {each["id"]: each["occurrence_count"] for each in pending if each["rule"] == rule}
-        alarm_ids = list(counts)
+        listed = {each["id"]: each for each in pending if each["rule"] == rule}
+        alarm_ids = list(listed)
         if len(listing["alarms"]) == MAX_LISTED_COUNT:
             typer.echo(f"warning: only {MAX_LISTED_COUNT:,} alarms were searched", err=True)
         if not alarm_ids:
@@ -132,8 +132,13 @@ def acknowledge_alarms(
     outdated_ids = []
     for index in range(0, len(alarm_ids), MAX_ACKNOWLEDGED_COUNT):
         ids = alarm_ids[index : index + MAX_ACKNOWLEDGED_COUNT]
-        shown_counts = {each: counts[each] for each in counts.keys() & ids}
-        body = {"ids": ids, "occurrence_counts": shown_counts, "comment": comment}
+        shown = [listed[each] for each in listed.keys() & ids]
+        body = {
+            "ids": ids,
+            "occurrence_counts": {each["id"]: each["occurrence_count"] for each in shown},
+            "severities": {each["id"]: each["severity"] for each in shown},
+            "comment": comment,
+        }
         result = call_api(cluster, "POST", "alarms", "acknowledgements", body=body)
         for alarm in result["alarms"]:
             if (outcome := result["outcomes"][alarm["id"]]) == "raised_again":

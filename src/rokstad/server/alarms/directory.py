@@ -9,7 +9,7 @@ from rokstad.alarms.listing import merge_alarm_lists
 from rokstad.alarms.log_query import LogPart, LogQuery, merge_log_parts, parse_log_cursor
 from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, ShelfOutcome, get_id_prefix
 from rokstad.alarms.moves import Handover, HandoverRequest
-from rokstad.alarms.rules import Rule
+from rokstad.alarms.rules import Rule, Severity
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.selection import Selection
 from rokstad.errors import InvalidInputError
@@ -42,6 +42,7 @@ class AcknowledgeAlarms(msgspec.Struct, tag=2):
     user: str
     comment: str
     occurrence_counts: dict[str, int] = {}
+    severities: dict[str, Severity] = {}
     # Unless empty, an alarm that also concerns another dam is treated as unknown.
     dams: tuple[str, ...] = ()
     # The key of the caller's token, which must be valid when the owner applies the operation.

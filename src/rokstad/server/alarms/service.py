@@ -59,7 +59,7 @@ class AlarmService:
         self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
         self.watch_evaluators("alarms", self._evaluators)
         self._watchdog = LinkWatchdog(
-            context, self.settings, self.sender, mailer, self._get_served_links
+            context, self.settings, self.sender, mailer, self._get_served_links, self._get_shelves
         )
         self.add_condition_source("notification_refused", self._take_refusals)
         context.add_listener(self._wake_workers)
@@ -102,6 +102,14 @@ class AlarmService:
             link: worker.committer.action_id
             for link, worker in workers.items()
             if not worker.committer.is_failing
+        }
+
+    def _get_shelves(self) -> dict[str, Shelf]:
+        return {
+            link: alarm.shelf
+            for link, worker in self._evaluators.find_current_workers(self.workers).items()
+            for alarm in worker.committer.open_alarms
+            if alarm.shelf and alarm.trigger.condition == "link_unavailable"
         }
 
     def _estimate_second(self, owned: OwnedLink) -> int:
@@ -196,7 +204,7 @@ class AlarmService:
             alarm_ids = {
                 alarm_id
                 for alarm_id in alarm_ids & known.keys()
-                if set(list_dams(known[alarm_id], sensors)).issubset(operation.dams)
+                if {*list_dams(table.resolve_alarm(known[alarm_id]), sensors)} <= {*operation.dams}
             }
         response = Acknowledgement(operation.user, time.time(), operation.comment)
         if isinstance(operation, ShelveAlarms):
@@ -204,6 +212,8 @@ class AlarmService:
             shelved = table.shelve_alarms(alarm_ids, shelf)
             await worker.committer.commit_state()
             return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in shelved]
-        results = table.acknowledge_alarms(alarm_ids, response, operation.occurrence_counts)
+        results = table.acknowledge_alarms(
+            alarm_ids, response, operation.occurrence_counts, operation.severities
+        )
         await worker.committer.commit_state()
         return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]

@@ -13,8 +13,9 @@ from contextlib import suppress
 
 import msgspec
 import structlog
+from msgspec.structs import replace
 
-from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Trigger
+from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, AlarmEvent, Shelf, Trigger
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.configuration.actions import get_queued_actions, remove_logged_actions
 from rokstad.errors import UnavailableError
@@ -45,13 +46,18 @@ class _SurveyReply(msgspec.Struct):
     # The id of the last logged action of each link that the node serves.
     action_ids: dict[str, str]
     outages: dict[str, Outage]
+    # The shelves of `link_unavailable` by link: of the served links, and the last known of others.
+    shelves: dict[str, Shelf] = {}
 
 
 _SURVEY = Call[None, _SurveyReply]("alarms/survey", type(None), _SurveyReply)
 
 
 class LinkWatchdog:
-    """`get_served_links` returns the `action_ids` of this node's reply to a survey."""
+    """`get_served_links` returns the `action_ids` of this node's reply to a survey.
+
+    `get_shelves` returns the shelves of those links' `link_unavailable` alarms.
+    """
 
     def __init__(
         self,
@@ -60,6 +66,7 @@ class LinkWatchdog:
         sender: NotificationSender,
         mailer: Mailer,
         get_served_links: Callable[[], dict[str, str]],
+        get_shelves: Callable[[], dict[str, Shelf]] = dict,
     ) -> None:
         self._context, self._settings = context, settings
         self._sender, self._mailer = sender, mailer
@@ -71,9 +78,12 @@ class LinkWatchdog:
         self._file = OutageFile(context.settings.data_directory / "outages.bin")
         # The outages of the nodes with lower names that answered last. Older ones may have ended.
         self._copies: dict[str, dict[str, Outage]] = {}
+        # No owner can be asked for a shelf during an outage.
+        self._shelves: dict[str, Shelf] = {}
 
         async def answer_survey(_request: None) -> _SurveyReply:
-            return _SurveyReply(get_served_links(), self._file.outages)
+            self._update_shelves(served := get_served_links(), get_shelves())
+            return _SurveyReply(served, self._file.outages, self._shelves)
 
         _SURVEY.register_handler(context.transport, answer_survey)
 
@@ -111,6 +121,7 @@ class LinkWatchdog:
                 context.transport, nodes, None, SURVEY_INTERVAL_SECONDS, bool
             ):
                 self._copies = {name: reply.outages for name, reply in replies.items()}
+                self._shelves = replies[min(replies)].shelves
                 return False
         return True
 
@@ -131,9 +142,16 @@ class LinkWatchdog:
                 merge_replies(each).keys() >= configuration.placements.keys()
             ),
         )
+        for reply in replies.values():
+            self._update_shelves(reply.action_ids, reply.shelves)
         others = configuration.nodes.keys() - {self._context.name}
         self._is_isolated = bool(others) and others.isdisjoint(replies)
         return merge_replies(replies)
+
+    def _update_shelves(self, served: Mapping[str, str], shelves: Mapping[str, Shelf]) -> None:
+        """Take the `shelves` of the links that their node has `served`."""
+        self._shelves = {link: each for link, each in self._shelves.items() if link not in served}
+        self._shelves |= {link: each for link, each in shelves.items() if link in served}
 
     def _create_outage(self, link: str, start: int) -> dict[str, Outage]:
         state = LinkAlarmState(link, {})
@@ -148,6 +166,11 @@ class LinkWatchdog:
             )
         state.log.set_channels([each.name for each in self._settings.get_value().channels])
         state.table.raise_alarm(LINK_ADDRESS, _TRIGGER, start, now=time.time(), message=message)
+        if (shelf := self._shelves.get(link)) and shelf.expiry_time > time.time():
+            [event] = state.log.take_new_entries(0)
+            assert isinstance(event, AlarmEvent)
+            state.table.restore_alarm(alarm := replace(event.alarm, shelf=shelf))
+            state.log.append_event(replace(event, alarm=alarm, is_silent=True))
         _logger.error("link_unavailable", link=link)
         return {state.table.get_alarms()[0].id: Outage(link, state.encode_checkpoint())}
 
@@ -179,6 +202,8 @@ class LinkWatchdog:
                     table.clear_alarm(
                         LINK_ADDRESS, _TRIGGER.condition, int(time.time()), now=time.time()
                     )
+                if table.active_conditions:
+                    table.expire_shelves(now=time.time())
                 self._file.set_outage(alarm_id, Outage(link, state.encode_checkpoint()))
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_SAVE_TIMEOUT_SECONDS):

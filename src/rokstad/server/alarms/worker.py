@@ -104,7 +104,14 @@ class LinkWorker(LinkEvaluator):
         for request in requests:
             if self._monitor is None or second_count >= _MAX_HANDOVER_SECONDS:
                 break
-            if handover := self._monitor.handovers.export_series(request):
+            exporter = self._monitor.handovers
+            if handover := exporter.export_series(request):
+                if handover.is_complete:
+                    # A damaged block must not keep the alarms from continuing.
+                    with suppress(UnavailableError):
+                        address = request.address
+                        blocks = await self.feed.read_blocks(exporter.find_newest_ranges(address))
+                        handover.newest_samples = exporter.compute_newest_samples(address, blocks)
                 ranges = [(request.address, *each) for each in handover.ranges]
                 handover.blocks, read = await self.feed.read_blocks(ranges), list[Range]()
                 for block in handover.blocks:

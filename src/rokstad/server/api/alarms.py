@@ -11,6 +11,7 @@ from rokstad.alarms.chunks import Clock
 from rokstad.alarms.log_export import LOG_SCHEMA, format_log_page
 from rokstad.alarms.log_query import LogQuery, parse_log_cursor
 from rokstad.alarms.model import MAX_ACKNOWLEDGED_COUNT, MAX_LISTED_COUNT, MAX_SHELF_SECONDS
+from rokstad.alarms.rules import Severity
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.formats import CsvEncoder
 from rokstad.delivery.selection import Selection
@@ -78,11 +79,14 @@ class _ResponseBody(BaseModel):
 
 
 class AcknowledgementBody(_ResponseBody):
-    """An alarm with more occurrences than its entry in `occurrence_counts` is not acknowledged."""
+    """An alarm beyond its entry in `occurrence_counts` or `severities` is not acknowledged."""
 
     occurrence_counts: dict[
         Annotated[str, Field(max_length=64)], Annotated[int, Field(ge=0, lt=1 << 62)]
     ] = Field({}, max_length=MAX_ACKNOWLEDGED_COUNT)
+    severities: dict[Annotated[str, Field(max_length=64)], Severity] = Field(
+        {}, max_length=MAX_ACKNOWLEDGED_COUNT
+    )
 
 
 class ShelfBody(_ResponseBody):
@@ -159,6 +163,7 @@ def create_alarm_router(
             caller.name,
             body.comment,
             body.occurrence_counts,
+            body.severities,
             dams=scope.dams,
             token_hash=request.state.token_hash,
         )

@@ -63,6 +63,7 @@ export function openAcknowledgement(alarms) {
         occurrence_counts: Object.fromEntries(
           alarms.map((alarm) => [alarm.id, alarm.occurrence_count]),
         ),
+        severities: Object.fromEntries(alarms.map((alarm) => [alarm.id, alarm.severity])),
         comment: elements.comment.value,
       });
       requestRefresh();

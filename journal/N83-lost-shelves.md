@@ -1,0 +1,11 @@
+# N83: a shelf did not hold across a move, or for `link_unavailable`
+
+**Found by** a model that tested alarms.
+
+**Cause.** A handover copied only the shelves of active alarms. The watcher of outages knew no shelf. Each outage gave the open alarm a new id, and a response to an earlier id changed only a logged copy.
+
+**Fix.** A cleared, shelved alarm is copied to the new link. A hidden shelf was rejected, because nobody could end it. Surveys carry the shelves of `link_unavailable`, and the other nodes copy them from the watcher. An earlier outage's id denotes the alarm that continues it.
+
+**Left.** The watcher has the shelves of its last survey, in memory. If it restarts without a majority, it notifies despite a shelf. An unshelving within the 3 s before an outage does not reach it.
+
+**Tests.** `tests/alarms/test_moved_state.py`, `tests/alarms/test_link_alarms.py`, `tests/server/test_watchdog.py`.
