@@ -76,3 +76,22 @@ def test_outage_is_silent_under_the_last_known_shelf(tmp_path, monkeypatch, name
     [outage] = node._create_outage("link", 100).values()
     [event] = outage.decode_state().log.get_committed_events()
     assert event.is_silent == bool(event.alarm.shelf) == (state == "shelved")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N83: the watcher keeps shelves only in memory"
+)
+def test_restarted_watcher_knows_the_shelf(tmp_path, monkeypatch):
+    context, nodes = Mock(settings=Mock(data_directory=tmp_path)), {"node-00": None}
+    context.name = "node-00"
+    context.configuration = Mock(voters=nodes, nodes=nodes, placements={}, links={}, documents={})
+    arguments = context, Mock(get_value=lambda: Mock(channels=())), Mock(), Mock(), dict
+    shelves = {"link": Shelf(Acknowledgement("kari", 0), 1e10)}
+    replies = [{"node-00": watchdog._SurveyReply({"link": ""}, {}, shelves)}] * 20
+    survey = AsyncMock(side_effect=[*replies, asyncio.CancelledError])
+    monkeypatch.setattr(watchdog._SURVEY, "gather_replies", survey)
+    monkeypatch.setattr(watchdog, "SURVEY_INTERVAL_SECONDS", 0)
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(watchdog.LinkWatchdog(*arguments).run())
+    [outage] = watchdog.LinkWatchdog(*arguments)._create_outage("link", 100).values()
+    assert outage.decode_state().log.get_committed_events()[0].is_silent
