@@ -1,6 +1,6 @@
 """Pure edits of the installations in a configuration. `second` is Unix seconds of link time."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from rokstad.protocol.inventory import (
     assign_addresses,
     group_by_link,
     is_collectable,
+    is_new_instrument,
 )
 from rokstad.protocol.spellings import validate_spellings
 from rokstad.storage.coverage import MAX_SECOND
@@ -165,19 +166,44 @@ def abandon_backlogs(
 
 
 def edit_sensors(
-    configuration: Configuration, sensor_ids: Collection[str], fields: SensorFields, author: Author
+    configuration: Configuration,
+    sensor_ids: Collection[str],
+    fields: SensorFields,
+    author: Author,
+    link_seconds: Mapping[str, int] | None = None,
 ) -> Configuration:
-    """Correct each sensor's newest installation, and the unit and description of all of them."""
+    """Correct each sensor's newest installation, and the unit and description of all of them.
+
+    A predecessor that has not ended by its link's time in `link_seconds` also gets the valid range
+    if it has the same unit, and the attributes if it has the same instrument.
+    """
     shared_fields = SensorFields(unit=fields.unit, description=fields.description)
     updated = []
     for sensor_id, chain in index_installations(configuration, sensor_ids).items():
         if not chain:
             raise InvalidInputError(f"sensor {sensor_id!r} is not in the inventory")
-        for old in chain:
-            new = (fields if old is chain[-1] else shared_fields).apply_to(old)
+        own_fields, successor = fields, None
+        for old in reversed(chain):
+            if successor:
+                second = (link_seconds or {}).get(old.link, MAX_SECOND)
+                has_same_unit = shared_fields.apply_to(old).unit == successor.unit
+                if not (is_scheduled(successor, second) and has_same_unit):
+                    own_fields = shared_fields
+                elif is_new_instrument(successor):
+                    own_fields = replace(own_fields, attributes={})
+            successor = new = own_fields.apply_to(old)
             if changes := compare_fields(old, new):
                 updated.append(log_change(new, "edited", author, changes))
     return _update_installations(configuration, updated)
+
+
+def is_scheduled(sensor: SensorInfo, second: int) -> bool:
+    """Return whether an installation has a fixed start after the link's next second.
+
+    `second` is the link time. A provisional start is that of a change that has been made already.
+    """
+    start = sensor.valid_from
+    return start is not None and start > second + 1 and not sensor.is_start_provisional
 
 
 def rotate_link_key(
