@@ -78,6 +78,8 @@ def fit_baseline(
     gain_penalty = len(values) * (_GAIN_PRIOR_STEPS * step) ** 2
     gains = common @ centered / (common @ common + gain_penalty)
     whitened = ((centered - np.outer(common, gains)) / scales)[:, counts > 0]
+    # The mean of a sensor that was absent covers other rows. Its offset must not become a factor.
+    whitened -= whitened.mean(axis=0)
     min_noise = MIN_SCALE_STEPS * step / float(np.median(scales))
     factors = np.column_stack([common, _extract_factors(whitened, min_noise)])
 

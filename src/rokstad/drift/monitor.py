@@ -12,7 +12,7 @@ from rokstad.drift.group import SETTLING_ROWS, Candidate, SensorGroup
 from rokstad.drift.installations import get_period, group_series
 from rokstad.drift.intake import BlockIntake
 from rokstad.drift.reference import RETURN_ROWS, Reference
-from rokstad.drift.retained import RetainedReferences
+from rokstad.drift.retained import RetainedReferences, omit_departed
 from rokstad.drift.state import Acceptance, Departure, RetainedReference
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Record
@@ -264,7 +264,8 @@ class DriftMonitor:
                 reviewed.append(each)
             elif each.reference:
                 reference, residuals = self._measure_departure(group, each)
-                if reference.has_returned(residuals, second, each.magnitude):
+                has_returned = reference.has_returned(residuals, second, each.magnitude)
+                if has_returned and not self._is_masked(group, each, reference):
                     reviewed.append(replace(each, reference=None, end=second))
                     if not each.is_link_wide:
                         renewed = reference.measure_levels(*group.read_means(reference, each.start))
@@ -277,6 +278,16 @@ class DriftMonitor:
                 reviewed.append(each)
         if reviewed != self.departures:
             self._set_departures(reviewed)
+
+    def _is_masked(self, group: SensorGroup, departure: Departure, reference: Reference) -> bool:
+        """Return whether a sensor agrees with `reference` only through departed neighbours."""
+        if departure.is_link_wide:
+            return False
+        reduced = omit_departed(group, reference, self.departures)
+        reduced = group.adapt_reference(reduced)
+        residuals = group.compute_residuals(reduced, departure.start)
+        has_returned = reduced.has_returned(residuals, group.get_end(), departure.magnitude)
+        return bool(residuals.size) and not has_returned
 
     def _measure_departure(
         self, group: SensorGroup, departure: Departure

@@ -36,7 +36,7 @@ class RetainedReferences:
         if group.is_replaced_since(address, entry.reference.second):
             del self.entries[address]
             return None
-        reference = group.adapt_reference(_omit_departed(group, entry.reference, departures))
+        reference = group.adapt_reference(omit_departed(group, entry.reference, departures))
         seconds, values = group.read_means(reference, entry.start, group.short.capacity)
         # Rows without a verdict count too, since the reference may have lost all its neighbours.
         is_learned = np.count_nonzero(seconds > entry.retained_at) >= _RELEASE_ROWS
@@ -52,7 +52,7 @@ class RetainedReferences:
         return None
 
 
-def _omit_departed(
+def omit_departed(
     group: SensorGroup, reference: Reference, departures: Iterable[Departure]
 ) -> Reference:
     """Leave out the neighbours whose levels have changed since, if enough others remain."""
