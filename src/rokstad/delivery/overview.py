@@ -9,6 +9,7 @@ import numpy as np
 
 from rokstad.collector.status import LinkStatus, RadioHealth
 from rokstad.configuration.model import Configuration
+from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.messages import GapReport, LatestReport, NodeReport, SensorReport
@@ -27,7 +28,7 @@ def build_sensor_list(
 ) -> views.SensorList:
     """Return a view per sensor id, which describes the last of its installations.
 
-    One with another unit is omitted until it begins, so that the unit is that of `latest`.
+    A scheduled one is omitted until it begins, as is one with another unit than `latest` has.
     The age and the radio statistics are those of the installation in service.
     """
     by_id: dict[str, views.SensorView] = {}
@@ -38,7 +39,8 @@ def build_sensor_list(
         and report.link_second is not None
         and is_in_service(sensor, report.link_second)
     }
-    for sensor in _omit_scheduled_units(sensors, reports):
+    series_ends = {sensor.sensor_id: sensor.valid_until for sensor in sensors}
+    for sensor in _omit_future_installations(sensors, reports):
         view = views.SensorView(
             sensor.sensor_id,
             sensor.dam,
@@ -47,7 +49,7 @@ def build_sensor_list(
             sensor.position,
             sensor.unit,
             sensor.description,
-            convert_optional_second(sensor.valid_until),
+            convert_optional_second(series_ends[sensor.sensor_id]),
             sensor.error_bound,
             sensor.interval_seconds,
             sensor.valid_min,
@@ -72,10 +74,10 @@ def build_sensor_list(
     return views.SensorList(list(by_id.values()), _list_unavailable_links(sensors, reports))
 
 
-def _omit_scheduled_units(
+def _omit_future_installations(
     sensors: Sequence[SensorInfo], reports: Mapping[str, Mapping[int, SensorReport]]
 ) -> Iterator[SensorInfo]:
-    """Yield `sensors` without the installations that will change the unit of their id."""
+    """Yield `sensors` without the installations that are scheduled or will change the unit."""
     units: dict[str, str] = {}
     # As in `build_latest_list`, the time is that of the link with the newest reading.
     link_seconds: dict[str, int | None] = {}
@@ -87,6 +89,8 @@ def _omit_scheduled_units(
         second, start = link_seconds.get(sensor.sensor_id), sensor.valid_from
         if has_readings or start is None or second is None or start <= second + 1:
             units[sensor.sensor_id] = sensor.unit
+        elif sensor.sensor_id in units and is_scheduled(sensor, second):
+            continue
         if units.setdefault(sensor.sensor_id, sensor.unit) == sensor.unit:
             yield sensor
 

@@ -11,6 +11,7 @@ from pydantic import Field
 
 from rokstad.alarms.log_query import LogQuery
 from rokstad.configuration.actions import OperatorAction, record_actions
+from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
@@ -29,6 +30,7 @@ from rokstad.server.api.parameters import LatestParameters, RangeParameters, Sel
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.calls import LATEST, call_owner, survey_owners
+from rokstad.server.delivery.link_times import fetch_link_seconds
 from rokstad.server.delivery.service import DeliveryService
 from rokstad.server.drift import calls
 
@@ -169,10 +171,10 @@ async def _find_reference(
     sensor = installations[-1]
     request = SurveyRequest({sensor.link: [sensor.address]})
     if len(installations) > 1 and installations[-2].link != sensor.link:
-        latest = await survey_owners(context, LATEST, request)
-        if not latest[sensor.link]:
-            return await _find_reference(context, installations[:-1])
         former = installations[-2]
+        is_future = is_scheduled(sensor, (await fetch_link_seconds(context, [former]))[former.link])
+        if is_future or not (await survey_owners(context, LATEST, request))[sensor.link]:
+            return await _find_reference(context, installations[:-1])
         survey = SurveyRequest({former.link: [former.address]}, is_partial=True)
         for drift in (await survey_owners(context, calls.REFERENCES, survey)).get(former.link, ()):
             if drift.drifting_since is not None:

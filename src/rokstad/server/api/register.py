@@ -1,7 +1,6 @@
 """The routes of the instrument register."""
 
 import time
-from collections.abc import Iterable
 from functools import partial
 from typing import Annotated
 
@@ -10,9 +9,7 @@ from fastapi import APIRouter, Query, Request, Response
 
 from rokstad.configuration.register import Author, EditableFields, SensorFields
 from rokstad.configuration.sensor_changes import edit_sensors
-from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.register_views import InstallationList, build_installation_list
-from rokstad.delivery.selection import group_addresses
 from rokstad.server import installations
 from rokstad.server.api.admission import Admission, Reservations
 from rokstad.server.api.authentication import Operator
@@ -22,7 +19,7 @@ from rokstad.server.api.limits import MAX_EDITED_SENSORS
 from rokstad.server.api.parameters import SelectionParameters
 from rokstad.server.api.responses import encode_json_response
 from rokstad.server.context import NodeContext
-from rokstad.server.delivery import calls
+from rokstad.server.delivery.link_times import fetch_link_seconds
 from rokstad.server.delivery.service import DeliveryService
 
 _SensorIds = Annotated[list[str], msgspec.Meta(min_length=1, max_length=MAX_EDITED_SENSORS)]
@@ -72,13 +69,15 @@ def create_register_router(
         edit = await _EDIT_BODY.read_value(request)
         scope.require_sensors(edit.sensor)
         values = {name: getattr(edit, name) for name in EditableFields.__struct_fields__}
+        chains = (await delivery.get_catalog()).chains
+        predecessors = [each for name in edit.sensor for each in chains.get(name, ())[:-1]]
         await context.update_configuration(
             partial(
                 edit_sensors,
                 sensor_ids=edit.sensor,
                 fields=SensorFields(**values),
                 author=Author(caller.name, int(time.time()), edit.reason),
-                link_seconds=await _fetch_link_seconds(context, delivery, edit.sensor),
+                link_seconds=await fetch_link_seconds(context, predecessors),
             )
         )
         return await list_installations(
@@ -103,22 +102,3 @@ def create_register_router(
         return encode_json_response(build_installation_list(abandoned))
 
     return router
-
-
-async def _fetch_link_seconds(
-    context: NodeContext, delivery: DeliveryService, sensor_ids: Iterable[str]
-) -> dict[str, int]:
-    """Return the time of each link on which an installation of `sensor_ids` has a successor.
-
-    An unavailable link has the time of the wall clock.
-    """
-    chains = (await delivery.get_catalog()).chains
-    addresses = group_addresses(each for name in sensor_ids for each in chains.get(name, ())[:-1])
-    request = SurveyRequest(addresses, is_partial=True)
-    replies = await calls.survey_owners(context, calls.SENSORS, request)
-    return dict.fromkeys(addresses, int(time.time())) | {
-        link: report.link_second
-        for link, reports in replies.items()
-        for report in reports.values()
-        if report.link_second is not None
-    }
