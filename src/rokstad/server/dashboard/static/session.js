@@ -92,6 +92,7 @@ function reportSignOut(otherNodes) {
   const nodes = [...otherNodes].sort((first, second) => second.is_reachable - first.is_reachable);
   const body = new URLSearchParams({ ticket: session.ticket });
   // Without credentials, a late response cannot delete the cookies of the next session.
+  /** @type {RequestInit} */
   const options = { method: "POST", body, mode: "no-cors", credentials: "omit", keepalive: true };
   for (const { url } of [{ url: "" }, ...nodes.slice(0, NOTIFIED_NODE_COUNT)]) {
     fetch(`${url}/sign-out`, options).catch(() => null);
