@@ -21,3 +21,5 @@ The tests from `test_only_a_successive_logger_*` on cover both.
 **States and periods.** A model that tested the longer list found a sensor split by a column `Drain` of `open` and `closed`, and monthly files refused because `March 2024` has the shape of a tag. A bare subject with state words is now no label. If it also has other words, the import exits 2. Calendar periods count as metadata.
 
 **Open.** A column of plain words under an unknown name, such as `Abutment` with `left` and `right`, merges series whose times differ. Nothing in the file tells it from `Weather` with `sun` and `rain`, and refusing both would refuse files that 0.2.0 read correctly. Equal times exit 2 as a conflict. `test_an_unknown_label_does_not_merge_series` is expected to fail.
+
+A model that tested the state words found `type` of `wet` and `dry`, `Quarter point`, and a gauge `Active` merged, and the direction `NO` refused. States now count only under a subject's name, a period must end its name, and `active` and `NO` are no states. `Well` of `Wet` and `Dry` is still read as one well's state.

@@ -359,3 +359,22 @@ def test_a_column_of_names_splits_a_series_and_a_mixed_one_is_refused(import_ser
 def test_an_unknown_label_does_not_merge_series(import_series):
     with pytest.raises(InvalidInputError, match="--sensor-column 'Abutment'"):
         import_series(format_wide_table("Abutment", "left", "right"))
+
+
+@pytest.mark.parametrize("column", ["type wet dry", "Quarter_point QP1 QP2"])
+def test_a_label_that_resembles_a_state_or_a_period_is_not_merged(import_series, column):
+    with pytest.raises(InvalidInputError, match="--sensor-column"):
+        import_series(format_wide_table(*column.split()))
+
+
+@pytest.mark.parametrize("column", ["Gauge Active Dummy", "Målepunkt NO NV"])
+def test_a_name_that_resembles_a_state_separates_series(import_series, column):
+    header, *rows = format_wide_table(*column.split()).splitlines(keepends=True)
+    assert import_series(header + "".join(rows)) == TWO_SERIES
+    assert import_series(*(header + row for row in rows)) == TWO_SERIES
+
+
+def test_a_state_may_be_qualified_or_missing(import_series):
+    text = format_wide_table("Drain", "partly open", "NA") + "2024-03-13 17:00,3.5,open\n"
+    assert len(import_series(text)) == 1
+    assert len(import_series(*format_successive_files("Season: Spring 202{}"))) == 1

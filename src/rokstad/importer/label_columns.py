@@ -62,9 +62,10 @@ _ACQUISITION_PATTERN = re.compile(
 )
 # A cell that gives the state of an instrument, and not its name.
 _STATE_PATTERN = re.compile(
-    r"open(ed)?|closed|shut|on|off|yes|no|true|false|ok|good|bad|faulty?|fail(ed)?|error"
-    r"|(on|off)line|running|stopped|dry|wet|damp|(no |over)?flowing|no flow|clear|blocked|clogged"
-    r"|(in)?active|frozen|flooded|submerged|åpen|stengt|lukket|tørr|våt",
+    r"(partly |partially |fully |half |not )?(open(ed)?|closed|shut|on|off|yes|(?-i:[Nn]o)|true"
+    r"|false|ok|good|bad|faulty?|fail(ed)?|error|(on|off)line|running|stopped|dry|wet|damp|no flow"
+    r"|(over)?flowing|dripping|seeping|clear|blocked|clogged|frozen|flooded|submerged"
+    r"|åpen|stengt|lukket|tørr|våt)",
     re.IGNORECASE,
 )
 # A cell that is a number, in any notation.
@@ -170,9 +171,10 @@ def validate_other_column(
     texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
     is_repetitive = len(texts) <= len(indices) / 2
     has_tags = all(map(TAG_PATTERN.fullmatch, texts))
-    if all(
-        _ACQUISITION_PATTERN.fullmatch(text) or _STATE_PATTERN.fullmatch(text) for text in texts
-    ):
+    has_states = LABEL_NAME_PATTERN.fullmatch(name) and all(
+        _STATE_PATTERN.fullmatch(text) or text.lower() in MISSING_MARKERS for text in texts
+    )
+    if has_states or all(map(_ACQUISITION_PATTERN.fullmatch, texts)):
         may_be_label = False
     elif not is_named:
         may_be_label = has_tags

@@ -32,8 +32,9 @@ IDENTIFIER_KEY_PATTERN = re.compile(r"(?<![a-z])(id|name|navn|no|nr|number|code)
 METADATA_NAME_PATTERN = re.compile(
     r"(?i:(?<![a-z])(?:quality|qc|qa|flag|status|grade|comment|remark|note|message|msg|packet"
     r"|batch|upload|download|export|request|transaction|session|gateway|operator|user|technician"
-    r"|firmware|software|version|program|file(?:name)?|project|job|report|model"
-    r"|period|year|quarter|month|week|periode|kvartal|måned|uke)s?)(?![a-z])"
+    r"|firmware|software|version|program|file(?:name)?|project|job|report|model)s?"
+    r"|(?<![a-z])(?:periode?|season|year|quarter|month|week|kvartal|måned|uke)(?:\W*n[or]\.?)?$)"
+    r"(?![a-z])"
 )
 
 
