@@ -289,6 +289,63 @@ def test_wrong_system_clock_in_an_outage_changes_no_timestamp(error_seconds):
     assert set(link.collect_states()) == {"ok"}
 
 
+class PipedLink(VirtualLink):
+    """The instrument writes one line a second, at `phase_us` of true time."""
+
+    def __init__(self, phase_us):
+        # The local time and the value of each unread line.
+        self.lines, self.next_line_us = [], phase_us
+        super().__init__()
+
+    def read_sample(self, sample_us, until_us):
+        if not self.has_input:
+            return None
+        due = [line for line in self.lines if line[0] <= until_us]
+        del self.lines[: len(due)]
+        self.samples += [value for _, value in due]
+        return min(due, key=lambda line: abs(line[0] - sample_us), default=(0, np.nan))[1]
+
+    def _run_sensor(self):
+        while (age_us := self.true_us - self.next_line_us) >= 0:
+            if age_us <= 200_000:
+                self.lines.append((self.monotonic_us - age_us, self.next_line_us / MICROSECONDS))
+            self.next_line_us += MICROSECONDS
+        return super()._run_sensor()
+
+
+@pytest.mark.parametrize("step_seconds", [-2, 30])
+def test_step_of_the_system_clock_in_an_outage_drops_no_piped_line(step_seconds):
+    link = PipedLink(phase_us=300_000)
+    link.run_seconds(20)
+    start = len(link.samples)
+    run_outage(link, 10)
+    link.set_system_clock(step_seconds)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert set(link.collect_states()[start:]) == {"ok"}
+
+
+@pytest.mark.parametrize(
+    "pause_us",
+    [
+        20_000_000,
+        pytest.param(
+            20_600_000, marks=pytest.mark.xfail(strict=True, reason="the input is not centred")
+        ),
+    ],
+)
+def test_piped_line_after_a_corrected_pause_is_stamped_within_a_second(pause_us):
+    link = PipedLink(phase_us=800_000)
+    link.run_seconds(20)
+    run_outage(link, 10)
+    link.run_seconds(21, is_sensor_stopped=True, downlink_delay=np.inf)
+    link.sensor_offset_us -= pause_us
+    link.set_system_clock()
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert link.collect_states()[-25] == "ok"
+
+
 def test_pause_that_cancels_the_error_of_the_system_clock_shifts_no_timestamp():
     link = VirtualLink()
     link.set_system_clock(20)

@@ -40,8 +40,7 @@ static int64_t get_sample_time(const Timer *timer) {
 /* Stamping a sample later rounds its time, so its input is then centred on that time. */
 static int64_t get_input_end(const Timer *timer, const RadioClock *clock) {
     int64_t sample_us = get_sample_time(timer);
-    bool is_exact = timer->is_synchronized && sample_us - clock->contact_us < MAX_SILENCE_US &&
-                    !has_system_step();
+    bool is_exact = timer->is_synchronized && sample_us - clock->contact_us < MAX_SILENCE_US;
     return sample_us + (is_exact ? INPUT_MARGIN_US : MICROSECONDS / 2);
 }
 
@@ -160,6 +159,7 @@ int main(int argument_count, char **arguments) {
     uint32_t new_series_id = (uint32_t)(draw_random_bits() % UINT32_MAX + 1);
     boot_sensor(&sensor, &own, new_series_id, (uint16_t)draw_random_bits());
     Timer timer = {.clock_id = derive_clock_id(), .has_input = true};
+    resume_slew_mark(timer.clock_id);
     timer.local_second = read_monotonic_us() / MICROSECONDS + 1;
     /* A copy continues no clock. */
     uint64_t resumed_id = was_replaced ? draw_random_bits() | 1 : timer.clock_id;
@@ -176,6 +176,7 @@ int main(int argument_count, char **arguments) {
     start_input();
     const RadioClock *clock = get_radio_clock();
     while (timer.has_input || !is_acknowledged(&sensor)) {
+        save_slew_mark();
         record_system_time(&timer);
         /* A sample is stored once the next round trip has checked the clock, or timed out. */
         while (get_input_end(&timer, clock) <= clock->sent_us &&

@@ -7,7 +7,6 @@
 #include <string.h>
 #include <sys/random.h>
 #include <sys/socket.h>
-#include <time.h>
 #include <unistd.h>
 
 /* The magic and the version. */
@@ -24,13 +23,6 @@
 #define MAX_STALL_US (400 * MICROSECONDS)
 /* A gateway whose last vote is older reaches no node. Its own clock is then trusted. */
 #define MAX_VOTE_AGE_US (10 * MICROSECONDS)
-/* The largest rate error of a monotonic clock, which a time daemon may be slewing. */
-#define MAX_SLEW_PERCENT 10
-
-/* Linux stops CLOCK_MONOTONIC during a suspend. macOS does not, and has no CLOCK_BOOTTIME. */
-#ifndef CLOCK_BOOTTIME
-#define CLOCK_BOOTTIME CLOCK_MONOTONIC
-#endif
 
 enum { SUBSCRIPTION, UPLINK, DOWNLINK, TIME_REPLY, TIME_REPORT };
 
@@ -52,16 +44,6 @@ static struct {
     int64_t max_gain_us;
     bool has_offset;
 } radio;
-
-static int64_t read_clock_us(clockid_t clock_id) {
-    struct timespec now;
-    clock_gettime(clock_id, &now);
-    return now.tv_sec * MICROSECONDS + now.tv_nsec / 1000;
-}
-
-int64_t read_monotonic_us(void) { return read_clock_us(CLOCK_BOOTTIME); }
-
-int64_t read_system_us(void) { return read_clock_us(CLOCK_REALTIME); }
 
 uint64_t derive_clock_id(void) {
     static const char *const paths[] = {"/proc/sys/kernel/random/boot_id",

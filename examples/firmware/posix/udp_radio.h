@@ -2,6 +2,7 @@
 #ifndef ROKSTAD_UDP_RADIO_H
 #define ROKSTAD_UDP_RADIO_H
 
+#include "local_clock.h"
 #include "sensor.h"
 
 /* A slower time reply is ignored. */
@@ -10,6 +11,8 @@
 #define MAX_CORRECTION_US 300000
 /* The largest rate error of an oscillator. */
 #define MAX_DRIFT_PPM 200
+/* The largest rate error of a monotonic clock, which a time daemon may be slewing. */
+#define MAX_SLEW_PERCENT 10
 /* The size of one clock reference, and of all those in a time reply. */
 #define REFERENCE_BYTES 16
 #define REFERENCES_BYTES (4 * REFERENCE_BYTES)
@@ -30,8 +33,6 @@ typedef struct {
     bool is_confirmed, is_contradicted, has_reply;
 } RadioClock;
 
-int64_t read_monotonic_us(void);
-int64_t read_system_us(void);
 /* A nonzero id of the monotonic clock. It is random if the system has no boot id. */
 uint64_t derive_clock_id(void);
 uint64_t draw_random_bits(void);

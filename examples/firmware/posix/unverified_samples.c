@@ -87,7 +87,7 @@ void record_system_offset(int64_t second, int64_t offset_us) {
     save_mark();
 }
 
-bool has_system_step(void) { return mark.clock_id && mark.system_start > mark.start; }
+static bool has_system_step(void) { return mark.clock_id && mark.system_start > mark.start; }
 
 void record_stall(int64_t start, int64_t end) {
     if (!mark.clock_id) return;

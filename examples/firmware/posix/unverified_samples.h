@@ -18,8 +18,6 @@ void add_unverified_sample(uint64_t clock_id, int64_t start, int64_t offset_us,
                            const uint8_t *references, int64_t confirmed_count);
 /* Notes that system time minus local time was `offset_us` just before `second`. */
 void record_system_offset(int64_t second, int64_t offset_us);
-/* Whether the system clock has stepped since the first unverified sample. */
-bool has_system_step(void);
 /* Notes that the samples of `[start, end)` were late, as after a jump of the clock. */
 void record_stall(int64_t start, int64_t end);
 /* Notes a measurement before the second `end` that the nodes have not verified yet. */

@@ -127,14 +127,17 @@ def start_sensor(
     ] = False,
 ) -> None:
     """Run one sensor. It samples a pipe or terminal each second, or replays a regular file."""
+    from rokstad.devices.local_clock import LocalClock
     from rokstad.devices.sample_input import open_sample_input
-    from rokstad.machine_clocks import read_monotonic_us
     from rokstad.server.logs import configure_logging
 
     # Sampling starts before the slow imports.
     configure_logging()
-    read_sample = open_sample_input(sys.stdin.fileno(), refuses_recordings=not latest)
-    start_us = read_monotonic_us()
+    clock = LocalClock()
+    read_sample = open_sample_input(
+        sys.stdin.fileno(), clock.read_time_us, refuses_recordings=not latest
+    )
+    start_us = clock.read_time_us()
 
     from rokstad.devices.device_files import SensorFile, read_device_file
     from rokstad.devices.file_flash import Installation, open_flash
@@ -152,7 +155,14 @@ def start_sensor(
         may_reassign=reassign_flash,
         start_us=start_us,
     ) as opened_flash:
-        drive_sensor(settings.provisioning, opened_flash, read_sample, address, start_us=start_us)
+        drive_sensor(
+            settings.provisioning,
+            opened_flash,
+            read_sample,
+            address,
+            clock=clock,
+            start_us=start_us,
+        )
 
 
 def _build_budget(profile: str | None, **options: float | None) -> "RadioBudget":

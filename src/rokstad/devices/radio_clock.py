@@ -10,7 +10,7 @@ from rokstad.devices.datagram import (
     TimeReport,
 )
 from rokstad.gateway.offsets import Offset, measure_offset
-from rokstad.gateway.stalls import compute_max_slew
+from rokstad.gateway.stalls import compute_max_drift, compute_max_slew
 from rokstad.protocol.link import MICROSECONDS
 
 # A slower reply is ignored, whether the network or a stopped process delayed it.
@@ -22,13 +22,6 @@ MAX_CORRECTION_US = 300_000
 _MAX_STALL_US = 400 * MICROSECONDS
 # A gateway whose last vote is older reaches no node. Its own clock is then trusted.
 _MAX_VOTE_AGE_US = 10 * MICROSECONDS
-# The largest rate error of an oscillator.
-_MAX_DRIFT_PPM = 200
-
-
-def compute_max_drift(elapsed_us: int) -> int:
-    """Return the microseconds that an oscillator can gain or lose in `elapsed_us`."""
-    return elapsed_us * _MAX_DRIFT_PPM // MICROSECONDS
 
 
 class RadioClock:

@@ -12,7 +12,6 @@ from collections.abc import Callable
 import structlog
 
 from rokstad.errors import InvalidInputError
-from rokstad.machine_clocks import read_monotonic_us
 
 # Takes the monotonic time of a sample, and the time up to which input counts for it. Returns its
 # value, NaN if it has none, or None after the last sample.
@@ -138,11 +137,13 @@ class LiveInput:
             )
 
 
-def open_sample_input(descriptor: int, *, refuses_recordings: bool) -> ReadSample:
+def open_sample_input(
+    descriptor: int, read_clock_us: Callable[[], int], *, refuses_recordings: bool
+) -> ReadSample:
     """Replay a regular file. Poll any other input on a thread, so that no stall delays it."""
     if stat.S_ISREG(os.fstat(descriptor).st_mode):
         return RecordedInput(descriptor).read_sample
-    live = LiveInput(descriptor, read_monotonic_us, refuses_recordings=refuses_recordings)
+    live = LiveInput(descriptor, read_clock_us, refuses_recordings=refuses_recordings)
 
     def poll_input() -> None:
         while live.poll_lines():

@@ -1,6 +1,6 @@
 """The sampling timer and the emulated radio around one sensor, without I/O.
 
-`now_us` is the machine's monotonic time. The `Sensor` sees each packet at its time on air, so
+`now_us` is monotonic time without slews. The `Sensor` sees each packet at its time on air, so
 network jitter cannot move a packet out of its slot. Only `RadioClock` determines timestamps.
 """
 
@@ -155,12 +155,7 @@ class SensorHost:
         Stamping a sample later rounds its time, so its input is then centred on that time.
         """
         sample_us = self._get_sample_time()
-        mark = self._unverified.mark
-        is_exact = (
-            self.is_synchronized
-            and sample_us - self._contact_us < _MAX_SILENCE_US
-            and not (mark and mark.has_system_step)
-        )
+        is_exact = self.is_synchronized and sample_us - self._contact_us < _MAX_SILENCE_US
         return sample_us + (_INPUT_MARGIN_US if is_exact else MICROSECONDS // 2)
 
     def _find_next_second(self, now_us: int) -> int:

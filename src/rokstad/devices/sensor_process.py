@@ -8,10 +8,12 @@ from contextlib import suppress
 import structlog
 
 from rokstad.devices.datagram import MAX_DATAGRAM_BYTES
+from rokstad.devices.local_clock import LocalClock
 from rokstad.devices.sample_input import ReadSample
 from rokstad.devices.sensor_host import SensorHost
+from rokstad.devices.slew_mark import read_slew, save_slew
 from rokstad.errors import RokstadError
-from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_system_us
+from rokstad.machine_clocks import derive_clock_id, read_system_us
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.flash import Flash
 from rokstad.sensor.provisioning import Provisioning
@@ -25,9 +27,20 @@ def drive_sensor(
     read_sample: ReadSample,
     gateway: tuple[str, int],
     *,
+    clock: LocalClock,
     start_us: int,
 ) -> None:
-    """Sample from the monotonic time `start_us`, until the input has ended and is acknowledged."""
+    """Sample from the time `start_us` of `clock`, until the input has ended and is acknowledged."""
+    clock_id = derive_clock_id()
+    # The local seconds in `flash` also exclude the slews that earlier processes measured.
+    earlier_slew_us = read_slew(flash.device, clock_id)
+
+    def read_local_us() -> int:
+        return clock.read_time_us() - earlier_slew_us
+
+    def read_local_sample(sample_us: int, until_us: int) -> float | None:
+        return read_sample(sample_us + earlier_slew_us, until_us + earlier_slew_us)
+
     try:
         family, *_, address = socket.getaddrinfo(*gateway, type=socket.SOCK_DGRAM)[0]
     except (OSError, UnicodeError) as error:
@@ -35,25 +48,26 @@ def drive_sensor(
     host = SensorHost(
         provisioning,
         flash,
-        read_sample,
+        read_local_sample,
         rng=random.SystemRandom(),
-        clock_id=derive_clock_id(),
-        now_us=start_us,
+        clock_id=clock_id,
+        now_us=start_us - earlier_slew_us,
     )
     _logger.info("waiting for link time", host=gateway[0], port=gateway[1])
     with socket.socket(family, socket.SOCK_DGRAM) as udp_socket:
         udp_socket.setblocking(False)
         while not host.is_finished:
-            timeout = max(0, host.get_deadline() - read_monotonic_us()) / MICROSECONDS
+            save_slew(flash.device, clock_id, earlier_slew_us + clock.slew_us)
+            timeout = max(0, host.get_deadline() - read_local_us()) / MICROSECONDS
             # A network error is a lost packet, from which the link protocol recovers.
             if select.select([udp_socket], [], [], timeout)[0]:
                 with suppress(OSError):
                     data = udp_socket.recv(MAX_DATAGRAM_BYTES)
-                    host.receive_datagram(data, now_us=read_monotonic_us())
+                    host.receive_datagram(data, now_us=read_local_us())
             was_synchronized, was_displaced = host.is_synchronized, host.is_displaced
-            host.record_system_time(read_system_us(), now_us=read_monotonic_us())
+            host.record_system_time(read_system_us(), now_us=read_local_us())
             for create_datagrams in (host.advance_time, host.poll_subscription):
-                for data in create_datagrams(read_monotonic_us()):
+                for data in create_datagrams(read_local_us()):
                     with suppress(OSError):
                         udp_socket.sendto(data, address)
             if host.is_synchronized != was_synchronized:

@@ -8,9 +8,10 @@ import struct
 from statistics import median_low
 from typing import NamedTuple
 
-from rokstad.devices.radio_clock import MAX_CORRECTION_US, MAX_ROUND_TRIP_US, compute_max_drift
+from rokstad.devices.radio_clock import MAX_CORRECTION_US, MAX_ROUND_TRIP_US
 from rokstad.gateway.offsets import Offset
 from rokstad.gateway.reference_clocks import REFERENCES_BYTES, measure_offset_changes
+from rokstad.gateway.stalls import compute_max_drift
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.flash import Flash
 from rokstad.sensor.nor import CHECKSUM_BYTES, ERASED_BYTE, NorDevice, compute_checksum

@@ -6,6 +6,13 @@ POLL_INTERVAL_SECONDS = 0.2
 _MAX_INTERVAL_US = 300_000
 # The largest rate error of a monotonic clock, which a time daemon may be slewing.
 _MAX_SLEW_PERCENT = 10
+# The largest rate error of an oscillator.
+_MAX_DRIFT_PPM = 200
+
+
+def compute_max_drift(elapsed_us: int) -> int:
+    """Return the microseconds that an oscillator can gain or lose in `elapsed_us`."""
+    return elapsed_us * _MAX_DRIFT_PPM // 1_000_000
 
 
 def compute_max_slew(elapsed_us: int) -> int:
