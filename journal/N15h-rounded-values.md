@@ -4,7 +4,7 @@
 
 **Cause.** The dashboard and the report rounded to the bound's decimals, but quantization already uses 99.9 % of the bound.
 
-**Fix.** They round by at most the remaining 0.1 %. The peak in an alarm's message first kept the old rounding, since the release tests compare that text with three releases' responses. It now has the same decimals, and those tests round it before they compare.
+**Fix.** They round by at most the remaining 0.1 %. The peak in an alarm's message keeps the old rounding. More decimals were tried and undone: the text is derived when an event is read, so events that were already logged and sent changed under their ids. All three upgrade trials failed on that.
 
 **Cost.** Two or three more decimals: 0.9990 for 1.00.
 

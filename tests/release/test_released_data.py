@@ -4,7 +4,6 @@ import asyncio
 import gzip
 import json
 import random
-import re
 import shutil
 from contextlib import closing
 from operator import itemgetter
@@ -99,9 +98,6 @@ def assert_has_fields(actual, expected):
 
 
 def select_fields(value, expected):
-    if isinstance(value, str):
-        # The releases rounded the peak in a message to the two decimals of the error bound.
-        return re.sub(r"(?<=, peak )[-\d.]+", lambda peak: f"{round(float(peak[0]), 2):g}", value)
     if not (isinstance(value, dict) and isinstance(expected, dict)):
         return value
     return {name: select_fields(value[name], field) for name, field in expected.items()}

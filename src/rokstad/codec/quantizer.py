@@ -11,7 +11,6 @@ A symbol is one of:
   infinities. As an int64, each such pattern has a magnitude of at least 2**52.
 """
 
-import math
 from collections.abc import Sequence
 from fractions import Fraction
 from functools import lru_cache
@@ -88,9 +87,3 @@ def _scale_symbols(
     special = symbols[is_special]
     values[is_special] = np.where(special == MISSING, np.nan, special.view(np.float64))
     return values
-
-
-def count_decimals(error_bound: float) -> int:
-    """Return the decimals to which a value can be rounded without exceeding `error_bound`."""
-    # Quantization leaves only a thousandth of the error bound for rounding.
-    return max(math.ceil(math.log10(500 / error_bound)), 0)

@@ -1,5 +1,6 @@
 """The report as one HTML file, with no script and no external resource."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -11,7 +12,6 @@ from zoneinfo import ZoneInfo
 import jinja2
 
 from rokstad.alarms.rules import LIMIT_LABELS
-from rokstad.codec.quantizer import count_decimals
 from rokstad.delivery.annotations import Annotation
 from rokstad.delivery.register_views import build_annotation_list, build_installation_list
 from rokstad.delivery.times import convert_to_datetime, format_duration
@@ -101,5 +101,6 @@ def render_report(report: Report) -> str:
 def _format_reading(value: float | None, sensor: SensorInfo) -> str:
     if value is None:
         return "none"
-    decimal_count = count_decimals(sensor.error_bound)
+    # Quantization leaves only a thousandth of the error bound for rounding.
+    decimal_count = max(math.ceil(math.log10(500 / sensor.error_bound)), 0)
     return min(f"{value:.{decimal_count}f}", f"{value:.16e}", key=len)
