@@ -9,3 +9,5 @@
 **Cost.** Who wants both rules must set the one without a dam first, or both together. Existing pairs can still be edited.
 
 **Test.** `test_new_sensor_rule_is_refused_behind_one_that_adds_only_the_dam`.
+
+**Second fix.** A model that tested the fix found that it missed the reverse order, and refused rules that set different limits. A limited token's new rule is now refused too, and only a shared limit counts. See `test_limited_token_cannot_override_a_sensor_rule_through_the_added_dam`.

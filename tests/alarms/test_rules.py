@@ -207,3 +207,14 @@ def test_new_sensor_rule_is_refused_behind_one_that_adds_only_the_dam():
         RuleEdit([central]).apply_to([limited])
     assert RuleEdit([limited, central]).apply_to([]) == (limited, central)
     assert RuleEdit([central]).apply_to([limited, central]) == (limited, central)
+    low = LimitRule(name="low", sensor="s0", low=1)
+    assert RuleEdit([low]).apply_to([limited]) == (limited, low)
+
+
+def test_limited_token_cannot_override_a_sensor_rule_through_the_added_dam():
+    limited = LimitRule(name="local", sensor="s0", dam="dam-0", high_high=40)
+    central = LimitRule(name="central", sensor="s0", high_high=18)
+    with pytest.raises(InvalidInputError, match="over 'central'"):
+        RuleEdit([limited]).validate_added_dams([central])
+    RuleEdit([limited]).validate_added_dams([central, limited])
+    RuleEdit([replace(limited, name="central")]).validate_added_dams([central])

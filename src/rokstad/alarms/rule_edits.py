@@ -6,7 +6,13 @@ from typing import Annotated
 
 import msgspec
 
-from rokstad.alarms.rules import LIMIT_LABELS, MAX_TIMEOUT_SECONDS, MAX_WINDOW_SECONDS, Rule
+from rokstad.alarms.rules import (
+    LIMIT_LABELS,
+    MAX_TIMEOUT_SECONDS,
+    MAX_WINDOW_SECONDS,
+    LimitRule,
+    Rule,
+)
 from rokstad.configuration.actions import OperatorAction
 from rokstad.errors import (
     ConflictError,
@@ -64,16 +70,38 @@ class RuleEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                     f"rule {other.name!r} has the same type and selectors as {rule.name!r}; "
                     "change or delete that rule"
                 )
-        # A limited token's rule for a sensor gets a dam, which its author did not ask for.
-        old_scopes = {(type(rule), rule.scope) for rule in rules}
-        for rule in result:
-            key = type(rule), (rule.sensor, rule.kind, rule.link, None)
-            if rule.sensor and rule.name not in added and key in by_scope and key not in old_scopes:
-                raise InvalidInputError(
-                    f"rule {rule.name!r} would take precedence over {by_scope[key].name!r} for "
-                    f"sensor {rule.sensor!r}; change or delete that rule"
-                )
+        unchanged = [rule for rule in result if rule.name not in added]
+        _validate_dam_precedence(unchanged, self._list_new_scope_rules(rules))
         return result
+
+    def validate_added_dams(self, rules: Sequence[Rule]) -> None:
+        """Refuse a limited token's new rule that overrides one of `rules` only by having a dam."""
+        names = {*self.delete, *(rule.name for rule in self.put)}
+        unchanged = [rule for rule in rules if rule.name not in names]
+        _validate_dam_precedence(self._list_new_scope_rules(rules), unchanged)
+
+    def _list_new_scope_rules(self, rules: Sequence[Rule]) -> list[Rule]:
+        old_scopes = {(type(rule), rule.scope) for rule in rules}
+        return [rule for rule in self.put if (type(rule), rule.scope) not in old_scopes]
+
+
+def _validate_dam_precedence(narrower: Sequence[Rule], broader: Sequence[Rule]) -> None:
+    """Refuse a sensor's rule in `narrower` that overrides one in `broader` only by having a dam.
+
+    A limited token's rule for a sensor gets a dam, which its author did not ask for.
+    """
+    by_scope = {(type(rule), rule.scope): rule for rule in broader if rule.sensor}
+    for rule in narrower:
+        other = by_scope.get((type(rule), (rule.sensor, rule.kind, rule.link, None)))
+        if other is None or rule.dam is None:
+            continue
+        if not isinstance(rule, LimitRule) or any(
+            None not in (getattr(rule, name), getattr(other, name)) for name in LIMIT_LABELS
+        ):
+            raise InvalidInputError(
+                f"rule {rule.name!r} would take precedence over {other.name!r} for sensor "
+                f"{rule.sensor!r}; change or delete the existing rule"
+            )
 
 
 def list_rule_actions(

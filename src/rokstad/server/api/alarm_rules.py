@@ -156,3 +156,5 @@ def _authorize_edit(scope: DamScope, edit: RuleEdit, old_rules: Sequence[Rule]) 
     for rule in edit.put:
         sensors, kinds, links, dams = (() if name is None else (name,) for name in rule.scope)
         scope.restrict_selection(Selection(sensors, links, dams, kinds=kinds))
+    if scope.dams:
+        edit.validate_added_dams(old_rules)
