@@ -10,13 +10,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from rokstad.codec.packing import pack_symbols
+from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, quantize_values
 from rokstad.delivery import reader
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.query import QueryPlan
-from rokstad.delivery.selection import Catalog, Selection
+from rokstad.delivery.selection import Catalog, SelectedDevice, Selection, get_installed_range
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time
@@ -86,11 +86,21 @@ class DeliveryHarness:
         merge_records(self.summaries[link], records)
         self.sources[link].note_records(records)
 
+    def finalize_ends(self, link, poll):
+        """Commit the records of `EndFinalizer` for which `poll` waits."""
+        positions = unpack_symbols([poll.positions])
+        for series in map(self.sources[link].get_series, poll.superseded):
+            _, valid_until = get_installed_range(series.sensor)
+            if series.is_extensible and positions[series.sensor.address] >= valid_until:
+                self.commit_records(link, series.build_final_end(1))
+
     def poll_stream(self, stream: OrderedStream, max_rows=10**6, **options):
         """Return the rows of one round of polls, and whether more are ready."""
         deltas = {}
         for link in stream.links:
             poll = stream.build_poll(link)
+            if options.get("has_read_quorum", True):
+                self.finalize_ends(link, poll)
             deltas[link], plans, _ = self.sources[link].plan_poll(poll, max_rows, **options)
             deltas[link].blocks += reader.read_blocks(self.store, link, plans)
         has_more = any(delta.blocks or delta.completed for delta in deltas.values())
@@ -110,7 +120,9 @@ class DeliveryHarness:
         sensors = sensors or self.catalog.select_installations(Selection())
         extents = defaultdict(dict)
         for sensor in sensors:
-            extents[sensor.link][sensor.address] = self.get_series(sensor).find_extent(start, end)
+            extents[sensor.link][sensor.address] = self.get_series(sensor).find_extent(
+                start, end, is_device_query=isinstance(sensor, SelectedDevice)
+            )
         grid = FixedGrid(step) if isinstance(step, int) else step
         return QueryPlan(sensors, extents, (start, end), grid, RowOptions(**options))
 

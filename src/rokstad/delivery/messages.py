@@ -80,6 +80,8 @@ class SurveyRequest(_Message):
     # By link: the checksum of the installations at `addresses`. An owner whose inventory gives
     # another one does not answer.
     checksums: dict[str, int] = {}
+    # Whether extents include the readings after a final end.
+    is_device_query: bool = False
 
 
 class SensorReport(_Message):

@@ -2,9 +2,9 @@
 
 An installation's series begins at `valid_from`, or without one at the device's first sample. It
 includes every stored reading, also those after `valid_until` that were acknowledged before the
-owner learned of that end, unless a redated successor provides those seconds. Then only a query of
-this installation alone returns them, as it does any before `valid_from`. The seconds from
-`valid_from` to the first sample have no reading.
+owner learned of that end, unless they follow a redated or final end. Then a successor provides
+those seconds, and only a query of this installation alone returns them, as it does any before
+`valid_from`. The seconds from `valid_from` to the first sample have no reading.
 """
 
 from dataclasses import dataclass
@@ -16,9 +16,15 @@ from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
-from rokstad.protocol.records import LinkSummary
+from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.storage.coverage import clip_ranges
-from rokstad.storage.summary import RESTORE_RECORD, get_horizon, get_restored_start
+from rokstad.storage.summary import (
+    RESTORE_RECORD,
+    create_final_end,
+    get_final_end,
+    get_horizon,
+    get_restored_start,
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +84,24 @@ class StoredSeries:
         """Whether the first samples are from a flash that was reassigned after them."""
         return get_inheritance_key(self.sensor.address) in self._summary.states
 
+    @property
+    def final_end(self) -> int:
+        """The recorded second from which a successor provides the series, or MAX_SECOND."""
+        if self.sensor.valid_until is None:
+            return MAX_SECOND
+        return get_final_end(self._summary, self.sensor.address, self.sensor.valid_until)
+
+    @property
+    def is_extensible(self) -> bool:
+        """Whether a further block after `valid_until` would extend the series."""
+        return not self.sensor.is_end_redated and self.final_end >= MAX_SECOND
+
+    def build_final_end(self, epoch_number: int) -> StateRecord:
+        """Return the record that sets `final_end` to the present end of an ended installation."""
+        valid_until = get_installed_range(self.sensor)[1]
+        end = max(valid_until, self.get_stored_end())
+        return create_final_end(self._summary, self.sensor.address, valid_until, end, epoch_number)
+
     def find_hidden_start(self) -> int | None:
         """Return the `valid_from` of a restored backup, if the present one hides its samples."""
         start = get_restored_start(self._summary, self.sensor.address)
@@ -107,8 +131,11 @@ class StoredSeries:
         return self.first_sample
 
     def get_stored_end(self) -> int:
-        """Return the end of the last block, lost range or newest reading, or MIN_SECOND."""
-        end = self._get_device_end()
+        """Return the end of the last block, lost range or newest reading, or MIN_SECOND.
+
+        It is at most `final_end`.
+        """
+        end = min(self._get_device_end(), self.final_end)
         return end if end > get_installed_range(self.sensor)[0] else MIN_SECOND
 
     def may_start_earlier(self) -> bool:
@@ -129,18 +156,26 @@ class StoredSeries:
         if (valid_until := self.sensor.valid_until) is not None and valid_until < end:
             # No collector requests a second after both the end and the last stored reading.
             if not self.sensor.is_end_redated:
-                valid_until = max(valid_until, self.get_stored_end())
+                valid_until = max(valid_until, self._get_device_end())
             undecoded = subtract_ranges(undecoded, [(valid_until, end)])
         lost = subtract_ranges(sampled, undecoded)
         return SpanPlan(self.sensor, start, end, uncovered, undecoded, lost)
 
-    def find_extent(self, start: int, end: int, silent_before: int = MIN_SECOND) -> Range:
+    def find_extent(
+        self,
+        start: int,
+        end: int,
+        silent_before: int = MIN_SECOND,
+        *,
+        is_device_query: bool = False,
+    ) -> Range:
         """Return the first second and the end of the whole series, for a query of `[start, end)`.
 
         Raises UnavailableError if that query depends on a first sample that the device has yet to
         report. A device with no reading since `silent_before` is not expected to report it, and one
         second stands for the unknown prefix. The extent is empty if its end is not after its start.
-        It includes the device's seconds before `valid_from`.
+        It includes the device's seconds before `valid_from`, and with `is_device_query` those after
+        `final_end`.
         """
         first, last = self.get_start(), self._get_device_end()
         if first is None:
@@ -157,7 +192,7 @@ class StoredSeries:
             first = min(first, self.first_sample)
         if self.sensor.is_abandoned:
             last = max(last, get_installed_range(self.sensor)[1])
-        return first, last
+        return first, last if is_device_query else min(last, self.final_end)
 
     def is_fully_covered(self, start: int, end: int) -> bool:
         """Return whether the answer for `[start, end)` is independent of any further record."""

@@ -82,6 +82,11 @@ class LinkSource:
             raise UnavailableError(f"its owner's inventory has no address {address} yet")
         return StoredSeries(self.sensors[address], self._summary)
 
+    def list_extensible_installations(self) -> list[SensorInfo]:
+        """Return the installations that have a `valid_until`, but no redated or final end."""
+        ended = map(self.get_series, self._installation_ends)
+        return [series.sensor for series in ended if series.is_extensible]
+
     def get_recent_blocks(self, address: int) -> Sequence[Block]:
         """Return the cached blocks of `address`."""
         return self._recent_blocks.get(address, ())
@@ -113,16 +118,24 @@ class LinkSource:
         of one sensor, plus a row for each position that is LATEST, since all those are resolved.
 
         Without a read quorum, the summary may lack acknowledged blocks. Then no installation is
-        complete, and an abandoned one has no lost seconds.
+        complete, and an abandoned one has no lost seconds. An extensible one is never complete.
         """
         positions = unpack_symbols([poll.positions])[: len(self.sensors)]
         ends = self._series_ends[: positions.size].copy()
         delta, plans, row_count = LinkDelta(), [], 0
         for address, end in self._installation_ends.items():
-            if address >= positions.size or positions[address] == LATEST:
+            if address >= positions.size:
+                continue
+            series = self.get_series(address)
+            ends[address] = min(ends[address], series.final_end)
+            if positions[address] == LATEST:
+                continue
+            if address in poll.superseded and series.is_extensible:
+                # An absent replica may have a final end that excludes the later readings.
+                ends[address] = end
                 continue
             # Unlike a block, a newest reading after the end does not extend the series.
-            ends[address] = min(ends[address], max(end, self.get_series(address).get_stored_end()))
+            ends[address] = min(ends[address], max(end, series.get_stored_end()))
             if self.sensors[address].is_end_redated:
                 ends[address] = end
             elif address in poll.superseded or self.sensors[address].is_abandoned:
@@ -144,7 +157,7 @@ class LinkSource:
                 continue
             end = int(ends[address])
             start = end - 1 if position == LATEST else position
-            if blocks := self._find_cached_blocks(address, start):
+            if blocks := self._find_cached_blocks(address, start, end):
                 delta.blocks += blocks
                 stop = blocks[-1].end
             elif plan := self._plan_read(
@@ -189,13 +202,13 @@ class LinkSource:
             self._undecoded_seconds[address] = start
         return None
 
-    def _find_cached_blocks(self, address: int, start: int) -> list[Block]:
+    def _find_cached_blocks(self, address: int, start: int, end: int) -> list[Block]:
         blocks = []
         for block in self._recent_blocks.get(address, ()):
             if block.start < start < block.end:
                 symbols = unpack_symbols([block.payload])[start - block.start :]
                 block = Block(address, start, block.end, pack_symbols(symbols))
-            if block.start == start:
+            if block.start == start and block.end <= end:
                 blocks.append(block)
                 start = block.end
         return blocks

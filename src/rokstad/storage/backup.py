@@ -55,7 +55,12 @@ from rokstad.storage.salvage import WAL_NAME, has_damaged_wal, rebuild_segment, 
 from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, Segment, list_segment_paths
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
-from rokstad.storage.summary import RESTORE_RECORD, create_restored_start, find_missing_chunks
+from rokstad.storage.summary import (
+    RESTORE_RECORD,
+    create_restored_start,
+    find_missing_chunks,
+    list_end_revocations,
+)
 
 _ENTRIES_PER_TRANSACTION = 2000
 
@@ -195,15 +200,20 @@ class _Merge:
             if not (is_prefix(identities, target) if is_saved else identities == target):
                 targets[link] = target
         restored_links = self._inventories.target.keys() & self._identities.keys()
+        previous = {
+            link: store.get_summary(link) for link in restored_links.intersection(store.get_links())
+        }
         directory_names = set(map(derive_directory_name, targets))
         self._copy_links(store, lambda name: name not in directory_names)
         if targets:
             self._transfer_links(store, targets, now)
         for link in restored_links.intersection(store.get_links()):
+            summary = store.get_summary(link)
             # The sensors may have taken other rates since the backup.
-            revision = store.get_summary(link).rate_revision
-            unverified = StateRecord(UNVERIFIED_RATES_KEY, revision, b"")
-            store.write({link: [RESTORE_RECORD, unverified, *self._list_restored_starts(link)]})
+            unverified = StateRecord(UNVERIFIED_RATES_KEY, summary.rate_revision, b"")
+            records = [RESTORE_RECORD, unverified, *self._list_restored_starts(link)]
+            records += list_end_revocations(previous.get(link, LinkSummary()), summary)
+            store.write({link: records})
 
     def _list_restored_starts(self, link: str) -> list[StateRecord]:
         """A repeated command can have dated an installation after its restored readings."""

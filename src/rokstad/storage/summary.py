@@ -35,6 +35,8 @@ HORIZON_KEY = "retention/horizon/1"
 RESTORE_RECORD = StateRecord("restore/1", (0, 0), b"")
 # An address follows it in the key of a restored start.
 _RESTORED_START_PREFIX = "restore/start/1/"
+# `ADDRESS/VALID_UNTIL` follows it in the key of a final end. The revision is (epoch number, end).
+_FINAL_END_PREFIX = "installation/end/1/"
 
 
 def create_restored_start(address: int, second: int) -> StateRecord:
@@ -46,6 +48,34 @@ def get_restored_start(summary: LinkSummary, address: int) -> int:
     """Return the earliest `valid_from` of `address` in any restored backup, or MAX_SECOND."""
     record = summary.states.get(f"{_RESTORED_START_PREFIX}{address}")
     return MAX_SECOND - record.revision[1] if record else MAX_SECOND
+
+
+def create_final_end(
+    summary: LinkSummary, address: int, valid_until: int, end: int, epoch_number: int
+) -> StateRecord:
+    """Return the record that excludes a device's seconds from `end` on from its sensor's series."""
+    key = _get_final_end_key(address, valid_until)
+    if previous := summary.states.get(key):
+        epoch_number = max(epoch_number, previous.revision[0] + 1)
+    return StateRecord(key, (epoch_number, end), b"")
+
+
+def get_final_end(summary: LinkSummary, address: int, valid_until: int) -> int:
+    """Return the `end` that `create_final_end` has recorded, or MAX_SECOND."""
+    record = summary.states.get(_get_final_end_key(address, valid_until))
+    return record.revision[1] if record else MAX_SECOND
+
+
+def list_end_revocations(previous: LinkSummary, restored: LinkSummary) -> list[StateRecord]:
+    """Return records that revoke each final end of `previous` that would hide restored readings."""
+    records = []
+    for key, record in previous.states.items():
+        if key.startswith(_FINAL_END_PREFIX):
+            address = int(key.removeprefix(_FINAL_END_PREFIX).partition("/")[0])
+            epoch_number, end = record.revision
+            if _get_covered_end(restored, address) > max(end, _get_covered_end(previous, address)):
+                records.append(StateRecord(key, (epoch_number, MAX_SECOND), b""))
+    return records
 
 
 def encode_horizon(second: int) -> bytes:
@@ -154,6 +184,14 @@ def list_metadata_records(summary: LinkSummary) -> list[Record]:
         *(SeriesStart(address, start) for address, start in summary.series_starts.items()),
         *(LostRange(address, *lost) for address, ranges in summary.lost.items() for lost in ranges),
     ]
+
+
+def _get_final_end_key(address: int, valid_until: int) -> str:
+    return f"{_FINAL_END_PREFIX}{address}/{valid_until}"
+
+
+def _get_covered_end(summary: LinkSummary, address: int) -> int:
+    return ranges[-1][1] if (ranges := summary.covered.get(address)) else MIN_SECOND
 
 
 def _decode_horizon(record: StateRecord) -> int:

@@ -18,13 +18,14 @@ from rokstad.delivery.grids import Grid
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.query import Page, QueryPlan
 from rokstad.delivery.schemas import READING_SCHEMA, State
-from rokstad.delivery.selection import Catalog, group_addresses
+from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.views import Checkpoint
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
+from rokstad.server.delivery.final_ends import EndFinalizer
 from rokstad.server.delivery.owned import ServedLinks
 from rokstad.server.delivery.polling import OwnerPoller, resolve_latest_positions
 from rokstad.server.delivery.read_handlers import ReadHandlers
@@ -75,14 +76,17 @@ class DeliveryService:
         self._stream_count = 0
         self._catalog_lock = asyncio.Lock()
         ReadHandlers(context, self.served, self.stream_workers, self.query_workers)
-        SurveyHandlers(context, data_plane, self.served, self.stream_workers)
+        self._finalizer = EndFinalizer(data_plane, self.served, self.get_catalog)
+        SurveyHandlers(context, data_plane, self.served, self.stream_workers, self._finalizer)
 
     async def run(self) -> None:
-        """Sample the state of the served links until cancelled."""
+        """Sample the state of the served links and record their final ends, until cancelled."""
         with closing(self.stream_workers), closing(self.query_workers):
-            while True:
-                self.served.sample_links()
-                await asyncio.sleep(0.5)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._finalizer.run())
+                while True:
+                    self.served.sample_links()
+                    await asyncio.sleep(0.5)
 
     async def get_catalog(self) -> Catalog:
         """Return the index of the current inventory."""
@@ -174,7 +178,8 @@ class DeliveryService:
         """
         workers, count = self.query_workers, len(sensors)
         addresses = await workers.run_sized(group_addresses, sensors, sensor_count=count)
-        request = SurveyRequest(addresses, start, end)
+        is_device_query = count == 1 and isinstance(sensors[0], SelectedDevice)
+        request = SurveyRequest(addresses, start, end, is_device_query=is_device_query)
         extents = await calls.survey_owners(self._context, calls.EXTENTS, request)
         options = RowOptions(schema, states, self.get_annotations())
         return await workers.run_sized(

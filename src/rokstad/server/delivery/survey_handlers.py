@@ -15,6 +15,7 @@ from rokstad.delivery.messages import (
 )
 from rokstad.delivery.overview import compute_delay
 from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
+from rokstad.delivery.selection import get_installed_range
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import is_in_service
 from rokstad.protocol.ranges import Range
@@ -22,6 +23,7 @@ from rokstad.replication.events import OwnedLink
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery import calls
+from rokstad.server.delivery.final_ends import EndFinalizer
 from rokstad.server.delivery.owned import ServedLink, ServedLinks
 from rokstad.server.delivery.workers import WorkerPool
 
@@ -42,11 +44,13 @@ class SurveyHandlers:
         data_plane: DataPlaneService,
         served: ServedLinks,
         workers: WorkerPool,
+        finalizer: EndFinalizer,
     ) -> None:
         self._context = context
         self._data_plane = data_plane
         self._served = served
         self._workers = workers
+        self._finalizer = finalizer
         calls.EXTENTS.register_handler(context.transport, self._answer_extents)
         calls.GAPS.register_handler(context.transport, self._answer_gaps)
         calls.LATEST.register_handler(context.transport, self._answer_latest)
@@ -56,9 +60,20 @@ class SurveyHandlers:
     async def _answer_extents(self, request: SurveyRequest) -> dict[str, dict[int, Range]]:
         max_age, extents = self._context.configuration.max_age, {}
         async for link, served in self._iterate_answerable(request):
+            if not request.is_device_query and any(
+                get_installed_range(sensor)[1] < request.end
+                and sensor.address in request.addresses[link]
+                for sensor in await self._finalizer.list_pending_installations(served)
+            ):
+                continue  # The sender repeats the request.
             silent_before = served.compute_silence_threshold(max_age)
             extents[link] = {
-                series.sensor.address: series.find_extent(request.start, request.end, silent_before)
+                series.sensor.address: series.find_extent(
+                    request.start,
+                    request.end,
+                    silent_before,
+                    is_device_query=request.is_device_query,
+                )
                 for series in map(served.source.get_series, request.addresses[link])
             }
         return extents

@@ -1,0 +1,60 @@
+"""Records where each superseded installation ends, before any row of its successor is delivered.
+
+An owner with an earlier configuration collects a device beyond `valid_until`. Without the record,
+those readings would replace the successor's rows.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from rokstad.delivery.selection import Catalog
+from rokstad.errors import UnavailableError
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.data_plane_service import DataPlaneService
+from rokstad.server.delivery.owned import ServedLink, ServedLinks
+
+_CHECK_INTERVAL_SECONDS = 0.5
+
+
+class EndFinalizer:
+    """Replicates the final ends of the owned links."""
+
+    def __init__(
+        self,
+        data_plane: DataPlaneService,
+        served: ServedLinks,
+        get_catalog: Callable[[], Awaitable[Catalog]],
+    ) -> None:
+        self._data_plane, self._served, self._get_catalog = data_plane, served, get_catalog
+
+    async def run(self) -> None:
+        """Work until cancelled. Each link has its own task, so none delays another."""
+        tasks: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                tasks = {link: task for link, task in tasks.items() if not task.done()}
+                for link, served in self._served.links.items():
+                    if link not in tasks and served.has_read_quorum:
+                        tasks[link] = group.create_task(self._finalize_ends(served))
+                await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+
+    async def list_pending_installations(self, served: ServedLink) -> list[SensorInfo]:
+        """Return the installations of `served` that have a successor, but no final end."""
+        sensors = served.source.list_extensible_installations()
+        chains = (await self._get_catalog()).chains if sensors else {}
+        return [
+            sensor
+            for sensor in sensors
+            if (chain := chains.get(sensor.sensor_id))
+            and (chain[-1].link, chain[-1].address) != (sensor.link, sensor.address)
+        ]
+
+    async def _finalize_ends(self, served: ServedLink) -> None:
+        owned, sensors = served.owned, await self.list_pending_installations(served)
+        with suppress(UnavailableError):
+            if sensors and await self._data_plane.confirm_ownership(owned.link) is owned:
+                series = (served.source.get_series(sensor.address) for sensor in sensors)
+                await self._data_plane.write_records(
+                    owned.link, [each.build_final_end(owned.epoch.number) for each in series]
+                )

@@ -1,0 +1,117 @@
+"""An owner with a rolled-back configuration collects a device beyond its installation's end."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from rokstad.codec.quantizer import MISSING
+from rokstad.configuration.sensor_commands import AddSensors
+from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.selection import Selection, select_device
+from rokstad.delivery.stream import OrderedStream
+from rokstad.replication.events import OwnershipStarted
+from rokstad.storage.summary import copy_summary, list_end_revocations
+from tests.delivery.test_polling import SENSORS, Node
+from tests.delivery.test_register_commands import AUTHOR, LINKS, SENSOR_ID, Register, get_values
+
+
+def read_new_stream(register, **options):
+    stream = OrderedStream(Cursor(Selection((SENSOR_ID,))), register.harness.catalog)
+    return register.harness.drain_stream(stream, **options)
+
+
+def create_register(stored_end):
+    """Return a register, and its installation as the earlier configuration has it."""
+    register = Register()
+    register.collect_samples(register.chain[0], 0, 0, stored_end)
+    return register, register.chain[0]
+
+
+@pytest.mark.parametrize("symbol", [10, MISSING])
+@pytest.mark.parametrize("action", ["moved", "replaced", "retired"])
+def test_late_readings_replace_no_delivered_row_of_a_successor(action, symbol):
+    register, outdated = create_register(12)
+    register.end_installation(10, action, LINKS[action == "moved"])
+    if action == "retired":
+        register.set_configuration(AddSensors((outdated,), AUTHOR).apply_to(register.configuration))
+    register.collect_samples(register.chain[1], 14, 14, 20, 20)
+    delivered = list(register.read_stream())
+    assert list(get_values(delivered).values()) == [1] * 12 + [2] * 6
+
+    register.collect_samples(outdated, 0, 12, 50, symbol)
+    register.collect_samples(register.chain[1], 14, 20, 40, 20)
+    assert register.read_query()[:20] == delivered
+    assert register.read_query() == register.read_stream() == read_new_stream(register)
+    device = select_device(register.chain[:1], outdated.address)
+    assert len(register.harness.read_rows(sensors=device)) == 50
+
+
+def test_late_readings_extend_a_retired_sensor_without_a_successor():
+    register, outdated = create_register(10)
+    register.end_installation(10, "retired")
+    register.read_stream()
+    register.collect_samples(outdated, 0, 10, 50)
+    assert register.read_stream() == register.read_query()
+    assert len(register.streamed) == 50
+
+
+def test_stream_stops_at_valid_until_while_the_final_end_is_unknown():
+    register, _ = create_register(12)
+    register.end_installation(10)
+    assert len(read_new_stream(register, has_read_quorum=False)) == 10
+    assert len(read_new_stream(register)) == 12
+
+
+def test_query_beyond_valid_until_waits_for_the_final_end():
+    async def run_test():
+        sensors = [replace(SENSORS[0], valid_until=1), replace(SENSORS[0], link="y", valid_from=1)]
+        node = Node({"x": "live"}, sensors)
+        service, owned = node.service, node.service.served.links["x"].owned
+        owned.sensors = sensors[:1]
+        service.served.handle_event(OwnershipStarted("x", owned))
+        node.commit_reading("x", 1)
+        assert (await service.plan_query(sensors[:1], 0, 1, None)).count_rows() == 1
+        plan = asyncio.create_task(service.plan_query(sensors[:1], 0, 2, None))
+        await asyncio.wait([plan], timeout=0.5)
+        assert not plan.done()
+        series = service.served.links["x"].source.get_series(0)
+        node.harness.commit_records("x", series.build_final_end(1))
+        assert (await plan).count_rows() == 2
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(("restored_end", "expected_row_count"), [(20, 10), (30, 30)])
+def test_restore_revokes_a_final_end_only_if_it_adds_readings(restored_end, expected_row_count):
+    register, outdated = create_register(10)
+    register.end_installation(10)
+    register.read_stream()
+    register.collect_samples(outdated, 0, 10, 20)
+    previous = copy_summary(summary := register.harness.summaries[LINKS[0]])
+    register.collect_samples(outdated, 0, 0, restored_end)
+    register.harness.commit_records(LINKS[0], *list_end_revocations(previous, summary))
+    assert len(read_new_stream(register)) == len(register.read_query()) == expected_row_count
+
+
+@pytest.mark.xfail(strict=True, reason="N77: a node that lacks a change streams the old device")
+def test_rows_that_were_streamed_under_the_earlier_configuration_stay_in_the_series():
+    register, outdated = create_register(10)
+    earlier = register.configuration
+    register.end_installation(10)
+    register.read_stream()
+    current = register.configuration
+    register.set_configuration(earlier)
+    register.collect_samples(outdated, 0, 10, 20)
+    delivered = read_new_stream(register)
+    register.set_configuration(current)
+    assert register.read_query() == delivered
+
+
+@pytest.mark.xfail(strict=True, reason="N77: an owner that lacks an abandonment collects its gap")
+def test_late_readings_replace_no_delivered_lost_row():
+    register, outdated = create_register(5)
+    register.end_installation(10, "retired", abandons_backlog=True)
+    delivered = register.read_stream()
+    register.collect_samples(outdated, 0, 5, 10)
+    assert register.read_query() == delivered
