@@ -1,5 +1,8 @@
 """Damaged bytes may remove data from a replica, but must never change it."""
 
+import errno
+import itertools
+import os
 import random
 import shutil
 from contextlib import closing, suppress
@@ -95,6 +98,29 @@ def test_corrupt_database_is_quarantined_and_the_archive_is_kept(tmp_path):
         assert store.get_epoch(LINK) == Epoch(0, 0)
         assert check_covered_symbols(store, symbols) == 600
     assert next(tmp_path.glob(f"quarantine/*/{DATABASE_NAME}")).read_bytes() == content
+
+
+@pytest.mark.parametrize("function_name", ["fsync", "rename"])
+def test_interrupted_salvage_is_completed_by_the_next_start(tmp_path, monkeypatch, function_name):
+    symbols, real_function = create_small_store(tmp_path / "original"), getattr(os, function_name)
+    flip_bit(tmp_path / "original" / DATABASE_NAME, 0)
+
+    def call_or_fail(*arguments):
+        if next(remaining_calls, None) is None:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        real_function(*arguments)
+
+    for call_count in itertools.count():
+        directory = shutil.copytree(tmp_path / "original", tmp_path / str(call_count))
+        remaining_calls = iter(range(call_count))
+        with monkeypatch.context() as patch, suppress(StorageError):
+            patch.setattr(os, function_name, call_or_fail)
+            Store(directory).close()
+        with closing(Store(directory)) as store:
+            assert check_covered_symbols(store, symbols) == symbols.size
+            assert store.get_epoch(LINK) == EPOCH
+        if list(remaining_calls):
+            break
 
 
 def test_log_entry_damaged_while_open_loses_only_its_coverage(tmp_path):

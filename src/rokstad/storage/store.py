@@ -4,7 +4,7 @@ import sys
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import structlog
@@ -29,9 +29,10 @@ from rokstad.storage.coverage import (
 )
 from rokstad.storage.database import DATABASE_NAME, Database
 from rokstad.storage.errors import CorruptDatabaseError, DamagedDataError, translate_os_errors
-from rokstad.storage.files import acquire_deletion_lock, lock_directory, quarantine_files
+from rokstad.storage.files import acquire_deletion_lock, lock_directory, quarantine_files, sync_path
 from rokstad.storage.identities import IdentityTable
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
+from rokstad.storage.private_files import write_private_file
 from rokstad.storage.rollups import RollupQuery, Rollups
 from rokstad.storage.salvage import salvage_entries
 from rokstad.storage.stored_link import StoredLink
@@ -49,6 +50,8 @@ __all__ = ["MAX_READ_SYMBOLS", "Store"]
 _DELETED_ROWS_PER_TRANSACTION = 1000
 # Each run of consecutive ids dirties its own page. So do the rows of a dropped link, one by one.
 _DELETED_RUNS_PER_TRANSACTION = 64
+# The complete replacement of a corrupt log, until that log has been quarantined.
+_SALVAGED_LOG_NAME = "salvaged.sqlite"
 
 _logger = structlog.get_logger()
 
@@ -77,9 +80,7 @@ class Store:
         with translate_os_errors(), ExitStack() as cleanup:
             if directory is not None:
                 cleanup.enter_context(lock_directory(directory))
-            database, salvaged_entries = (
-                self._open_database(directory) if directory else (Database(None, snapshot), [])
-            )
+            database = self._open_database(directory) if directory else Database(None, snapshot)
             cleanup.callback(database.close)
             self.log = RecordLog(database)
             self.archive = Archive(directory)
@@ -87,9 +88,6 @@ class Store:
             for link in self.archive.get_links():
                 self._links[link] = StoredLink(LinkSummary(self.archive.get_coverage(link)))
             self._apply_entries(self.log.replay_entries())
-            if salvaged_entries:
-                self.log.append_entries(salvaged_entries)
-                self._apply_entries(salvaged_entries)
             if directory is not None:
                 for path in self.import_segment_files(directory):
                     path.unlink()
@@ -332,26 +330,31 @@ class Store:
         if has_loss:
             self._report_loss(link)
 
-    def _open_database(self, directory: Path) -> tuple[Database, list[Entry]]:
-        """Return the log's database, and the intact entries of a corrupt one that it replaces."""
-        path = directory / DATABASE_NAME
-        # SQLite reports some failed reads as corruption, so a second attempt must confirm it.
-        with suppress(CorruptDatabaseError):
-            return Database(path), []
-        try:
-            return Database(path), []
-        except CorruptDatabaseError as error:
+    def _open_database(self, directory: Path) -> Database:
+        """Return the log's database. A corrupt one is replaced by one with its intact entries."""
+        path, salvaged_path = directory / DATABASE_NAME, directory / _SALVAGED_LOG_NAME
+        reason = "an earlier replacement of the corrupt log was interrupted"
+        if not salvaged_path.exists():
+            # SQLite reports some failed reads as corruption, so a second attempt must confirm it.
+            with suppress(CorruptDatabaseError):
+                return Database(path)
+            try:
+                return Database(path)
+            except CorruptDatabaseError as error:
+                reason = str(error)
             entries = salvage_entries(directory)
-            # The main file moves last, so that a crash cannot pair a new database with the old WAL.
-            paths = [directory / f"{DATABASE_NAME}{suffix}" for suffix in ("-wal", "-shm", "")]
-            self.quarantined_log = quarantine_files(directory, paths)
-            _logger.error(
-                "database_quarantined",
-                error=str(error),
-                directory=str(self.quarantined_log),
-                salvaged_entry_count=len(entries),
-            )
-            return Database(path), entries
+            with closing(Database(None)) as database:
+                RecordLog(database).append_entries(entries)
+                write_private_file(salvaged_path, database.take_snapshot())
+            _logger.warning("log_salvaged", salvaged_entry_count=len(entries))
+        paths = [directory / f"{DATABASE_NAME}{suffix}" for suffix in ("-wal", "-shm", "")]
+        self.quarantined_log = quarantine_files(directory, paths)
+        _logger.error("database_quarantined", error=reason, directory=str(self.quarantined_log))
+        # A power loss must not pair the new database with the old WAL, or repeat the replacement.
+        sync_path(directory)
+        salvaged_path.rename(path)
+        sync_path(directory)
+        return Database(path)
 
     def _report_loss(self, link: str) -> None:
         for listener in self._damage_listeners:
