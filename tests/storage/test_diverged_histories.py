@@ -316,3 +316,29 @@ def test_backup_that_filled_its_disk_while_readdressing_can_be_repeated(tmp_path
             assert np.array_equal(store.read_ranges(LINK, ranges), symbols.ravel())
         if list(remaining_writes):
             break
+
+
+@pytest.mark.parametrize("node", ["current"], indirect=True)
+@pytest.mark.parametrize(
+    "function_name", ["identities.IdentityTable.begin_transfer", "readdressing.transfer_link"]
+)
+def test_backup_has_the_readings_of_an_interrupted_readdressing(
+    node, tmp_path, monkeypatch, function_name
+):
+    def raise_interrupt(*_):
+        raise KeyboardInterrupt
+
+    node.add_sensors("weir", "gauge")
+    node.collect_readings(0, 100)
+    shutil.rmtree(node.data_directory / "configuration")
+    node.add_sensors("gauge", "weir")
+    identities = (("base", 0.05), ("gauge", 0.05), ("weir", 0.05))
+    with node.open_store() as store, monkeypatch.context() as patch:
+        patch.setattr(f"rokstad.storage.{function_name}", raise_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            readdress_link(store, LINK, identities, lambda _: -1, 0)
+    for _ in range(2):
+        assert node.create_backup(tmp_path / "backup") == []
+    node.erase_disk()
+    assert node.restore_backup(tmp_path / "backup") == []
+    assert node.count_readings() == {"base": 100, "gauge": 100, "weir": 100}

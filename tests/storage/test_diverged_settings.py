@@ -1,5 +1,7 @@
 """A backup and a node whose configurations have changed separately."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -44,3 +46,61 @@ def test_restore_reports_changes_that_a_later_set_of_nodes_supersedes(node, tmp_
     [message] = node.restore_backup(tmp_path / "backup")
     assert "the node's changes" in message
     assert len(node.files.load_configuration().nodes) == 2
+
+
+def set_retention(node, days, *, is_released=False):
+    """With `is_released`, record no history, as release 0.2.0 did."""
+    node.edit_configuration(lambda base: replace(base, retention_days=days))
+    if is_released:
+        node.files.save_configuration(replace(node.files.load_configuration(), documents={}))
+
+
+@pytest.mark.parametrize(
+    "released_side",
+    [
+        None,
+        "backup",
+        "node",
+        pytest.param(
+            "both", marks=pytest.mark.xfail(strict=True, reason="N64: 0.2.0 recorded no ancestors")
+        ),
+    ],
+)
+def test_restore_keeps_a_change_of_the_node_with_a_lower_generation(node, tmp_path, released_side):
+    node.collect_readings(0, 10)
+    for days in (1, 2, 3):
+        set_retention(node, days, is_released=released_side in ("backup", "both"))
+    node.create_backup(backup := tmp_path / "backup")
+    node.erase_disk()
+    set_retention(node, 9, is_released=released_side in ("node", "both"))
+    node.edit_configuration(lambda base: base)
+    for _ in range(2):
+        [message] = node.restore_backup(backup)
+        assert "changed separately" in message
+        assert node.files.load_configuration().retention_days == 9
+    assert node.count_readings() == {"base": 10}
+    shutil.rmtree(node.data_directory / "configuration")
+    assert node.restore_backup(backup) == []
+    assert node.files.load_configuration().retention_days == 3
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_restore_replaces_generations_without_a_change_by_a_user(node, tmp_path, is_released):
+    node.collect_readings(0, 10)
+    for days in range(1, 5):
+        set_retention(node, days, is_released=is_released)
+        node.create_backup(tmp_path / str(days))
+    node.erase_disk()
+    for days in (2, 4):
+        node.edit_configuration(lambda base: base)
+        assert node.restore_backup(tmp_path / str(days)) == []
+        assert node.files.load_configuration().retention_days == days
+
+
+def test_backup_from_before_the_recorded_ancestors_is_not_reported(node, tmp_path):
+    node.collect_readings(0, 10)
+    set_retention(node, 1, is_released=True)
+    node.create_backup(tmp_path / "backup")
+    set_retention(node, 2, is_released=True)
+    node.edit_configuration(lambda base: base.advance_recovery_epoch(1))
+    assert node.restore_backup(tmp_path / "backup") == []

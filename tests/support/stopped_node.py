@@ -44,9 +44,9 @@ class StoppedNode:
         return self.files.load_configuration().links[LINK]
 
     def edit_configuration(self, edit):
-        edited = edit(self.files.load_configuration())
+        edited = edit(base := self.files.load_configuration())
         digest = self.files.save_inventory(encode_compressed(edited.links))
-        edited = advance_generation(edited, time.time_ns())
+        edited = advance_generation(edited, time.time_ns(), is_user_change=edited != base)
         self.files.save_configuration(replace(edited, inventory_digest=digest))
 
     def add_sensors(self, *sensor_ids):

@@ -36,6 +36,8 @@ ABANDONED_DISK_PREFIX = "abandoned-disk/1/"
 REMOVED_NODE_PREFIX = "removed-node/1/"
 # The key of the document that has the big-endian `updated_at_ns` of each ancestor, newest first.
 ANCESTORS_KEY = "ancestors/1"
+# The key of the document that has the big-endian generation of the latest change by a user.
+USER_GENERATION_KEY = "user-generation/1"
 SIGN_OUTS_KEY = "sign-outs"
 # The key of the document that has `Configuration.recovery_epoch` as a big-endian integer.
 _RECOVERY_EPOCH_KEY = "recovery-epoch/1"
@@ -43,6 +45,7 @@ _INTERNAL_DOCUMENT_PREFIXES = (
     ABANDONED_DISK_PREFIX,
     REMOVED_NODE_PREFIX,
     ANCESTORS_KEY,
+    USER_GENERATION_KEY,
     SIGN_OUTS_KEY,
     _RECOVERY_EPOCH_KEY,
 )

@@ -8,7 +8,7 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from rokstad.configuration.ancestry import may_descend_from
+from rokstad.configuration.ancestry import may_descend_from, may_lack_user_changes
 from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError
 from rokstad.server.backup_configuration import (
@@ -30,13 +30,23 @@ from rokstad.server.store_identities import find_highest_address
 from rokstad.storage.backup import MergeInventories, MergeReport, merge_store
 from rokstad.storage.errors import translate_os_errors
 from rokstad.storage.files import STORE_DIRECTORY, SUPERSEDED_DIRECTORY, block_deletions
-from rokstad.storage.identities import UNKNOWN_IDENTITY, IdentityTable, build_identity_map
+from rokstad.storage.identities import (
+    UNKNOWN_IDENTITY,
+    IdentityTable,
+    build_identity_map,
+    derive_superseded_name,
+)
 from rokstad.storage.store import Store
 
 # All that a backup's directory may contain.
 _BACKUP_NAMES = {STORE_DIRECTORY, SUPERSEDED_DIRECTORY, *CONFIGURATION_DIRECTORIES, "lost+found"}
 # An empty file, whose modification time is the start of the last backup that skipped nothing.
 _BACKUP_MARKER = "last-backup"
+_DIVERGENCE_MESSAGE = (
+    "the backup's configuration, since it and the node's may have changed separately; repeat its "
+    "changes, token revocations first, or to give up the node's changes, back up every node to a "
+    "new directory, delete each data/configuration, and restore again before you start a node"
+)
 
 ProgressCallback = Callable[[MergeReport], None]
 
@@ -55,6 +65,7 @@ def create_backup(
     if {path.name for path in backup_directory.glob("*")} - _BACKUP_NAMES:
         raise InvalidInputError(f"--output must be empty or a backup, got {backup_directory}")
     with translate_os_errors(), block_deletions(source):
+        pending_names = _list_pending_transfers(source)
         report = _copy_node(settings, backup_directory, report_progress, verify=verify)
         for directory in list_superseded_backups(settings.data_directory):
             report.damage += merge_store(
@@ -64,6 +75,14 @@ def create_backup(
                 is_backup=True,
                 verify_destination=verify,
             ).damage
+            if directory.name in pending_names:
+                # The previous merge has reported any damage, and has copied what this one omits.
+                merge_store(
+                    directory / STORE_DIRECTORY,
+                    backup_directory / STORE_DIRECTORY,
+                    now=time.time(),
+                    inventories=MergeInventories(inspect_chunk=find_highest_address),
+                )
     if not report.damage:
         _record_backup_time(settings.data_directory, start_time)
     return report
@@ -95,17 +114,18 @@ def restore_backup(
     configuration, damage = backup.configuration, backup.damage
     if configuration is None and backup_directory.resolve().parent.name == SUPERSEDED_DIRECTORY:
         damage.clear()
+    has_own_changes = (
+        configuration is not None
+        and node_store.has_own_copy()
+        and may_lack_user_changes(configuration, current)
+        and not includes_settings(configuration, current, radio_key)
+    )
     if configuration is None or configuration.version <= current.version:
         if configuration and not (
             may_descend_from(current, configuration)
             or includes_settings(current, configuration, radio_key)
         ):
-            damage.append(
-                "the backup's configuration, since it and the node's have changed separately; "
-                "repeat its changes, token revocations first, or to give up the node's changes, "
-                "back up every node to a new directory, delete each data/configuration, and "
-                "restore again before you start a node"
-            )
+            damage.append(_DIVERGENCE_MESSAGE)
         configuration = current
     elif not extends_inventory(configuration, current):
         configuration = current
@@ -113,10 +133,13 @@ def restore_backup(
             "the backup's configuration, since the node has installations that it lacks or has at "
             "other addresses"
         )
-    elif configuration.recovery_epoch < current.recovery_epoch:
+    elif has_own_changes and configuration.membership_version == current.membership_version:
+        configuration = current
+        damage.append(_DIVERGENCE_MESSAGE)
+    elif has_own_changes or configuration.recovery_epoch < current.recovery_epoch:
         damage.append(
-            "the node's changes since an earlier restore, since the backup's configuration has a "
-            "later set of nodes; repeat those changes, token revocations first"
+            "the node's changes since a restore or a rollback, since the backup's configuration "
+            "has a later set of nodes; repeat those changes, token revocations first"
         )
     settings.data_directory.mkdir(mode=0o700, exist_ok=True)
     report = merge_store(
@@ -211,6 +234,16 @@ def _copy_node(
         save_configuration(backup_directory / SUPERSEDED_DIRECTORY / name, previous)
     save_configuration(backup_directory, chosen)
     return report
+
+
+def _list_pending_transfers(store_directory: Path) -> set[str]:
+    """Return the names in `superseded/` to which an incomplete readdressing moves records."""
+    table = IdentityTable(store_directory)
+    # The records leave the store before the transfer is recorded and the identities are replaced.
+    return {
+        table.get_pending_transfer(link) or derive_superseded_name(link, identities)
+        for link, identities in table.links.items()
+    }
 
 
 def _choose_configuration(

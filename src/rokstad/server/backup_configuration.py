@@ -101,18 +101,18 @@ def extends_inventory(configuration: Configuration, other: Configuration) -> boo
     )
 
 
-def includes_settings(
-    configuration: Configuration, backup: Configuration, radio_key: bytes
-) -> bool:
-    """Return whether `configuration` has the settings and, at any address, sensors of `backup`."""
-    if ENCRYPTED_DOCUMENT in backup.documents:
-        backup, _ = decrypt_secrets(backup, radio_key)
+def includes_settings(configuration: Configuration, other: Configuration, radio_key: bytes) -> bool:
+    """Return whether `configuration` has the settings and, at any address, sensors of `other`."""
+    configuration, other = (
+        decrypt_secrets(each, radio_key)[0] if ENCRYPTED_DOCUMENT in each.documents else each
+        for each in (configuration, other)
+    )
     present, required = (
         {_normalize_installation(sensor) for link in each.links.values() for sensor in link}
-        for each in (configuration, backup)
+        for each in (configuration, other)
     )
     return required <= present and all(
-        getattr(configuration, name) == getattr(backup, name) for name in _SETTING_NAMES
+        getattr(configuration, name) == getattr(other, name) for name in _SETTING_NAMES
     )
 
 

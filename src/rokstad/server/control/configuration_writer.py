@@ -134,12 +134,13 @@ class ConfigurationWriter:
             edited = _apply_edit(change, base)
         if edited == base:
             return
-        if isinstance(change, CommandRequest | _UserEdit):
+        is_user_change = isinstance(change, CommandRequest | _UserEdit)
+        if is_user_change:
             # Until a user changes something, the newer configuration of a late disk is preferable.
             edited = edited.advance_recovery_epoch(get_recovery_epoch(ballot))
         if edited.links is not base.links:
             edited = replace(edited, inventory_digest=await self._store_inventory(base, edited))
-        edited = advance_generation(edited, time.time_ns())
+        edited = advance_generation(edited, time.time_ns(), is_user_change=is_user_change)
         await replica.run_operation(commit_change(ballot, base, edited))
         await replica.apply_update(CopyUpdate(configuration=edited), replica.copy.name)
 
