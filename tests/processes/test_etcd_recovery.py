@@ -1,11 +1,13 @@
 """The nodes repair an etcd cluster whose majority is gone, or whose members have diverged."""
 
+import socket
+
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator
 from rokstad.server.admin.creation import create_cluster
 from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.control.etcd_client import EtcdEntry
+from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
 from rokstad.server.control.etcd_keys import STATE_PREFIX
 from tests.support.cluster import ProcessCluster, run_command, start_cluster
 
@@ -44,3 +46,33 @@ def test_members_with_different_states_converge(tmp_path):
         cluster.start_nodes(names[2])
         cluster.wait_until(lambda: len(read_values()) == 1)
         cluster.wait_until_healthy()
+
+
+def test_restarted_node_is_recovering_until_its_etcd_member_votes(tmp_path):
+    def wait_for_node(condition):
+        def find_views():
+            nodes = client.get_cluster().nodes
+            return [each for each in nodes if each.name == name and condition(each)]
+
+        return cluster.wait_until(find_views)[0]
+
+    name = "node-00"
+    with (
+        start_cluster(tmp_path / "cluster", SENSORS, node_count=3) as cluster,
+        cluster.create_client(name) as client,
+    ):
+        cluster_id = cluster.wait_until(lambda: cluster.call_etcd(EtcdClient.probe_quorum))
+        node = cluster.read_configuration(name).nodes[name]
+        cluster.stop_nodes(name)
+        # The member cannot start while its port is in use, so the replica recovers first.
+        with socket.create_server((node.host, node.etcd_peer_port)):
+            cluster.start_nodes(name)
+            cluster.wait_until(lambda: "restarts repeatedly" in str(client.get_cluster().problems))
+            view = wait_for_node(
+                lambda view: view.is_reachable and "replicas" not in view.failing_components
+            )
+            assert view.recovering_links == ["link"]
+        wait_for_node(lambda view: view.is_reachable and not view.recovering_links)
+        cluster.kill_nodes("node-01")
+        # After a loss of the quorum, the nodes would start an etcd cluster with another id.
+        assert cluster.wait_until(lambda: cluster.call_etcd(EtcdClient.probe_quorum)) == cluster_id

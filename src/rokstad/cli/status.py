@@ -48,7 +48,6 @@ def _check_authority(cluster: Path) -> None:
 def _print_nodes(view: "ClusterView") -> None:
     rows = []
     for node in view.nodes:
-        link_lists = (node.owned_links, node.replica_links, node.recovering_links)
         state = (
             ("up, DEGRADED" if node.failing_components else "up") if node.is_reachable else "DOWN"
         )
@@ -59,7 +58,9 @@ def _print_nodes(view: "ClusterView") -> None:
                 state,
                 node.url,
                 node.zone,
-                *map(len, link_lists),
+                len(node.owned_links),
+                len(node.replica_links),
+                len(node.recovering_links) or ("joining" if node.is_joining else 0),
                 node.version,
                 node.etcd_version,
             )

@@ -47,6 +47,8 @@ class NodeHealth(msgspec.Struct, frozen=True):
     # The major and minor version of the program that the node runs, or would run as a member.
     etcd_version: str
     problems: dict[Component, str] = {}
+    # Whether the node has yet to recover its configuration, or to vote as a member of etcd.
+    is_joining: bool = False
 
 
 def add_health(
@@ -69,6 +71,9 @@ def add_health(
                     view.problems.append(f"{node.name} {text}.")
         if not (report and node.is_reachable):
             view.problems.append(f"{node.name} does not respond.")
+        if node.is_reachable and (report is None or report.is_joining):
+            # A failover needs a quorum of etcd too, so recovered replicas are not sufficient.
+            node.is_joining, node.recovering_links = True, list(node.replica_links)
     writable = {name for name, report in reports.items() if "disk_writes" not in report.problems}
     if blocked_count := sum(
         link.is_available and not configuration.placements[link.link].is_quorum(writable)

@@ -166,7 +166,11 @@ class LinkList:
 
 @dataclass(slots=True)
 class NodeView:
-    """A node as the answering node sees it. `recovering_links` is empty if it is unreachable."""
+    """A node as the answering node sees it. `recovering_links` is empty if it is unreachable.
+
+    `is_joining`: it is not yet known to have recovered its configuration and, with `has_etcd`, to
+    vote in etcd. Meanwhile `recovering_links` has all of `replica_links`.
+    """
 
     name: str
     url: str
@@ -180,6 +184,7 @@ class NodeView:
     version: str | None = None
     etcd_version: str | None = None
     failing_components: list[str] = field(default_factory=list)
+    is_joining: bool = False
 
 
 @dataclass(slots=True)

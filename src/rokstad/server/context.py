@@ -52,6 +52,8 @@ class NodeContext:
     resigned_links: set[str] = field(default_factory=set)
     # Each returns the current problem of a service, if any, as in `NodeHealth.problems`.
     health_checks: dict["Component", Callable[[], str | None]] = field(default_factory=dict)
+    # Whether this node should run an etcd member, and that has not voted since it last started.
+    is_etcd_member_joining: Callable[[], bool] = lambda: False
     _listeners: list[Callable[[], None]] = field(default_factory=list)
 
     @property

@@ -4,6 +4,7 @@ import shutil
 from collections.abc import Callable
 from importlib.metadata import version
 
+from rokstad.configuration.model import Freshness
 from rokstad.delivery.health import Component, NodeHealth
 from rokstad.net.calls import Call
 from rokstad.server.alarms.service import AlarmService
@@ -47,7 +48,12 @@ class HealthReporter:
     def create_report(self) -> NodeHealth:
         checks = self._checks | self._context.health_checks
         problems = {component: text for component, check in checks.items() if (text := check())}
-        return NodeHealth(self._version, self._etcd_version, problems)
+        # The configuration of an old or empty disk can omit the node's replicas and etcd member.
+        is_joining = (
+            self._context.configuration_freshness is not Freshness.RECOVERED
+            or self._context.is_etcd_member_joining()
+        )
+        return NodeHealth(self._version, self._etcd_version, problems, is_joining)
 
     async def _answer_request(self, _request: None) -> NodeHealth:
         return self.create_report()

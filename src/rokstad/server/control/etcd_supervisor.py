@@ -75,12 +75,14 @@ class EtcdSupervisor:
         self._cluster_id: int | None = None
         self._voter_ids: VoterIds = ()
         self._learner_id: int | None = None
+        self._has_voted = False
         self._failed_start_count = 0
         # By peer URL, because a learner that keeps crashing gets a new id at each start.
         self._learner_first_seen: dict[str, float] = {}
         self._stop_times = deque([-math.inf] * 2, maxlen=2)
         self._stop_reason = ""
         context.health_checks["etcd_member"] = self._check_member
+        context.is_etcd_member_joining = self._is_joining
         _MEMBER_STATUS.register_handler(context.transport, self._answer_status)
 
     async def run(self) -> None:
@@ -114,6 +116,9 @@ class EtcdSupervisor:
             return "has an etcd member that is not in a quorum"
         return None
 
+    def _is_joining(self) -> bool:
+        return self._is_member and not (self._has_voted and self._process.is_running)
+
     def _is_majority(self, count: int) -> bool:
         return 2 * count > len(self._etcd_nodes)
 
@@ -124,6 +129,7 @@ class EtcdSupervisor:
 
     async def _run_member(self) -> None:
         self._bootstrap_token, self._cluster_id, self._learner_id = "", None, None
+        self._has_voted = False
         if not self._is_member or self._failed_start_count >= _MAX_FAILED_STARTS:
             await self._process.discard_data()
         started = time.monotonic()
@@ -237,6 +243,7 @@ class EtcdSupervisor:
         if self._cluster_id and self._failed_start_count:
             self._process.mark_voter(self._cluster_id)
             self._bootstrap_token, self._learner_id, self._failed_start_count = "", None, 0
+            self._has_voted = True
             _logger.info("etcd_voting")
         members = []
         if self._cluster_id:
