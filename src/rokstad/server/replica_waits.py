@@ -19,6 +19,6 @@ def find_replica_waits(owned: OwnedLink) -> list[Finding] | None:
     message = (
         "Streams wait at readings that an absent replica may hold, and sensors keep a backlog for "
         "72 hours. Start the nodes that `rokstad status` shows as down, or if a disk is lost, run "
-        "`rokstad cluster replace-node` or `remove-node` for it with `--force`."
+        "`rokstad cluster replace-node` for it with `--force`."
     )
     return [Finding(LINK_ADDRESS, owned.blocked_since, message)]
