@@ -1,6 +1,7 @@
 """The position and the unavailable links that a checkpoint gives."""
 
 import asyncio
+import time
 
 import numpy as np
 import pytest
@@ -29,27 +30,59 @@ def test_first_cursor_of_a_latest_stream_skips_nothing():
     asyncio.run(run_test())
 
 
-@pytest.mark.parametrize(("has_replica", "first_second"), [(True, 1), (False, 0)])
-def test_ownerless_link_delays_only_itself_in_a_latest_stream(has_replica, first_second):
+@pytest.mark.parametrize("has_replica", [True, False])
+@pytest.mark.parametrize("clock_offset", [0, 1_000_000])
+def test_ownerless_link_delays_only_itself_in_a_latest_stream(
+    monkeypatch, has_replica, clock_offset
+):
+    owners = {"x": "live"}
+    node = Node(owners)
+    if not has_replica:
+        node.configuration.placements["y"] = ReplicaSet(())
+    owned = node.service.served.links["y"].owned
+    owned.second = request_second = 1000
+    monkeypatch.setattr(time, "time", lambda: owned.second + clock_offset)
+    expected_start = request_second - (0 if has_replica else 2 * node.configuration.max_age)
+    start_time = time.monotonic()
+
+    async def check_readings():
+        keys = await node.receive_keys()
+        tolerance = 0 if has_replica else time.monotonic() - start_time + 1
+        assert abs(keys[0][1] - expected_start) <= tolerance
+        assert keys == [("b", second) for second in range(keys[0][1], 1500)]
+
     async def run_test():
-        owners = {"x": "live"}
-        node = Node(owners)
-        if not has_replica:
-            node.configuration.placements["y"] = ReplicaSet(())
-        node.commit_reading("y", 1)
+        for second in range(1, request_second + 1):
+            node.commit_reading("y", second)
         node.stream = node.service.follow_stream(Cursor(Selection(), LATEST))
         checkpoint = (await node.receive_batch(lambda batch: batch.readings.num_rows)).checkpoint
         assert checkpoint.unavailable_links == ["y"]
 
-        for second in 2, 3:
+        for second in range(request_second + 1, 1500):
             node.commit_reading("y", second)
         owners["y"] = "live"
-        expected = [("b", second) for second in range(first_second, 4)]
-        assert await node.receive_keys() == expected
-        node.stream = node.service.follow_stream(decode_cursor(checkpoint.cursor))
-        assert await node.receive_keys() == expected
+        await check_readings()
+        # The second resumption uses the first one's cursor, which is still unresolved.
+        for _ in range(2):
+            owned.second += 5000
+            node.stream = node.service.follow_stream(decode_cursor(checkpoint.cursor))
+            checkpoint = (await anext(node.stream)).checkpoint
+            await check_readings()
 
     asyncio.run(run_test())
+
+
+def test_scheduled_move_to_an_unavailable_link_does_not_delay_a_latest_stream():
+    move_second = int(time.time()) + 86_400
+    sensors = [
+        create_sensor("a", "x", 0, valid_until=move_second),
+        create_sensor("a", "y", 0, valid_from=move_second),
+    ]
+    node = Node({"x": "live"}, sensors)
+    node.configuration.placements["y"] = ReplicaSet(())
+    node.commit_reading("x", 1)
+    node.stream = node.service.follow_stream(Cursor(Selection(), LATEST))
+    assert asyncio.run(node.receive_keys()) == [("a", 1)]
 
 
 def test_latest_stream_fails_if_no_replica_of_any_link_answers():

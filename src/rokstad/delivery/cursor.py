@@ -2,6 +2,7 @@
 
 Version 3 is `3.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
 state, so any node resumes it, and no address, which a restore can give to another sensor.
+Version 4 adds `request_second`, and is written only if a position is still LATEST.
 Versions 1 and 2, which consumers may have stored, have a position per address.
 """
 
@@ -23,6 +24,8 @@ from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 
 # The prefix of a new cursor.
 CURSOR_VERSION = "3"
+# The prefix of one that has a `request_second`.
+_UNRESOLVED_VERSION = "4"
 # The position that a link's owner resolves to the sensor's newest reading.
 LATEST = MIN_SECOND - 1
 
@@ -55,6 +58,7 @@ class Cursor:
 
     `generation` is that of the inventory to which the positions refer, and None for a new stream.
     `address_seconds` has the positions of versions 1 and 2, by link and address.
+    `request_second` is the node's Unix time of the request to which the positions LATEST refer.
     """
 
     selection: Selection
@@ -63,6 +67,7 @@ class Cursor:
     links: Mapping[str, LinkPositions] = field(default_factory=dict)
     sensors: dict[str, SensorPosition] = field(default_factory=dict)
     address_seconds: Mapping[str, IntArray] = field(default_factory=dict)
+    request_second: int | None = None
 
 
 class _PackedCursor(msgspec.Struct, array_like=True):
@@ -74,6 +79,7 @@ class _PackedCursor(msgspec.Struct, array_like=True):
     completed_counts: bytes = b""
     checksums: Annotated[list[int], _ENTRY_LIMIT] = []
     sensors: Annotated[dict[str, SensorPosition], _ENTRY_LIMIT] = {}
+    request_second: _Second | None = None
 
 
 def encode_cursor(cursor: Cursor) -> str:
@@ -88,16 +94,19 @@ def encode_cursor(cursor: Cursor) -> str:
         pack_symbols(np.concatenate([empty, *(each.completed_counts for each in links)])),
         [each.checksum for each in links],
         cursor.sensors,
+        cursor.request_second,
     )
-    return f"{CURSOR_VERSION}.{encode_text(packed)}"
+    if cursor.request_second is None:
+        return f"{CURSOR_VERSION}.{encode_text(msgspec.structs.astuple(packed)[:-1])}"
+    return f"{_UNRESOLVED_VERSION}.{encode_text(packed)}"
 
 
 def decode_cursor(text: str) -> Cursor:
     """Parse the result of `encode_cursor`. Raise InvalidInputError for any other text."""
     version, _, body = text.partition(".")
-    if version not in ("1", "2", CURSOR_VERSION):
+    if version not in ("1", "2", CURSOR_VERSION, _UNRESOLVED_VERSION):
         raise InvalidInputError(
-            f"cursor must have a version from 1 to {CURSOR_VERSION}, got {text[:20]!r}"
+            f"cursor must have a version from 1 to {_UNRESOLVED_VERSION}, got {text[:20]!r}"
         )
     try:
         return _decode_body(body, version)
@@ -109,14 +118,14 @@ def _decode_body(body: str, version: str) -> Cursor:
     packed = decode_text(body, _PackedCursor)
     header = packed.selection, packed.start, packed.generation
     seconds = _unpack_by_link(packed.seconds, packed.counts, LATEST)
-    if version != CURSOR_VERSION:
+    if version in ("1", "2"):
         return Cursor(*header, address_seconds=seconds)
     completed_counts = _unpack_by_link(packed.completed_counts, packed.counts, 0)
     links = {
         link: LinkPositions(checksum, seconds[link], completed_counts[link])
         for link, checksum in zip(packed.counts, packed.checksums, strict=True)
     }
-    return Cursor(*header, links, packed.sensors)
+    return Cursor(*header, links, packed.sensors, request_second=packed.request_second)
 
 
 def _unpack_by_link(data: bytes, counts: Mapping[str, int], minimum: int) -> dict[str, IntArray]:

@@ -47,12 +47,14 @@ class LinkDelta(_Message):
     `waiting` has the undecoded second that blocks an address, or None if its series start is
     unknown. `has_more` is true if another poll would return readings at once. `completed` lists
     the superseded installations that have no second at or after the polled position.
+    `link_second` is the owner's estimate of the link's current time.
     """
 
     blocks: list[Block] = []
     waiting: dict[int, int | None] = {}
     has_more: bool = False
     completed: list[int] = []
+    link_second: int = 0
 
 
 class ReadRequest(_Message):

@@ -24,6 +24,7 @@ class StreamPositions:
     def __init__(self, cursor: Cursor, catalog: Catalog) -> None:
         """Raise UnavailableError if `cursor` needs sensors that `catalog` lacks."""
         self._catalog, self._selection = catalog, cursor.selection
+        self._request_second = cursor.request_second
         # LATEST applies to the sensors that exist now. Those added later are read in full.
         self._start = max(cursor.start, MIN_SECOND)
         addresses = _select_addresses(cursor, catalog)
@@ -99,13 +100,19 @@ class StreamPositions:
         else:
             self._seconds[self._get_index(sensor)] = MIN_SECOND
 
-    def build_cursor(self, *, is_fixed: bool = False) -> Cursor:
-        """Return the positions by sensor. If `is_fixed`, the first reading replaces LATEST."""
+    def skip_scheduled_installations(self, link: str, second: int) -> None:
+        """Pass LATEST to the predecessor of each installation on `link` that starts later."""
+        for chain in self._chains.values():
+            for sensor in reversed(chain[1:]):
+                is_scheduled = sensor.link == link and second < get_installed_range(sensor)[0]
+                if is_scheduled and self._get_second(sensor) == LATEST:
+                    self.skip_empty_installation(sensor)
+
+    def build_cursor(self) -> Cursor:
+        """Return the positions by sensor."""
         selected_seconds = self._seconds[self._current_indices]
         seconds = np.where(self._is_selected_origin, selected_seconds, self._unselected_seconds)
         links, counts = self._unselected_links.copy(), self._completed_counts
-        if is_fixed:
-            seconds, counts = np.maximum(seconds, MIN_SECOND), counts * (seconds != LATEST)
         for link, offset in self._offsets.items():
             origins = self._catalog.origins[link][: self._catalog.stable_origin_counts[link]]
             indices = offset + origins
@@ -114,7 +121,9 @@ class StreamPositions:
             sensor_id: SensorPosition(int(seconds[index]), int(counts[index]))
             for sensor_id, index in self._named_indices.items()
         }
-        return Cursor(self._selection, self._start, self._catalog.generation, links, sensors)
+        header = self._selection, self._start, self._catalog.generation
+        request_second = self._request_second if LATEST in seconds else None
+        return Cursor(*header, links, sensors, request_second=request_second)
 
     def _get_index(self, sensor: SensorInfo) -> int:
         return self._offsets[sensor.link] + sensor.address

@@ -77,11 +77,14 @@ class OrderedStream:
         """Return the links that have a position LATEST."""
         return [link for link, seconds in self._positions.seconds.items() if LATEST in seconds]
 
-    def resolve_positions(self, deltas: Mapping[str, LinkDelta], rewind_seconds: int = 0) -> None:
-        """Set each position LATEST to `rewind_seconds` before its first reading in `deltas`."""
-        for link, delta in deltas.items():
-            starts = {each.address: each.start - rewind_seconds for each in reversed(delta.blocks)}
-            self._set_latest_positions(link, starts, delta.waiting)
+    def resolve_positions(self, link: str, delta: LinkDelta, max_second: int = MAX_SECOND) -> None:
+        """Set each position LATEST to its first reading in `delta`, or an earlier `max_second`."""
+        starts = {each.address: min(each.start, max_second) for each in reversed(delta.blocks)}
+        self._set_latest_positions(link, starts, delta.waiting)
+
+    def skip_scheduled_installations(self, link: str, second: int) -> None:
+        """Resolve LATEST before the installations on `link` that start after `second`."""
+        self._positions.skip_scheduled_installations(link, second)
 
     def resolve_from_ends(self, link: str, ends: Sequence[int]) -> None:
         """Set each position LATEST of `link` to the second before its end, by address."""
@@ -100,10 +103,8 @@ class OrderedStream:
         """Return the position after the last batch."""
         return self._positions.build_cursor()
 
-    def build_checkpoint(
-        self, unavailable_links: Iterable[str] = (), *, is_fixed: bool = False
-    ) -> Checkpoint:
-        """Return the cursor, without LATEST if `is_fixed`, and the sensors that are waiting."""
+    def build_checkpoint(self, unavailable_links: Iterable[str] = ()) -> Checkpoint:
+        """Return the cursor and the sensors at which the stream is waiting."""
         waiting = {
             self.catalog.links[link][address].sensor_id: second
             for link, seconds in self._waiting.items()
@@ -119,7 +120,7 @@ class OrderedStream:
             WaitingSensor(sensor_id, convert_optional_second(second))
             for sensor_id, second in islice(waiting.items(), MAX_LISTED_WAITING)
         ]
-        cursor = encode_cursor(self._positions.build_cursor(is_fixed=is_fixed))
+        cursor = encode_cursor(self.get_cursor())
         # A link whose selected sensors are all being read on other links delays nothing.
         positions = self._positions.seconds
         needed = (link for link in unavailable_links if positions[link].min() < MAX_SECOND)

@@ -50,7 +50,8 @@ async def resolve_latest_positions(context: NodeContext, stream: OrderedStream) 
         deltas = await calls.POLL.send_request(
             context.transport, node, request, _RESOLUTION_TIMEOUT_SECONDS
         )
-        stream.resolve_positions(deltas)
+        for link, delta in deltas.items():
+            stream.resolve_positions(link, delta)
         return deltas
 
     ends: dict[str, list[int]] = {}
@@ -64,6 +65,8 @@ async def resolve_latest_positions(context: NodeContext, stream: OrderedStream) 
         ends |= await fetch_stored_ends(context, missing)
         for link in links & ends.keys():
             stream.resolve_from_ends(link, ends[link])
+        for link in ownerless - ends.keys():
+            stream.skip_scheduled_installations(link, int(time.time()))
     if ownerless and not ends and ownerless == set(stream.links):
         raise UnavailableError(f"no replica of a selected link answers, such as {min(ownerless)!r}")
 

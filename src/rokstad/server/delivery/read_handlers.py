@@ -71,6 +71,7 @@ class ReadHandlers:
             deltas[link], plans, row_count = served.source.plan_poll(
                 request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
             )
+            deltas[link].link_second = served.estimate_second()
             remaining_rows -= row_count
             if plans:
                 reads[link] = plans

@@ -6,7 +6,7 @@ import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import pyarrow as pa
@@ -20,6 +20,7 @@ from rokstad.delivery.query import Page, QueryPlan
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.stream import OrderedStream
+from rokstad.delivery.times import MIN_SECOND
 from rokstad.delivery.views import Checkpoint
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.context import NodeContext
@@ -124,22 +125,24 @@ class DeliveryService:
         LATEST. An idle stream has an empty batch per second.
         """
         unavailable_links: set[str] = set()
-        start_time, is_first_catalog = time.monotonic(), True
+        request_time, is_new_request = time.monotonic(), cursor.request_second is None
+        if cursor.request_second is None:
+            cursor = replace(cursor, request_second=int(time.time()))
+        else:
+            request_time -= max(time.time() - cursor.request_second, 0)
         while True:
             catalog = await self.get_catalog()
             stream = await self.stream_workers.run_function(OrderedStream, cursor, catalog)
-            if is_first_catalog:
+            if is_new_request:
                 await resolve_latest_positions(self._context, stream)
-            is_first_catalog, unresolved_links = False, stream.list_unresolved_links()
+            is_new_request, unresolved_links = False, stream.list_unresolved_links()
             unavailable_links = {
                 link
                 for link in stream.links
                 if link in unavailable_links or link not in self._context.owners
             }.union(unresolved_links)
             readings = stream.apply_deltas({}, RowOptions(schema))
-            yield CheckpointedBatch(
-                readings, stream.build_checkpoint(unavailable_links, is_fixed=True)
-            )
+            yield CheckpointedBatch(readings, stream.build_checkpoint(unavailable_links))
             with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
                 poller.unavailable_links = unavailable_links
                 heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
@@ -147,19 +150,18 @@ class DeliveryService:
                     deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
                     if late_links := deltas.keys() & unresolved_links:
                         # The link may have been collected while this node could not reach it.
-                        delay = math.ceil(time.monotonic() - start_time)
-                        stream.resolve_positions(
-                            {link: deltas.pop(link) for link in late_links},
-                            delay + 2 * self._context.configuration.max_age,
-                        )
-                        unresolved_links = stream.list_unresolved_links()
+                        rewind_seconds = math.ceil(time.monotonic() - request_time)
+                        rewind_seconds += 2 * self._context.configuration.max_age
+                        for link in late_links:
+                            start = max(deltas[link].link_second - rewind_seconds, MIN_SECOND)
+                            stream.resolve_positions(link, deltas[link], start)
+                        # A new stream finds the installation that has each of these positions.
+                        break
                     options = RowOptions(schema, annotations=self.get_annotations())
                     readings = stream.apply_deltas(deltas, options)
                     if readings.num_rows or time.monotonic() >= heartbeat_at:
                         heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
-                        checkpoint = stream.build_checkpoint(
-                            poller.unavailable_links, is_fixed=True
-                        )
+                        checkpoint = stream.build_checkpoint(poller.unavailable_links)
                         yield CheckpointedBatch(readings, checkpoint)
             cursor = stream.get_cursor()
 
