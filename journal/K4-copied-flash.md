@@ -39,7 +39,7 @@ over since, that start overlapped the stored series for ever. Moving the start i
 
 **Test.** `test_backup_from_any_stage_of_a_takeover_can_be_restored`. The script exits 0.
 
-## Open: an original that is touched after its copy took over
+## An original that is touched after its copy took over
 
 It forks, takes over, and is acknowledged samples whose seconds are stored from the copy. Its report equals that of a backup
 which is restored a second time: only the end of the inherited samples differs, and no field has it.
@@ -50,4 +50,12 @@ which is restored a second time: only the end of the inherited samples differs, 
 | Fork only if the inode differs | File systems reuse inode numbers, and equal images have equal ones. |
 | Report that end and the parent's id, and record when each id was superseded | Should be exact, but needs a new radio format. |
 
-`test_copy_of_a_superseded_original_is_not_acknowledged` is marked as expected to fail.
+**Fix.** The third option, as an optional suffix of the report. A sensor sends it only in a grant larger than those of 0.2.0, so either
+side may be older. A copy whose inherited samples reach past the takeover of their series is a duplicate, like an untouched original.
+
+**Failed attempt.** Larger grants for every bound address changed ordinary links' schedules, and three collector tests failed.
+Only an address at which a copy has reported gets them now.
+
+**Still open.** The C example and older sensors send no origin. Samples in seconds that a restored backup has made `lost` are acknowledged.
+
+**Test.** `test_copy_of_a_superseded_original_is_not_acknowledged`.

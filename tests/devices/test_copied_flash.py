@@ -146,8 +146,8 @@ def test_own_start_is_kept_when_the_ring_overwrites_it():
         flash.append_symbols(end, np.arange(25))
 
 
-@pytest.mark.xfail(strict=True, reason="a report does not state where the inherited samples end")
-def test_copy_of_a_superseded_original_is_not_acknowledged(files):
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_copy_of_a_superseded_original_is_not_acknowledged(files, has_failover):
     run = files.run.run_until(100)
     files.original.take_samples(run.field._probes, START + 100)
     files.stop_original()
@@ -156,7 +156,9 @@ def test_copy_of_a_superseded_original_is_not_acknowledged(files):
     files.original.take_samples(run.run_until(300).field._probes, START + 300)
     files.copy_file("original", "touched")
     touched = Rival(run, offset=0.0, flash=files.open_file("touched"))
-    run.run_until(500)
+    if has_failover:
+        run.start_collector(Epoch(2, 1))
+    assert run.run_until(500).collector.list_duplicate_addresses() == [0]
     assert touched.sensor.settings.acknowledged_until <= START + 100
 
 

@@ -1,11 +1,12 @@
 """Decides what a second device at one address is: a duplicate, or the first one's successor."""
 
 import enum
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from rokstad.collector.coverage import Series
-from rokstad.protocol.reports import COPY_ID_BITS, SeriesReport
+from rokstad.protocol.records import Revision, StateRecord
+from rokstad.protocol.reports import SeriesReport, is_copy_id
 
 # An unbound device is forgotten after this many block lengths without a report.
 _UNBOUND_TIMEOUT_BLOCKS = 8
@@ -21,6 +22,8 @@ _OUTLIER_PERIOD_BLOCKS = 30
 _COPY_RETURNS = 2
 # This many changes of the boot id are remembered per address.
 _MAX_BOOT_IDS = 6
+# With a superseded series id, the key of the second from which its successor sampled.
+_SUPERSEDED_KEY_PREFIX = "collector/superseded/1/"
 
 
 def get_inheritance_key(address: int) -> str:
@@ -34,6 +37,30 @@ def get_takeover_key(address: int) -> str:
     Unlike the rate record, it is not replaced by an owner that a rollback has left without it.
     """
     return f"collector/takeover/1/{address}"
+
+
+class SupersededSeries:
+    """The second from which each superseded series of a link is stored from another device."""
+
+    def __init__(self, states: Mapping[str, StateRecord]) -> None:
+        self._seconds = {
+            int(key.removeprefix(_SUPERSEDED_KEY_PREFIX)): int.from_bytes(record.value, signed=True)
+            for key, record in states.items()
+            if key.startswith(_SUPERSEDED_KEY_PREFIX)
+        }
+
+    def record_takeover(self, series_id: int, second: int, revision: Revision) -> StateRecord:
+        """Note that `series_id` is superseded from `second`, and return the record of that."""
+        self._seconds[series_id] = second
+        key = f"{_SUPERSEDED_KEY_PREFIX}{series_id}"
+        return StateRecord(key, revision, second.to_bytes(8, signed=True))
+
+    def has_diverged(self, report: SeriesReport, stored_end: int) -> bool:
+        """Return whether a copy has inherited samples whose seconds another device has supplied."""
+        origin = report.origin
+        if origin is None or origin.series_id not in self._seconds:
+            return False
+        return self._seconds[origin.series_id] < min(origin.end, stored_end)
 
 
 class Verdict(enum.Enum):
@@ -116,12 +143,13 @@ class UnboundDevices:
         second: int,
         *,
         is_revoked: bool = False,
+        has_diverged: bool = False,
     ) -> Verdict:
         """Return what the sender of `report` is, given the bound `series_id`, or 0.
 
         A device of another series never takes over if that overlaps the stored one, since it would
         be told that those readings are saved. The samples that a copy has inherited from the bound
-        flash are no such overlap.
+        flash are no such overlap, unless it `has_diverged` from the stored series.
         """
         is_bound_series, has_new_boot_id = series_id in (0, report.series_id), False
         if is_bound_series:
@@ -145,8 +173,8 @@ class UnboundDevices:
             # While neither copy was heard, the silence of the other one proves nothing.
             device.uncontested_since += second - device.last_second
         device.last_second, device.report_count = second, device.report_count + 1
-        is_copy = report.series_id >> COPY_ID_BITS == series_id >> COPY_ID_BITS
-        own_start = report.first_second if is_copy else report.start
+        is_copy = is_copy_id(report.series_id, series_id)
+        own_start = report.first_second if is_copy and not has_diverged else report.start
         if not is_bound_series and own_start < series.stored_end:
             device.is_duplicate = True
             return Verdict.UNBOUND

@@ -20,6 +20,7 @@ from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import Refusal
 from rokstad.collector.identity import (
+    SupersededSeries,
     UnboundDevices,
     Verdict,
     get_inheritance_key,
@@ -136,6 +137,7 @@ class LinkCollector:
             self._memory = _LinkMemory(False, tuple(msgspec.msgpack.decode(old_memory.value)[-1]))
         duplicates = (address for address in self._memory.duplicates if address < sensor_count)
         self._unbound = UnboundDevices(length, duplicates, second)
+        self._superseded = SupersededSeries(summary.states)
 
         side_information = SideInformation(config, neighbourhood)
         self._rate_revision = summary.rate_revision
@@ -416,11 +418,20 @@ class LinkCollector:
         if self._guard and not self._may_judge_report(self._guard, address, report):
             return
         verdict = self._unbound.judge_report(
-            address, report, series_id, series, self.second, is_revoked=entry.is_revoked
+            address,
+            report,
+            series_id,
+            series,
+            self.second,
+            is_revoked=entry.is_revoked,
+            has_diverged=self._superseded.has_diverged(report, series.stored_end),
         )
         if verdict is Verdict.COPIED:
             self.rate_controller.revoke_admission(address)
         if verdict is Verdict.SUCCESSOR:
+            if series_id not in (0, report.series_id):
+                second, revision = report.first_second, self._get_revision()
+                self._records.append(self._superseded.record_takeover(series_id, second, revision))
             self._record_takeover(address, report.series_id)
         if verdict is Verdict.SUCCESSOR or (verdict is Verdict.BOUND and not series_id):
             self.rate_controller.bind_series(address, report.series_id, is_admission_due=True)

@@ -250,6 +250,7 @@ class Scheduler:
                 (row := rows[event.address]).newest_second = self._second - BEACON_PERIOD_SECONDS
             case events.ReportVerified(report=reports.SeriesReport() as report):
                 (row := rows[event.address]).needed_report = None
+                row.has_copy |= reports.is_copy_id(report.series_id, row.rate.series_id)
                 if report.oldest_second > report.first_second:
                     for block in [each for each in row.blocks if each.start < report.oldest_second]:
                         del row.blocks[block]

@@ -94,6 +94,8 @@ class SensorRow:
     answer_seconds: dict[GrantKind, int] = field(default_factory=dict)
     # A report that is needed although the state of `series` and `rate` does not show it.
     needed_report: GrantKind | None = None
+    # Whether a copy of the bound flash has reported, so that reports need room for its origin.
+    has_copy: bool = False
     sent_command: RateCommand | None = None
     command_second: int = 0
     # The reading of an alert that is to be acknowledged.

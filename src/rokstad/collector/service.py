@@ -14,6 +14,7 @@ from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.requests import Need, Request, RequestFinder
 from rokstad.collector.sensor_table import SensorRow
 from rokstad.protocol.grants import Grant, GrantKind, Terms, get_min_size
+from rokstad.protocol.reports import ORIGIN_REPORT_BITS
 from rokstad.protocol.schedule import RETRY_SECONDS
 from rokstad.protocol.uplink import SERIES_ID_BYTES
 
@@ -131,6 +132,8 @@ class FrameService:
         terms, body_bits = Terms(kind, self._sizer.get_report_tag_bits()), _REPORT_BITS
         if kind == GrantKind.NEWEST_REPORT:
             body_bits = _NEWEST_BITS[row.has_long_readings]
+        elif kind != GrantKind.RATE_REPORT and row.has_copy:
+            body_bits = ORIGIN_REPORT_BITS
         size = min((terms.tag_bits + body_bits + 7) // 8, self._airtime.max_size)
         return Grant(row.address, terms, size)
 

@@ -21,7 +21,13 @@ from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_system_us
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.rates import INITIAL_RATE
-from rokstad.sensor.flash import Flash, UnformattedFlashError, count_sectors, create_memory_flash
+from rokstad.sensor.flash import (
+    Flash,
+    ForkPoint,
+    UnformattedFlashError,
+    count_sectors,
+    create_memory_flash,
+)
 from rokstad.sensor.journal import Journal
 from rokstad.sensor.nor import (
     ERASED_BYTE,
@@ -54,6 +60,11 @@ _FORK_MARK = struct.Struct("<4s4s")
 _FORK_MARK_OFFSET = _WRITE_MARK_OFFSET - _FORK_MARK.size
 # A copy of the write mark precedes the fork mark. It is erased in a file of version 2.
 _WRITE_MARK_OFFSETS = (_WRITE_MARK_OFFSET, _FORK_MARK_OFFSET - _WRITE_MARK.size)
+# The fields of `ForkPoint`. With their checksum they are the origin mark.
+_FORK_POINT = struct.Struct("<II")
+_ORIGIN_MARK = struct.Struct(f"<{_FORK_POINT.size}s4s")
+# The origin mark precedes the slew mark.
+_ORIGIN_MARK_OFFSET = 3868
 # Writes within this time share one mark.
 _WRITE_MARK_INTERVAL_US = 500_000
 # A file's status change time minus its mark, if only the sensor has changed it. The lower limit
@@ -113,6 +124,17 @@ class FileDevice:
     def write_inherited_count(self, inherited_count: int) -> None:
         """Replace the fork mark."""
         self.overwrite_bytes(0, _FORK_MARK_OFFSET, _encode_fork_mark(inherited_count))
+
+    def read_fork_point(self) -> ForkPoint | None:
+        """Return the content of the origin mark, if its checksum is valid."""
+        mark = self.read_bytes(0, _ORIGIN_MARK_OFFSET, _ORIGIN_MARK.size)
+        data, checksum = _ORIGIN_MARK.unpack(mark)
+        return ForkPoint(*_FORK_POINT.unpack(data)) if checksum == compute_checksum(data) else None
+
+    def write_fork_point(self, point: ForkPoint) -> None:
+        """Replace the origin mark."""
+        data = _FORK_POINT.pack(*point)
+        self.overwrite_bytes(0, _ORIGIN_MARK_OFFSET, data + compute_checksum(data))
 
     def read_bytes(self, sector: int, offset: int, size: int) -> bytes:
         """Return `size` bytes from `offset`. Those that a truncated file lacks read as erased."""
@@ -176,15 +198,16 @@ def _mount_flash(
 ) -> Flash:
     """Mount the flash. A copy begins a new series, and its downtime until `start_us` is lost."""
     status = device.read_status()
-    flash = Flash(device, device.read_inherited_count())
+    flash = Flash(device, device.read_inherited_count(), device.read_fork_point())
     newest_sample_us = flash.bounds.next_second * MICROSECONDS if flash.bounds else 0
     if not is_new and device.was_replaced(status, newest_sample_us):
         _logger.warning("the flash file was restored or changed; the downtime is reported as lost")
         # The unverified samples must leave the open run before the rollback closes it.
         UnverifiedSamples(flash, derive_clock_id())
         local_us = start_us - read_slew(device, derive_clock_id())
+        point = ForkPoint(flash.series_id, flash.cell_count)
         flash.record_rollback(derive_clock_id(), local_us // MICROSECONDS + 1)
-        _fork_copy(device, flash, rng)
+        _fork_copy(device, flash, point, rng)
     device.write_mark()
     _upgrade_label(device)
     return flash
@@ -198,7 +221,7 @@ def _upgrade_label(device: FileDevice) -> None:
         label.append_record(_LABEL_RECORD.pack(magic, FORMAT_VERSION, *fields))
 
 
-def _fork_copy(device: FileDevice, flash: Flash, rng: random.Random) -> None:
+def _fork_copy(device: FileDevice, flash: Flash, point: ForkPoint, rng: random.Random) -> None:
     """Give up the series id and the admission of the original, which may still be running."""
     settings = decode_settings(flash.settings)
     # The samples of a displaced or never admitted series are stored only if it has taken over since
@@ -208,7 +231,8 @@ def _fork_copy(device: FileDevice, flash: Flash, rng: random.Random) -> None:
         return
     data = encode_settings(replace(settings, rate=INITIAL_RATE, admission=Admission.UNKNOWN))
     device.write_inherited_count(flash.cell_count)
-    flash.fork_series(rng, data if flash.settings else b"", is_reassigned=False)
+    device.write_fork_point(point)
+    flash.fork_series(rng, data if flash.settings else b"", is_reassigned=False, fork_point=point)
 
 
 def _encode_fork_mark(inherited_count: int) -> bytes:

@@ -28,6 +28,8 @@ BOOT_ID_BITS = 16
 COPY_ID_BITS = 16
 # Of those bits, this one is set if the flash has inherited samples of another address.
 REASSIGNED_MASK = 1
+# A series report has its `Origin` only in a grant with room for a body of this many bits.
+ORIGIN_REPORT_BITS = 176
 # The width of a rate's digest.
 _DIGEST_BITS = 16
 # The tag length of an alert.
@@ -35,6 +37,13 @@ ALERT_TAG_BITS = 40
 # The width of an alert's address.
 _ADDRESS_BITS = 12
 _READING = struct.Struct(">qq")
+
+
+class Origin(msgspec.Struct, frozen=True):
+    """The former series of a copied flash, and the second after its last sample in it."""
+
+    series_id: int
+    end: int
 
 
 class SeriesReport(msgspec.Struct, frozen=True):
@@ -49,6 +58,7 @@ class SeriesReport(msgspec.Struct, frozen=True):
     oldest_second: int
     boot_id: int = 0
     is_displaced: bool = False
+    origin: Origin | None = None
 
     @property
     def start(self) -> int:
@@ -78,6 +88,11 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
 Report = SeriesReport | RateReport | Reading
 
 
+def is_copy_id(series_id: int, other_id: int) -> bool:
+    """Return whether two series ids differ as those of copies of one flash do."""
+    return 0 < series_id ^ other_id < 1 << COPY_ID_BITS
+
+
 def create_rate_report(rate: Rate) -> RateReport:
     """Return the report of a sensor that has `rate`."""
     return RateReport(rate.version, zlib.crc32(pack_rate(rate)) % (1 << _DIGEST_BITS))
@@ -91,6 +106,9 @@ def _write_report(writer: BitWriter, report: Report, second: int) -> BitWriter:
             fields.write_symbol(writer, report.oldest_second - report.first_second)
             writer.write_bits(report.boot_id, BOOT_ID_BITS)
             writer.write_bits(report.is_displaced, 1)
+            if origin := report.origin:
+                writer.write_bits(origin.series_id ^ report.series_id, COPY_ID_BITS)
+                fields.write_symbol(writer, report.first_second - origin.end)
         case RateReport():
             fields.write_epoch(writer, report.version.epoch)
             writer.write_number(report.version.counter, 2)
@@ -131,7 +149,11 @@ def decode_report(payload: bytes, second: int, terms: Terms) -> tuple[int, Repor
     lost_count = fields.validate_field("lost_count", fields.read_symbol(reader), -(2**36), 2**36)
     boot_id, is_displaced = reader.read_bits(BOOT_ID_BITS), bool(reader.read_bits(1))
     first_second = oldest_second - lost_count
-    return tag, SeriesReport(series_id, first_second, oldest_second, boot_id, is_displaced)
+    origin = None
+    if not reader.is_at_padding:
+        origin_id = series_id ^ reader.read_bits(COPY_ID_BITS)
+        origin = Origin(origin_id, first_second - fields.read_symbol(reader))
+    return tag, SeriesReport(series_id, first_second, oldest_second, boot_id, is_displaced, origin)
 
 
 def compute_alert_tag(identity: Identity, reading: Reading) -> int:

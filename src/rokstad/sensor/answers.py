@@ -1,6 +1,7 @@
 """Builds a sensor's uplink payloads from its flash."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
 from rokstad.codec.hash_tree import Layout, encode_lane
@@ -97,6 +98,9 @@ class AnswerEncoder:
         terms = grant.terms
         if (report := self._create_report(terms.kind, second, settings)) is None:
             return None
+        has_room = 8 * grant.size >= terms.tag_bits + reports.ORIGIN_REPORT_BITS
+        if has_room and isinstance(report, reports.SeriesReport):
+            report = replace(report, origin=self._flash.find_origin())
         tag = reports.compute_report_tag(self.identity, second, settings.session, terms, report)
         payload = reports.encode_report(report, second, tag, terms.tag_bits)
         return payload if len(payload) <= grant.size else None

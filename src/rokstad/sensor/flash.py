@@ -15,7 +15,7 @@ import numpy as np
 from rokstad.arrays import IntArray
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.errors import RokstadError
-from rokstad.protocol.reports import COPY_ID_BITS, REASSIGNED_MASK
+from rokstad.protocol.reports import COPY_ID_BITS, REASSIGNED_MASK, Origin, is_copy_id
 from rokstad.sensor.cell_ring import SECTOR_CELLS, CellRing, count_ring_sectors
 from rokstad.sensor.journal import Journal
 from rokstad.sensor.nor import MemoryDevice, NorDevice
@@ -58,6 +58,13 @@ class Bounds(NamedTuple):
 
     first_second: int
     next_second: int
+
+
+class ForkPoint(NamedTuple):
+    """The series id and the number of cells that a flash had when it was copied."""
+
+    series_id: int
+    cell_count: int
 
 
 class _Run(NamedTuple):
@@ -120,7 +127,10 @@ class Flash:
     # None until a sample has link time.
     bounds: Bounds | None
 
-    def __init__(self, device: NorDevice, inherited_count: int = 0) -> None:
+    def __init__(
+        self, device: NorDevice, inherited_count: int = 0, fork_point: ForkPoint | None = None
+    ) -> None:
+        self._fork_point = fork_point
         self.device, self.inherited_count = device, inherited_count
         self._settings_journal = Journal(device, _SETTINGS_SECTORS, _SETTINGS_RECORD.size)
         self._run_journal = Journal(device, _RUN_SECTORS, _RUN_RECORD.size, keeps_history=True)
@@ -156,10 +166,18 @@ class Flash:
         self._settings_journal.append_record(record)
         self.settings = settings
 
-    def fork_series(self, rng: random.Random, settings: bytes, *, is_reassigned: bool) -> None:
+    def fork_series(
+        self,
+        rng: random.Random,
+        settings: bytes,
+        *,
+        is_reassigned: bool,
+        fork_point: ForkPoint | None = None,
+    ) -> None:
         """Inherit all cells, and take a related series id with `settings` in one durable write."""
         is_reassigned |= bool(self.inherited_count and self.series_id & REASSIGNED_MASK)
         original_id, self.inherited_count = self.series_id, self.cell_count
+        self._fork_point = fork_point
         while self.series_id in (0, original_id):
             random_id = original_id ^ rng.getrandbits(COPY_ID_BITS)
             self.series_id = random_id & ~REASSIGNED_MASK | is_reassigned * REASSIGNED_MASK
@@ -307,6 +325,19 @@ class Flash:
             if index < run.first_index + run.cell_count
         )
         return min(starts, default=self.bounds.next_second)
+
+    def find_origin(self) -> Origin | None:
+        """Return the origin of a copy that holds inherited samples. Requires `bounds`."""
+        assert self.bounds is not None
+        point = self._fork_point
+        if point is None or not is_copy_id(point.series_id, self.series_id):
+            return None
+        ends = [
+            run.start + count
+            for run in self._iterate_runs(self.bounds.first_second)
+            if (count := min(run.cell_count, point.cell_count - run.first_index)) > 0
+        ]
+        return Origin(point.series_id, max(ends)) if ends else None
 
     def read_block(self, start: int, end: int) -> IntArray | None:
         """Return the symbols of `[start, end)`, or None if the series has not reached `start`.
