@@ -23,6 +23,7 @@ SENSORS = [
     create_sensor("joint", "y", 0),
     create_sensor("broken", "z", 0),
     create_sensor("removed", "z", 1),
+    create_sensor("scheduled", "z", 2),
 ]
 
 
@@ -151,6 +152,24 @@ def test_retirement_can_abandon_only_the_past(cluster, client, run_command):
     assert (
         client.read_readings(sensor="removed")["state"].to_pylist() == ["ok"] * 100 + ["lost"] * 3
     )
+
+
+def test_only_a_future_change_can_be_advanced(cluster, client, run_command):
+    def run_change(command, second):
+        run_command("cluster", command, cluster.directory, "scheduled", "--at", format_time(second))
+
+    run_change("retire-sensors", int(time.time()) + 86400)
+    run_change("replace-sensors", int(time.time()) + 3600)
+    with pytest.raises(InvalidInputError, match="the end of the stored readings"):
+        run_change("replace-sensors", START + 99)
+    run_change("replace-sensors", START + 110)
+    with pytest.raises(InvalidInputError, match="must not precede the installation"):
+        run_change("replace-sensors", START + 105)
+    run_change("retire-sensors", START + 120)
+    with pytest.raises(InvalidInputError, match="already retired"):
+        run_change("replace-sensors", START + 115)
+    ends = [each.end for each in client.get_installations(sensor="scheduled")]
+    assert ends == [convert_to_datetime(START + offset) for offset in (110, 110, 120)]
 
 
 NOTE = {"type": "note", "sensor": "weir", "start": "2026-01-01", "end": "2026-01-02", "text": "a"}

@@ -43,6 +43,22 @@ def test_start_of_a_retired_id_is_provisional_only_if_its_end_was(is_provisional
     assert links["link-0"][0].valid_until == links["new"][0].valid_from == expected
 
 
+@pytest.mark.parametrize("scheduled_action", ["retired", "replaced", "moved"])
+@pytest.mark.parametrize("action", ["retired", "replaced"])
+def test_failed_device_ends_before_its_scheduled_change(scheduled_action, action):
+    fields = SensorFields(link="link-1") if scheduled_action == "moved" else None
+    scheduled = EndInstallations(scheduled_action, ("0/0",), 1000, AUTHOR, fields).apply_to(BASE)
+    ended = EndInstallations(
+        action, ("0/0",), 400, AUTHOR, is_provisional=True, abandons_backlog=True
+    ).apply_to(scheduled)
+    if action == "retired":
+        ended = sensor_changes.add_sensors(ended, [SensorInfo("0/0", "dam", "link-0", "strain")])
+    old, *unused, new = sensor_changes.index_installations(ended, ["0/0"])["0/0"]
+    assert (old.valid_until, old.is_abandoned, old.is_end_redated) == (400, True, False)
+    assert all(each.valid_from == each.valid_until == 400 for each in unused)
+    assert (new.valid_from, new.valid_until, new.is_start_provisional) == (400, None, True)
+
+
 def test_invalid_changes_name_the_value():
     with pytest.raises(InvalidInputError, match="'0/0' is already installed"):
         sensor_changes.add_sensors(BASE, [SensorInfo("0/0", "dam", "new", "strain")])

@@ -58,3 +58,14 @@ def test_latest_keeps_a_reading_that_was_stored_before_an_earlier_end_was_commit
     harness = create_backlog(valid_until=290)
     reading = read_latest(harness, LatestSamples(harness.sources["x"]), 305)
     assert (reading.age, reading.value) == (5, pytest.approx(30, abs=0.05))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N79: latest keeps a newest reading after valid_until, for which queries have no row",
+)
+def test_query_has_a_row_for_the_latest_reading_of_a_retired_sensor():
+    harness = create_backlog(valid_until=290)
+    reading = read_latest(harness, LatestSamples(harness.sources["x"]), 305)
+    assert 305 - reading.age in [row[1] for row in harness.read_rows()]

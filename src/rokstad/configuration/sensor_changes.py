@@ -73,7 +73,59 @@ def retire_sensors(
 
 
 def _has_explicit_end(sensor: SensorInfo) -> bool:
-    return any(change.action == "retired" and change.fields for change in sensor.changes)
+    retirements = [change for change in sensor.changes if change.action == "retired"]
+    return bool(retirements and retirements[-1].fields)
+
+
+def find_installed_from(
+    configuration: Configuration, sensor_ids: Collection[str], second: int
+) -> list[SensorInfo]:
+    """Return each sensor's newest installation, and the predecessors scheduled to outlast `second`.
+
+    A sensor counts as retired unless an operator chose an end after `second`.
+    """
+    installed = []
+    for sensor_id, chain in index_installations(configuration, sensor_ids).items():
+        if not (chain and (chain[-1].valid_until or 0) > second and _has_explicit_end(chain[-1])):
+            _validate_installed(sensor_id, chain)
+        for sensor in reversed(chain):
+            installed.append(sensor)
+            if sensor.valid_from is None or sensor.valid_from <= second:
+                break
+            if sensor.is_start_provisional:
+                break
+    return installed
+
+
+def advance_scheduled_changes(
+    configuration: Configuration, installed: Iterable[SensorInfo], second: int, author: Author
+) -> Configuration:
+    """Move the changes scheduled after `second` to it, and cancel a scheduled retirement.
+
+    `installed` is the result of `find_installed_from` for `second`.
+    """
+    updated = []
+    visited_ids = set()
+    for sensor in installed:
+        new = replace(sensor, valid_until=second if sensor.sensor_id in visited_ids else None)
+        visited_ids.add(sensor.sensor_id)
+        if sensor.is_start_provisional:
+            validate_end(sensor, second)
+        elif sensor.valid_from is not None and sensor.valid_from > second:
+            # The samples of a device that was started early stay outside the series.
+            new = replace(new, valid_from=second, is_end_redated=True)
+        if new != sensor:
+            updated.append(log_change(new, "redated", author))
+    return _update_installations(configuration, updated)
+
+
+def validate_end(sensor: SensorInfo, second: int) -> None:
+    """Raise `InvalidInputError` if the end `second` precedes the installation's `valid_from`."""
+    if sensor.valid_from is not None and second < sensor.valid_from:
+        raise InvalidInputError(
+            f"--at must not precede the installation of {sensor.sensor_id!r} at Unix "
+            f"second {sensor.valid_from}, got {second}"
+        )
 
 
 def _end_installations(
@@ -81,11 +133,7 @@ def _end_installations(
 ) -> list[SensorInfo]:
     retired = []
     for sensor in find_installed(configuration, sensor_ids):
-        if sensor.valid_from is not None and second < sensor.valid_from:
-            raise InvalidInputError(
-                f"--at must not precede the installation of {sensor.sensor_id!r} at Unix "
-                f"second {sensor.valid_from}, got {second}"
-            )
+        validate_end(sensor, second)
         retired.append(replace(sensor, valid_until=second))
     return retired
 
@@ -223,9 +271,13 @@ def find_installed(configuration: Configuration, sensor_ids: Collection[str]) ->
     """Return the installation that has no end, for each of `sensor_ids`."""
     installations = index_installations(configuration, sensor_ids)
     for sensor_id, chain in installations.items():
-        if not chain or chain[-1].valid_until is not None:
-            raise InvalidInputError(f"sensor_id {sensor_id!r} is unknown or already retired")
+        _validate_installed(sensor_id, chain)
     return [chain[-1] for chain in installations.values()]
+
+
+def _validate_installed(sensor_id: str, chain: Sequence[SensorInfo]) -> None:
+    if not chain or chain[-1].valid_until is not None:
+        raise InvalidInputError(f"sensor_id {sensor_id!r} is unknown or already retired")
 
 
 def index_installations(

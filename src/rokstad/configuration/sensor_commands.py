@@ -31,7 +31,11 @@ class EndInstallations(Command, frozen=True):
     abandons_backlog: bool = False
 
     def apply_to(self, configuration: Configuration) -> Configuration:
-        ended = sensor_changes.find_installed(configuration, self.sensor_ids)
+        ended = sensor_changes.find_installed_from(configuration, self.sensor_ids, self.second)
+        if self.action in ("retired", "replaced"):
+            configuration = sensor_changes.advance_scheduled_changes(
+                configuration, ended, self.second, self.author
+            )
         if self.action == "retired":
             configuration = sensor_changes.retire_sensors(
                 configuration,

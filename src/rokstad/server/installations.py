@@ -25,7 +25,7 @@ from rokstad.delivery.redating import (
     report_installation,
 )
 from rokstad.delivery.selection import get_installed_range, group_addresses
-from rokstad.delivery.times import MIN_SECOND, format_time
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo, is_collectable
@@ -119,8 +119,13 @@ class InstallationService:
     async def _resolve_end(self, request: EndRequest) -> int:
         """Return the second at which the installations end, or raise `InvalidInputError`."""
         arrival_time = time.monotonic()
+        if (earliest_end := request.second) is None:
+            earliest_end = min(int(time.time()), request.administrator_second or MAX_SECOND)
         installed = await self._delivery.query_workers.run_function(
-            sensor_changes.find_installed, self._context.configuration, request.sensor_ids
+            sensor_changes.find_installed_from,
+            self._context.configuration,
+            request.sensor_ids,
+            earliest_end,
         )
         # No read quorum is needed, since an end that precedes stored readings does not hide them.
         surveys = await _survey_installations(self._context, installed)
@@ -139,6 +144,12 @@ class InstallationService:
                 each.is_start_provisional and each.valid_from == now for each in installed
             )
         for sensor, stored_end in zip(installed, stored_ends, strict=True):
+            # Only a change that is still in the future can be advanced.
+            valid_from, valid_until = get_installed_range(sensor)
+            if valid_from <= now:
+                sensor_changes.validate_end(sensor, request.second)
+            if valid_until <= now:
+                raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already retired")
             if request.second < stored_end:
                 raise InvalidInputError(
                     f"--at must not precede {format_time(stored_end)}, the end of the "
