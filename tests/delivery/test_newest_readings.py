@@ -69,3 +69,8 @@ def test_query_has_a_row_for_the_latest_reading_of_a_retired_sensor():
     harness = create_backlog(valid_until=290)
     reading = read_latest(harness, LatestSamples(harness.sources["x"]), 305)
     assert 305 - reading.age in [row[1] for row in harness.read_rows()]
+
+
+def test_latest_omits_an_installation_that_was_emptied_before_it_began():
+    harness = create_backlog(valid_from=290, valid_until=290, is_end_redated=True)
+    assert LatestSamples(harness.sources["x"]).plan_reads([0], 305) == ({}, [])

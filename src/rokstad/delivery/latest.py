@@ -51,6 +51,9 @@ class LatestSamples:
         """
         found, plans, second_count = [], [], 0
         for series in map(self._source.get_series, addresses):
+            sensor = series.sensor
+            if sensor.is_end_redated and sensor.valid_from == sensor.valid_until:
+                continue
             newest = self._source.get_newest_reading(series.sensor.address)
             if not (newest or series.covered):
                 continue
