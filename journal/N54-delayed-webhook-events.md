@@ -12,3 +12,14 @@
 **Not changed.** Other failures, such as status 500, keep their series for each event, because receivers also return them at random.
 
 **Tests.** `test_known_refusal_is_not_repeated_with_delays_for_each_event` and `test_rate_limit_does_not_split_a_request`.
+
+## Regressions of that fix
+
+Found by a model that tested the alarm fixes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A receiver with a quota of 50 events got none of 81 in 100 s. | A deferred batch was never split. | From the fifth deferral since a success, each halves the batch. This also removes the cost for status 503. | `test_batch_above_an_event_quota_is_split` |
+| After one content refusal, a 2 s receiver fault lost two critical events. | All attempts of an event fell within 0.2 s. | The shorter repetition is reverted. | `test_transient_refusal_after_a_content_refusal_loses_no_event` |
+
+**Open.** Each refused event delays the later ones again, and its test is a strict xfail. The status cannot distinguish a content refusal from a short fault; a fix needs repetitions that run alongside later events. A rate limit that outlasts five attempts shrinks the batch again.

@@ -224,6 +224,11 @@ def test_each_further_refused_event_is_posted_alone_only_twice(tmp_path):
     assert [requests.count([sequence]) for sequence in range(1, 9)] == [2] * 8
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N54: each refused event delays the later ones by its repetitions",
+)
 def test_known_refusal_is_not_repeated_with_delays_for_each_event(tmp_path, monkeypatch):
     def get_status(body):
         return 422 if any(e["sequence"] % 2 for e in json.loads(body)["events"]) else 200
@@ -242,3 +247,20 @@ def test_rate_limit_does_not_split_a_request(tmp_path):
     event_counts = []
     assert post_alarms(tmp_path, 8, get_status)[0] == list(range(8))
     assert event_counts == [8] * 4
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_batch_above_an_event_quota_is_split(tmp_path, status):
+    def get_status(body):
+        return status if len(json.loads(body)["events"]) > 3 else 200
+
+    assert post_alarms(tmp_path, 8, get_status)[0] == list(range(8))
+
+
+def test_transient_refusal_after_a_content_refusal_loses_no_event(tmp_path):
+    def get_status(body):
+        requests.append(sequences := [each["sequence"] for each in json.loads(body)["events"]])
+        return 400 if 0 in sequences or (2 in sequences and requests.count([2]) <= 3) else 200
+
+    requests = []
+    assert post_alarms(tmp_path, 4, get_status)[0] == [1, 2, 3]

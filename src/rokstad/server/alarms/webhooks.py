@@ -27,6 +27,8 @@ _FAILURE_REPEAT_COUNT = 12
 _MAX_BACKOFF_COUNT = 4
 # A receiver that has failed this many probes and accepted none may accept no empty request.
 _MAX_FAILED_PROBE_COUNT = 6
+# After this many consecutive deferrals, the batch may exceed a quota: further ones halve it.
+_MAX_DEFERRAL_COUNT = 4
 
 
 class WebhookPoster:
@@ -49,8 +51,7 @@ class WebhookPoster:
         self._batch_bytes = MAX_BATCH_BYTES
         # The ids of the events that were refused alone, and are not set aside yet.
         self.refused_ids: set[str] = set()
-        # The errors for which an event was set aside. They are known to depend on the content.
-        self._content_errors: set[str] = set()
+        self._deferral_count = 0
         self._has_accepted_probe, self._failed_probe_count = False, 0
 
     async def post_prefix(self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]) -> int:
@@ -63,6 +64,9 @@ class WebhookPoster:
             try:
                 await self._sender.send_webhook(self._channel, views)
             except DeferralError:
+                self._deferral_count += 1
+                if self._deferral_count > _MAX_DEFERRAL_COUNT:
+                    self._batch_bytes = size // 2
                 raise
             except NotificationError as error:
                 # A body that is too large can also cause a reset, a timeout or status 500.
@@ -76,7 +80,7 @@ class WebhookPoster:
                 self._batch_bytes = min(2 * max(size, self._batch_bytes), MAX_BATCH_BYTES)
                 count = len(views)
             self.refused_ids.clear()
-            self._failed_probe_count = 0
+            self._failed_probe_count = self._deferral_count = 0
             return count
 
     def _create_batch(
@@ -102,7 +106,7 @@ class WebhookPoster:
             self._record_refusal(events[0], error)
         if all(event.id in self.refused_ids for event in events):
             raise error
-        for delay in self._list_repeat_delays(error):
+        for delay in _list_repeat_delays(error):
             if not await self._probe_receiver(is_refusal):
                 raise error
             await asyncio.sleep(delay)
@@ -124,16 +128,12 @@ class WebhookPoster:
         is_repaired = False
         for event in events[:-1]:
             # Unless the first one shows a repair, repeating the others would delay later events.
-            for delay in (
-                self._list_repeat_delays(error) if is_repaired or event is events[0] else [0.0]
-            ):
+            for delay in _list_repeat_delays(error) if is_repaired or event is events[0] else [0.0]:
                 if await self._post_event(event, sensors, error) is None:
                     is_repaired = True
                     break
                 await asyncio.sleep(delay)
-        if not is_repaired:
-            self._content_errors.add(str(error))
-        elif failure := await self._post_event(events[-1], sensors, error):
+        if is_repaired and (failure := await self._post_event(events[-1], sensors, error)):
             raise failure
 
     async def _probe_receiver(self, is_refusal: bool) -> bool:
@@ -168,10 +168,8 @@ class WebhookPoster:
             self.refused_ids.add(event.id)
             self._report_refusal([event], str(error))
 
-    def _list_repeat_delays(self, error: NotificationError) -> list[float]:
-        """Return the delay of each repetition that must fail before an event is the cause."""
-        is_refusal = isinstance(error, RefusalError)
-        count = _REFUSAL_REPEAT_COUNT if is_refusal else _FAILURE_REPEAT_COUNT
-        if is_refusal and str(error) in self._content_errors:
-            return [0.0]
-        return [compute_retry_delay(min(index + 1, _MAX_BACKOFF_COUNT)) for index in range(count)]
+
+def _list_repeat_delays(error: NotificationError) -> list[float]:
+    """Return the delay of each repetition that must fail before an event is the cause."""
+    count = _REFUSAL_REPEAT_COUNT if isinstance(error, RefusalError) else _FAILURE_REPEAT_COUNT
+    return [compute_retry_delay(min(index + 1, _MAX_BACKOFF_COUNT)) for index in range(count)]
