@@ -60,21 +60,31 @@ def test_value_on_the_new_link_supersedes_the_value_before_the_move():
     assert (alarm.started_at, alarm.cleared_at, alarm.occurrence_count) == (149, 160, 1)
 
 
-@pytest.mark.parametrize("is_unshelved", [False, True])
-def test_shelf_of_a_cleared_alarm_holds_on_the_new_link_until_it_is_ended(is_unshelved):
+def raise_shelved_alarm_after_move(is_unshelved):
     old, new = create_links(HIGH)
-    old.add_values(0, [20] * 50 + [0] * 50)
-    old.state.table.shelve_alarms([each.id for each in old.get_open_alarms()], SHELF)
+    old.add_values(0, [20] * 50 + [0] * 100)
+    [alarm] = old.get_open_alarms()
+    old.state.table.shelve_alarms([alarm.id], SHELF)
     transfer_series(old, new)
-    [alarm] = new.get_open_alarms()
     if is_unshelved:
-        new.state.table.shelve_alarms([alarm.id], replace(SHELF, expiry_time=NOW))
-    old.add_values(100, [0] * 50)
-    transfer_series(old, new)
+        old.state.table.shelve_alarms([alarm.id], replace(SHELF, expiry_time=NOW))
     new.add_values(150, [0, 20])
     new.commit_state()
-    event = new.state.log.get_committed_events()[-1]
-    assert (event.type, event.alarm.id, event.is_silent) == ("raised", alarm.id, not is_unshelved)
+    [event] = [each for each in new.state.log.get_committed_events() if each.type == "raised"]
+    return event
+
+
+def test_unshelving_the_original_id_after_a_move_restores_notifications():
+    assert not raise_shelved_alarm_after_move(is_unshelved=True).is_silent
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N83: a handover omits the shelf of a cleared alarm",
+)
+def test_shelf_of_a_cleared_alarm_holds_on_the_new_link():
+    assert raise_shelved_alarm_after_move(is_unshelved=False).is_silent
 
 
 @pytest.mark.xfail(

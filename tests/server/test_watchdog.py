@@ -64,7 +64,7 @@ def test_node_that_is_cut_off_from_a_serving_majority_raises_no_alarm(isolated_a
 def test_outage_is_silent_under_the_last_known_shelf(tmp_path, monkeypatch, name, state):
     context = Mock(settings=Mock(data_directory=tmp_path))
     nodes = dict.fromkeys(["node-00", "node-01"])
-    context.name, context.configuration = name, Mock(voters=nodes, nodes=nodes)
+    context.name, context.configuration = name, Mock(voters=nodes, nodes=nodes, links={"link": []})
     settings = Mock(get_value=lambda: Mock(channels=()))
     node = watchdog.LinkWatchdog(context, settings, Mock(), Mock(), dict)
     shelves = {"link": Shelf(Acknowledgement("kari", 0), 1 if state == "expired" else 1e10)}

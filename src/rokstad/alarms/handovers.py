@@ -28,7 +28,6 @@ from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import MIN_SECOND, SensorRange, clip_ranges
 
 _CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
-_SHELVED_CONDITIONS: tuple[Condition, ...] = (*_CONDITIONS, "no_data", "drift")
 # The old link's state enters the new link's as the seconds this far before the move. Each is
 # evaluated once, and they have the order of the readings that they stand for. From the last:
 # no reading, so that the `no_data` timeout starts at the move at the latest;
@@ -101,14 +100,7 @@ class SeriesHandovers:
         missing = request.missing_ranges
         ranges = subtract_ranges(missing, subtract_ranges(missing, known))
         silence = self._find_silence(address, request.end) if request.needs_silence else None
-        shelved = [
-            alarm
-            for condition in _SHELVED_CONDITIONS
-            if (alarm := self._state.table.find_alarm(address, condition))
-            and alarm.shelf
-            and (alarm.cleared_at or request.end) < request.end
-        ]
-        handover = Handover(request, [], [], False, ranges, silence=silence, shelved_alarms=shelved)
+        handover = Handover(request, [], [], False, ranges, silence=silence)
         if request.start is None:
             return handover
         runs = list(self._find_open_runs(address, request.end, empty))
@@ -143,15 +135,12 @@ class SeriesHandovers:
         sensor, end = self._update.sensors[address], handover.request.end
         if handover.silence and self._needs_silence(sensor):
             self._continue_silence(address, handover.silence, now)
-            self._inherit_shelves(address, handover, now)
         if (
             handover.request.start is None
             or end != sensor.valid_from
             or not self._is_pending(sensor)
         ):
             return
-        if not self._is_evaluated(address, end - _MOVE_OFFSET):
-            self._inherit_shelves(address, handover, now)
         self._add_runs(address, end - _MOVE_OFFSET, [], now)
         runs = handover.runs
         if self._is_evaluated(address, end - _PROVISIONAL_OFFSET):
@@ -166,10 +155,6 @@ class SeriesHandovers:
     def _get_window(self, address: int) -> int:
         trigger = self._update.triggers[address].get("rate_of_change")
         return trigger.window_seconds if trigger else 0
-
-    def _inherit_shelves(self, address: int, handover: Handover, now: float) -> None:
-        for alarm in handover.shelved_alarms:
-            self._state.table.inherit_shelf(address, alarm, now=now)
 
     def _create_newest_runs(self, address: int, end: int) -> Iterator[OpenRun]:
         """Yield the runs of the newest value, for limits set between the move and its handover."""

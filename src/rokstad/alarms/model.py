@@ -172,6 +172,9 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The greatest severity of its earlier triggers.
     former_severity: Severity = "advisory"
     escalation: Escalation | None = None
+    # For a link's alarm: the dams that had left the link when its newest occurrence was raised.
+    # A backdated move does not change them, so a dam that got the raise also gets the end.
+    former_dams: tuple[str, ...] = ()
 
     @property
     def max_severity(self) -> Severity:
@@ -189,16 +192,16 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.is_active or self.acknowledgement is None or self.shelf is not None
 
     def select_sensors(self, sensors: Sequence[SensorInfo]) -> Sequence[SensorInfo]:
-        """Return those of its link's `sensors`, indexed by address, that the alarm concerns.
-
-        A link's alarm omits the installations that had ended before its newest occurrence. If all
-        had, it concerns those that ended last.
-        """
+        """Return those of its link's `sensors`, indexed by address, that the alarm concerns."""
         if self.address != LINK_ADDRESS:
             return [sensors[self.address]]
-        ends = [math.inf if each.valid_until is None else each.valid_until for each in sensors]
-        min_end = min(self.last_raise.second + 1, max(ends, default=0))
-        return [each for each, end in zip(sensors, ends, strict=True) if end >= min_end]
+        return [
+            each
+            for each in sensors
+            if each.dam not in self.former_dams
+            or each.valid_until is None
+            or each.valid_until > self.last_raise.second
+        ]
 
     def is_open_at(self, second: int) -> bool:
         """Whether an occurrence at `second` belongs to this alarm, and not to a new one."""

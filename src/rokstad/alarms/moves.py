@@ -74,8 +74,6 @@ class Handover(msgspec.Struct):
     blocks: list[Block] = []
     # None unless it was requested, and the old link has the silence of its own predecessor.
     silence: Silence | None = None
-    # The shelved alarms that had cleared before the move.
-    shelved_alarms: list[Alarm] = []
     # If `is_complete`: the newest value under the key 0, and its change under the rate window.
     newest_samples: dict[int, Sample] = {}
 

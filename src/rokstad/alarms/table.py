@@ -1,5 +1,6 @@
 """The life cycle of a link's alarms: raise, clear, acknowledge, shelve."""
 
+import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import pairwise
 from typing import Literal
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.excursions import Excursion, join_following_reading
 from rokstad.alarms.model import (
+    LINK_ADDRESS,
     Acknowledgement,
     AcknowledgementOutcome,
     Alarm,
@@ -46,6 +48,8 @@ class AlarmTable:
         self._log = log
         # For each address of a series with several installations or an end: its newest address.
         self._newest_addresses: dict[int, int] = {}
+        # For each dam: the end of its last installation on the link.
+        self._dam_ends: dict[str, float] = {}
         self._index_alarms(alarms)
 
     def set_series(self, series_by_address: Sequence[Series]) -> None:
@@ -55,6 +59,10 @@ class AlarmTable:
             for address, series in enumerate(series_by_address)
             if series[0].valid_until is not None
         }
+        self._dam_ends = {}
+        for *_, sensor in series_by_address:
+            end = math.inf if sensor.valid_until is None else sensor.valid_until
+            self._dam_ends[sensor.dam] = max(end, self._dam_ends.get(sensor.dam, end))
         self._index_alarms(self.get_alarms())
 
     def get_key(self, address: int, condition: Condition) -> _Key:
@@ -346,20 +354,6 @@ class AlarmTable:
                 results.append((replace(alarm, id=alarm_id), outcome))
         return results
 
-    def inherit_shelf(self, address: int, old: Alarm, *, now: float) -> None:
-        """Apply the shelf of `old`, which has cleared on another link, to its return at `address`.
-
-        Without an open alarm, a copy of `old` holds the shelf, so that it can be seen and ended.
-        """
-        alarm_id, shelf = derive_id(self._link, old.id), old.shelf
-        if not shelf or shelf.expiry_time <= now or alarm_id in self.index_known_alarms():
-            return
-        alarm = self.find_alarm(address, old.trigger.condition)
-        if alarm is None:
-            self._put_alarm(alarm := replace(old, id=alarm_id, address=address, shelf=None))
-        if alarm.is_open and not (alarm.shelf or _is_escalation(old, alarm.trigger)):
-            self._shelve_alarm(alarm, shelf.response, shelf)
-
     def expire_shelves(self, *, now: float) -> None:
         """Unshelve the alarms whose shelf has expired."""
         for alarm in self.get_alarms():
@@ -485,8 +479,15 @@ class AlarmTable:
     ) -> None:
         alarm = self._create_alarm(address, trigger, excursions)
         alarm = replace(alarm, cleared_at=None, message=message)
+        if address == LINK_ADDRESS:
+            alarm = replace(alarm, former_dams=self._list_former_dams(alarm.last_raise.second))
         alarm = _continue_alarm(self.find_alarm(address, trigger.condition), alarm)
         self._record_event("raised", alarm, excursions[0].first, now)
+
+    def _list_former_dams(self, second: int) -> tuple[str, ...]:
+        """Return the dams that had left the link by `second`, except the last ones to leave it."""
+        min_end = min(second + 1, max(self._dam_ends.values(), default=0))
+        return tuple(dam for dam, end in self._dam_ends.items() if end < min_end)
 
     def _create_alarm(
         self, address: int, trigger: Trigger, excursions: Sequence[Excursion]

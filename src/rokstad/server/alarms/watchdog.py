@@ -16,6 +16,7 @@ import structlog
 from msgspec.structs import replace
 
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, AlarmEvent, Shelf, Trigger
+from rokstad.alarms.series import index_series
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.configuration.actions import get_queued_actions, remove_logged_actions
 from rokstad.errors import UnavailableError
@@ -155,6 +156,7 @@ class LinkWatchdog:
 
     def _create_outage(self, link: str, start: int) -> dict[str, Outage]:
         state = LinkAlarmState(link, {})
+        state.table.set_series(index_series(self._context.configuration.links.get(link, ())))
         message = (
             f"{self._context.name} finds no owner with a majority of replicas: "
             "the link's readings are not collected or checked"
