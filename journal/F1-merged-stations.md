@@ -23,3 +23,5 @@ The tests from `test_only_a_successive_logger_*` on cover both.
 **Open.** A column of plain words under an unknown name, such as `Abutment` with `left` and `right`, merges series whose times differ. Nothing in the file tells it from `Weather` with `sun` and `rain`, and refusing both would refuse files that 0.2.0 read correctly. Equal times exit 2 as a conflict. `test_an_unknown_label_does_not_merge_series` is expected to fail.
 
 A model that tested the state words found `type` of `wet` and `dry`, `Quarter point`, and a gauge `Active` merged, and the direction `NO` refused. States now count only under a subject's name, a period must end its name, and `active` and `NO` are no states. `Well` of `Wet` and `Dry` is still read as one well's state.
+
+`Drain` of `muddy` and `silty` splits a series, since neither word is in the list of states. `test_sensors_that_are_named_by_states_are_not_merged` and `test_unknown_states_do_not_split_a_series` are expected to fail.

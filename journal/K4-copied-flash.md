@@ -59,3 +59,7 @@ Only an address at which a copy has reported gets them now.
 **Still open.** The C example and older sensors send no origin. Samples in seconds that a restored backup has made `lost` are acknowledged.
 
 **Test.** `test_copy_of_a_superseded_original_is_not_acknowledged`.
+
+The two open cases are expected to fail in `test_touched_original_is_not_acknowledged_whatever_its_firmware`, whose sensor omits its
+origin, and `test_original_is_not_acknowledged_samples_that_its_copy_reported_as_lost`. The second passed at first, because its original
+kept sampling past the takeover, and so was a duplicate. The bug needs an original that stopped before.

@@ -46,3 +46,6 @@ clock as the link's time. An error of over twice `max_age` in either can skip re
 
 **Tests.** The history in `test_ownerless_link_delays_only_itself_in_a_latest_stream` was 4 s, which hid the replay. It is now 1,500 s.
 `test_scheduled_move_to_an_unavailable_link_does_not_delay_a_latest_stream` is new.
+
+**Open.** A cursor that resumes on a node whose clock is 300 s behind skips about 180 s after the request.
+`test_unresolved_latest_cursor_skips_nothing_on_another_node` is expected to fail.

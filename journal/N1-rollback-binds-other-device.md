@@ -50,6 +50,7 @@ the successor again after the recovery. The replaced device is a duplicate, and 
 **What remains.** With an old snapshot, a lagging and an absent replica, a restarted gateway, and the successor and the three
 sensors silent, the owner's inputs equal those of a power cut. A replaced device that returns then replaces the successor's readings.
 No owner can both wait there and collect after a power cut. Also, live readings of a replaced device stay stored, so a successor that
-sampled unheard throughout the rollback is acknowledged those seconds. That was read from the code, and not run.
+sampled unheard throughout the rollback is acknowledged those seconds.
+`test_unheard_successor_is_not_acknowledged_seconds_of_another_device` shows that in the simulated cluster, as an expected failure.
 
 **Tests.** The two expected failures in `tests/cluster/test_rolled_back_devices.py` pass. Others there show each kind of evidence alone.

@@ -11,3 +11,5 @@
 **Limits.** The configurations are not merged. Any generation of an earlier release counts as a user's change. A fork is not detected if earlier releases wrote both sides. A node with an empty disk adopts the backup's configuration, and the other nodes then adopt it too.
 
 **Tests.** `test_restore_keeps_a_change_of_the_node_with_a_lower_generation` and `test_restore_replaces_generations_without_a_change_by_a_user` in `tests/storage/test_diverged_settings.py`.
+
+**Open.** Only `restore` checks for a fork, and an empty node has no configuration of its own to compare. `test_diverged_backup_does_not_silently_replace_the_copy_of_a_peer` is expected to fail.

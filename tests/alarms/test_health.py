@@ -1,11 +1,13 @@
 """Dead-link, no-data and drift alarms under the default rules."""
 
+import dataclasses
 import math
 
 import msgspec
 import pytest
 
 from rokstad.alarms.rules import DEFAULT_RULES
+from tests.support.alarm_owner import run_owners
 from tests.support.alarms import NOW, MonitorHarness
 from tests.support.delivery import create_block
 
@@ -161,3 +163,28 @@ def test_changes_of_ownership_do_not_delay_dead_link(turn_seconds):
             harness.commit_state()
             harness.fail_over()
     assert harness.get_events() == [("raised", "dead_link")]
+
+
+UNCOMMITTED_SILENCE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N4: a new owner lacks the silence since a commit"
+)
+
+
+@pytest.mark.parametrize("turn_seconds", [1000, pytest.param(30, marks=UNCOMMITTED_SILENCE)])
+def test_changes_of_ownership_do_not_delay_dead_link_before_any_reading(tmp_path, turn_seconds):
+    async def run_scenario(owner, _):
+        owner.rules = DEFAULT_RULES
+        for second in range(200):
+            if second % turn_seconds == 0:
+                await owner.take_over(1 + second // turn_seconds)
+                worker = owner.worker
+                worker._resources = dataclasses.replace(
+                    worker._resources, get_second=lambda owned: owned.second
+                )
+            worker.owned.second = second
+            # Unlike `run_step`, this commits only when the worker requests it.
+            await worker._evaluate_readings()
+            await worker._commit_results()
+        assert [each.trigger.condition for each in worker.committer.open_alarms] == ["dead_link"]
+
+    run_owners(tmp_path, run_scenario)

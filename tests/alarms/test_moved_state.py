@@ -98,3 +98,18 @@ def test_new_rate_window_is_compared_with_the_readings_before_the_move():
     transfer_newest_samples(old, new)
     new.set_rules([RATE])
     assert new.get_events() == [("raised", "rate_of_change")]
+
+
+EARLIER_LIMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N81: a handover applies every limit of the new link"
+)
+
+
+@pytest.mark.parametrize("last_value", [0, pytest.param(25, marks=EARLIER_LIMIT)])
+def test_unchanged_limit_of_the_new_link_ignores_the_value_before_the_move(last_value):
+    old, _ = create_links(replace(HIGH, high=40))
+    _, new = create_links(HIGH)
+    old.add_values(0, [last_value] * MOVE_SECOND)
+    transfer_newest_samples(old, new)
+    new.add_values(MOVE_SECOND, [0] * 10)
+    assert new.get_events() == []

@@ -101,3 +101,26 @@ def test_channel_that_got_an_alarm_gets_its_end_at_a_lower_severity():
     harness, events = change_severity("critical", "warning")
     channel = WebhookChannel(name="hook", url="http://127.0.0.1/", min_severity="critical")
     assert all(channel.is_subscribed(each.alarm, harness.sensors) for each in events)
+
+
+FORMER_SEVERITY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N55: later occurrences inherit former_severity"
+)
+
+
+@pytest.mark.parametrize("is_acknowledged", [True, pytest.param(False, marks=FORMER_SEVERITY)])
+def test_critical_channel_omits_an_occurrence_under_a_lowered_rule(is_acknowledged):
+    harness = MonitorHarness([])
+    for second, severity in ((0, "critical"), (100, "advisory")):
+        harness.set_rules([DriftRule(name="a", severity=severity)])
+        for findings in ([Finding(0, second, "")], []):
+            harness.monitor.apply_findings("drift", findings, now=NOW)
+        if is_acknowledged:
+            harness.acknowledge_alarms()
+    harness.commit_state()
+    channel = WebhookChannel(name="hook", url="http://127.0.0.1/", min_severity="critical")
+    assert [
+        (each.alarm.trigger.severity, channel.is_subscribed(each.alarm, harness.sensors))
+        for each in harness.state.log.get_committed_events()
+        if each.type == "raised"
+    ] == [("critical", True), ("advisory", False)]

@@ -165,3 +165,32 @@ def test_new_flash_takes_over_after_a_restart_without_one_node(cluster):
     cluster.run_for(100)
     covered = cluster.get_owned_link().summary.covered
     assert covered[0][-1][1] > cluster.site.fields[LINK].second - 30
+
+
+LIVE_READINGS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N1: a replaced device's live readings stay stored"
+)
+
+
+@pytest.mark.parametrize("has_returned", [False, pytest.param(True, marks=LIVE_READINGS)])
+def test_unheard_successor_is_not_acknowledged_seconds_of_another_device(cluster, has_returned):
+    cluster.run_for(40)
+    cluster.kill_nodes("B")
+    successor = create_memory_flash(random.Random(1))
+    former = exchange_flash(cluster, successor)
+    cluster.run_for(70)
+    field = cluster.site.fields[LINK]
+    device, start = field.devices[0], field.second
+    exchange_flash(cluster, former)
+    if not has_returned:
+        device.reboot(start + 60)
+    empty_one_disk(cluster)
+    cluster.run_for(60)
+    covered = cluster.get_owned_link().summary.covered[0]
+    other_starts = [max(first, start) for first, end in covered if end > start]
+
+    exchange_flash(cluster, successor)
+    device.sensor.record_samples(start, field._probes.read_values(0, start, field.second))
+    cluster.start_nodes("A")
+    cluster.run_for(100)
+    assert [each for each in other_starts if each < device.sensor.settings.acknowledged_until] == []

@@ -125,3 +125,32 @@ def test_cursor_of_version_1_passes_an_installation_that_delivered_nothing(secon
     cursor = Cursor(Selection(), generation=1, address_seconds={"x": np.array(positions)})
     rows = harness.drain_stream(OrderedStream(cursor, harness.catalog))
     assert [row[1] for row in rows] == [38, 39]
+
+
+CLOCK_DIFFERENCE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N36: the delay is the difference of two clocks"
+)
+
+
+@pytest.mark.parametrize("clock_offset", [0, pytest.param(-300, marks=CLOCK_DIFFERENCE)])
+def test_unresolved_latest_cursor_skips_nothing_on_another_node(monkeypatch, clock_offset):
+    owners = {"x": "live"}
+    node = Node(owners)
+    node.configuration.placements["y"] = ReplicaSet(())
+    owned = node.service.served.links["y"].owned
+    owned.second = request_second = 1000
+
+    async def run_test():
+        monkeypatch.setattr(time, "time", lambda: request_second)
+        first = await anext(node.service.follow_stream(Cursor(Selection(), LATEST)))
+        for second in range(1, 1500):
+            node.commit_reading("y", second)
+        owners["y"], owned.second = "live", 1500
+        monkeypatch.setattr(time, "time", lambda: owned.second + clock_offset)
+        node.stream = node.service.follow_stream(decode_cursor(first.checkpoint.cursor))
+        seconds = []
+        while not seconds:
+            seconds = [second for name, second in await node.receive_keys() if name == "b"]
+        assert seconds[0] <= request_second
+
+    asyncio.run(run_test())

@@ -167,3 +167,49 @@ def test_undetected_copy_is_never_stored():
     run = LinkRun(create_values(3, 400), max_age=20).run_until(200)
     Rival(run, flash=Flash(copy.deepcopy(run.field.devices[0].flash.device)))
     assert (run.run_until(300).ages[:260, 0] >= 0).all()
+
+
+NO_ORIGIN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K4: C and 0.2.0 sensors report no origin"
+)
+
+
+@pytest.mark.parametrize("has_origin", [True, pytest.param(False, marks=NO_ORIGIN)])
+def test_touched_original_is_not_acknowledged_whatever_its_firmware(files, monkeypatch, has_origin):
+    if not has_origin:
+        monkeypatch.setattr(Flash, "find_origin", lambda _: None)
+    run = files.run.run_until(100)
+    files.original.take_samples(run.field._probes, START + 100)
+    files.stop_original()
+    files.copy_file("original", "copy")
+    Rival(run, offset=0.0, flash=files.open_file("copy"))
+    files.original.take_samples(run.run_until(200).field._probes, START + 200)
+    files.copy_file("original", "touched")
+    touched = Rival(run, offset=0.0, flash=files.open_file("touched"))
+    run.run_until(350)
+    assert touched.sensor.settings.acknowledged_until <= START + 100
+
+
+LOST_BY_COPY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K4: an acknowledgement passes a copy's lost range"
+)
+
+
+@pytest.mark.parametrize("is_touched", [False, pytest.param(True, marks=LOST_BY_COPY)])
+def test_original_is_not_acknowledged_samples_that_its_copy_reported_as_lost(files, is_touched):
+    run = files.run.run_until(100)
+    files.original.take_samples(run.field._probes, START + 100)
+    files.stop_original()
+    files.copy_file("original", "copy")
+    # The original stops before the copy's first sample, so their samples do not overlap.
+    files.original.take_samples(run.run_until(139).field._probes, START + 140)
+    files.original._sampled_until = run.field._probes.end
+    run.run_until(150)
+    Rival(run, offset=0.0, flash=files.open_file("copy"))
+    run.run_until(250)
+    files.copy_file("original", "touched")
+    flash = files.open_file("touched") if is_touched else files.original.flash
+    original = Rival(run, offset=0.0, flash=flash)
+    run.run_until(400)
+    acknowledged_count = min(original.sensor.settings.acknowledged_until - START, 140)
+    assert (run.ages[:acknowledged_count, 0] >= 0).all()

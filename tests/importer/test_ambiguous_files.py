@@ -378,3 +378,18 @@ def test_a_state_may_be_qualified_or_missing(import_series):
     text = format_wide_table("Drain", "partly open", "NA") + "2024-03-13 17:00,3.5,open\n"
     assert len(import_series(text)) == 1
     assert len(import_series(*format_successive_files("Season: Spring 202{}"))) == 1
+
+
+STATE_OR_NAME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F1: a word list tells states from names"
+)
+
+
+@pytest.mark.parametrize("cells", ["dry wet", pytest.param("muddy silty", marks=STATE_OR_NAME)])
+def test_unknown_states_do_not_split_a_series(import_series, cells):
+    assert import_series(format_wide_table("Drain", *cells.split())) == [{FIRST: 1.5, SECOND: 2.5}]
+
+
+@pytest.mark.parametrize("cells", ["North South", pytest.param("Wet Dry", marks=STATE_OR_NAME)])
+def test_sensors_that_are_named_by_states_are_not_merged(import_series, cells):
+    assert import_series(format_wide_table("Well", *cells.split())) == TWO_SERIES
