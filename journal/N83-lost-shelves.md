@@ -21,3 +21,5 @@ Found by a model that tested the alarm fixes.
 **Fix.** The copy of a cleared alarm is reverted, because a silent alarm is worse than a superfluous notification. Test: `test_unshelving_the_original_id_after_a_move_restores_notifications`.
 
 **Open.** The shelf of a cleared alarm does not hold across a move (strict xfail `test_shelf_of_a_cleared_alarm_holds_on_the_new_link`). A fix must forward an unshelving to the new link's owner.
+
+An alarm that is active at the move still has its shelf copied, so unshelving the original id leaves it silent. That was found by reading the code. `test_unshelving_the_original_id_of_an_active_alarm_restores_notifications` is expected to fail.

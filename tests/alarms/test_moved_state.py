@@ -113,3 +113,24 @@ def test_unchanged_limit_of_the_new_link_ignores_the_value_before_the_move(last_
     transfer_newest_samples(old, new)
     new.add_values(MOVE_SECOND, [0] * 10)
     assert new.get_events() == []
+
+
+COPIED_SHELF = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N83: an unshelving does not reach the new link"
+)
+
+
+@pytest.mark.parametrize("is_moved_first", [False, pytest.param(True, marks=COPIED_SHELF)])
+def test_unshelving_the_original_id_of_an_active_alarm_restores_notifications(is_moved_first):
+    old, new = create_links(HIGH)
+    old.add_values(0, [20] * 150)
+    [alarm] = old.get_open_alarms()
+    old.state.table.shelve_alarms([alarm.id], SHELF)
+    if is_moved_first:
+        transfer_series(old, new)
+    old.state.table.shelve_alarms([alarm.id], replace(SHELF, expiry_time=NOW))
+    transfer_series(old, new)
+    new.add_values(150, [20, 0, 20])
+    new.commit_state()
+    events = [each for each in new.state.log.get_committed_events() if each.type == "raised"]
+    assert not events[-1].is_silent

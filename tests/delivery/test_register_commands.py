@@ -386,3 +386,20 @@ def test_reassigned_flash_of_a_replacing_device_regains_its_seconds_after_a_rest
     register.collect_samples(register.chain[1], 10, 10, 50, 20, is_inherited=True)
     register.redate_installations()
     assert list(get_values(register.read_query()).values()) == [1] * 10 + [2] * 40
+
+
+BENCH_SAMPLES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="inherited samples count as the failed device's"
+)
+
+
+@pytest.mark.parametrize("is_reassigned", [False, pytest.param(True, marks=BENCH_SAMPLES)])
+def test_early_replacement_omits_the_bench_samples_of_the_spare(is_reassigned):
+    register = Register()
+    register.collect_samples(register.chain[0], 0, 0, 20)
+    register.end_installation(1000)
+    register.end_installation(40, is_provisional=True, abandons_backlog=True)
+    first = 10 if is_reassigned else 40
+    register.collect_samples(register.chain[-1], first, first, 50, 20, is_inherited=is_reassigned)
+    register.redate_installations()
+    assert list(get_values(register.read_query())) == [*range(20), *range(40, 50)]
