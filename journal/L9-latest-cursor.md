@@ -49,3 +49,5 @@ clock as the link's time. An error of over twice `max_age` in either can skip re
 
 **Open.** A cursor that resumes on a node whose clock is 300 s behind skips about 180 s after the request.
 `test_unresolved_latest_cursor_skips_nothing_on_another_node` is expected to fail.
+
+**Regression.** A model that tested the fix found a livelock when the returning link had a successor without readings. The position passed to the predecessor, the stream was rebuilt, and LATEST began at the newest installation again. It now continues at the cursor's installation. See `tests/delivery/test_unresolved_latest.py`.

@@ -28,3 +28,5 @@ From the code, and not run: a restore that gives a link's installations other ad
 computed again.
 
 **Tests.** `tests/delivery/test_final_ends.py`.
+
+**Open, found by a model that tested the fix.** After a rollback, restoring an older and then a newer backup on one node revokes the final end, and the bug returns. With 10,000 ended installations an idle node uses 12% of a core instead of 6%.

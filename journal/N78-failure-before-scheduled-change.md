@@ -18,3 +18,5 @@ begins at the scheduled end, as N73 requires; a `replace-sensors` after it ends 
 
 `test_failed_device_ends_before_its_scheduled_change` in `tests/control/test_sensor_changes.py`, and
 `test_only_a_future_change_can_be_advanced` in `tests/client/test_register.py`.
+
+**Open, found by a model that tested the fix.** A spare that has run at the scheduled address, and then replaces the failed device with `--reassign-flash`, supplies its test samples as that device's backlog.

@@ -168,7 +168,9 @@ class StreamPositions:
             index = bisect_left(chain[:-1], completed_count, key=whole_chain.index)
             second = self._get_second(whole_chain[0])
         if second == LATEST:
-            return chain[-1], second
+            # A cursor with completed counts has already passed its empty installations.
+            is_new = cursor.generation is None or cursor.address_seconds
+            return chain[-1 if is_new else index], second
         # A change that is repeated after a restore ends a completed installation later.
         while index and second < get_installed_range(chain[index - 1])[1]:
             index -= 1
