@@ -63,3 +63,5 @@ Only an address at which a copy has reported gets them now.
 The two open cases are expected to fail in `test_touched_original_is_not_acknowledged_whatever_its_firmware`, whose sensor omits its
 origin, and `test_original_is_not_acknowledged_samples_that_its_copy_reported_as_lost`. The second passed at first, because its original
 kept sampling past the takeover, and so was a duplicate. The bug needs an original that stopped before.
+
+A model that tested the fix found that it has no effect with packets of 22 or 24 bytes, or if the copy ran under 0.2.0.

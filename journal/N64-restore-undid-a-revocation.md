@@ -13,3 +13,5 @@
 **Tests.** `test_restore_keeps_a_change_of_the_node_with_a_lower_generation` and `test_restore_replaces_generations_without_a_change_by_a_user` in `tests/storage/test_diverged_settings.py`.
 
 **Open.** Only `restore` checks for a fork, and an empty node has no configuration of its own to compare. `test_diverged_backup_does_not_silently_replace_the_copy_of_a_peer` is expected to fail.
+
+A model that tested the fix showed the same on a node that was down during the revocation: the restores exited 1, 1 and 0, and the token was valid again.
