@@ -10,11 +10,15 @@ Each test failed with the previous checker.
 | `radio_budget` | A cell that is granted twice while one holder is silent. A cell counts whenever its sensor would have a lease had it heard every beacon. | `faults/test_schedules.py` |
 | `device_radio_budget`, new | An excess or overlap on a link of real devices. The gateway logs the beacons, and each running sensor its cell. | The same |
 | `device_samples` | A sample that only a query by address returns, unless a restore undid that device's end | `faults/test_device_checkers.py` |
+| `radio_budget`, `device_radio_budget` | A link for which no schedule was logged | `faults/test_device_checkers.py` |
+| `timestamps` | One sample in two seconds, even of different results | The same |
 | `notifications` | An id that returns with another sensor or condition | `faults/test_checkers.py` |
 | `validate_rate_versions` | A rate that holds only a version, if no owner issued it, or if the same owner's previous record had its parameters | `cluster/test_history_validators.py` |
 | `random_run` | Any collision outside the shared cells | `cluster/test_random_run_collisions.py` |
 | The fleet's `check_alarms` | A missing or wrong H or HH, each by itself. A sample exactly at the limit must raise. | `faults/test_fleet_checkers.py` |
 | The fleet's queries | One that fails after its 300 s of retries | The same |
+
+A model that reviewed the changed tests found two that accepted more than before. `test_rollback_sequence_keeps_readings_rates_and_states` now requires the exact record that ends a deferral, and none without an empty disk. `test_configuration_survives_an_old_disk_and_an_empty_disk` requires that the ancestors end with the confirmed configuration and its own.
 
 The demo's test now allows at most one worker per node. We injected no surplus worker to try it.
 

@@ -207,6 +207,8 @@ def find_reverted_changes(history: History, entry_list: EntryList) -> Iterator[s
 
 def check_radio_budget(history: History) -> Iterator[str]:
     """A link's beacons and grants together fit the budget of each second, and no two overlap."""
+    for link in set(history.workload.get_links()) - {each.link for each in history.schedules}:
+        yield f"{link}: no schedule was logged"
     groups = defaultdict(list)
     for link, source, transmissions, is_on_air in history.schedules:
         cells = [(*each, source) for each in transmissions if each[0] is not None]

@@ -1,5 +1,6 @@
 """Checks the history of the real devices, each of whose values encodes its device and its time."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -27,20 +28,25 @@ def check_timestamps(history: History) -> Iterator[str]:
             yield f"{description} has the value {value}, which none of its devices sampled"
         elif min(abs(each - second) for each in times) > MAX_TIMESTAMP_ERROR_SECONDS:
             yield f"{description} was sampled at {times[0]:.2f}"
-    for audit in history.audits:
-        yield from _find_misordered_samples(history, audit.readings)
+    yield from _find_misordered_samples(history, readings)
 
 
 def _find_misordered_samples(history: History, readings: np.ndarray) -> Iterator[str]:
-    """Match each row to the earliest possible sample after that of its device's previous row."""
-    previous_times: dict[int, float] = {}
+    """Match each second to the earliest possible sample after that of its device's previous second.
+
+    `readings` has the rows of all results, so one matching must explain them all.
+    """
+    matches: dict[int, tuple[float, int | None]] = defaultdict(lambda: (-np.inf, None))
     for sensor, second, value, _ in np.sort(
         readings[readings["state"] == State.OK], order="second"
     ):
         samples = _find_samples(history, sensor, value)
         timely = [each for each in samples if abs(each[1] - second) <= MAX_TIMESTAMP_ERROR_SECONDS]
-        if later := [each for each in timely if each[1] > previous_times.get(each[0], -np.inf)]:
-            previous_times.update([min(later)])
+        if any(matches[index] == (sample_time, second) for index, sample_time in timely):
+            continue
+        if later := [each for each in timely if each[1] > matches[each[0]][0]]:
+            index, sample_time = min(later)
+            matches[index] = sample_time, second
         elif timely:
             name = history.workload.sensor_ids[sensor]
             yield f"{name} at second {second} repeats or precedes an earlier row's sample"

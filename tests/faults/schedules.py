@@ -105,6 +105,7 @@ def install_device_schedule_log(directory: Path) -> None:
     """Log a real gateway's beacons or a real sensor's cells. `directory` has their link's files."""
     file = read_device_file(min(directory.glob("sensor-*.toml")), SensorFile)
     log = _BeaconLog(directory, file.link, file.provisioning, origin=0)
+    (directory / _LOG_FILE).touch()
     address_beacon, get_slot_packet = UdpRadio.address_beacon, Sensor.get_slot_packet
 
     def address_and_log_beacon(self, beacon, *, now_us):
@@ -153,7 +154,6 @@ def _append_entry(directory: Path, *entry: object) -> None:
 def read_schedules(directory: Path, links: list[str]) -> list[Schedule]:
     """Return the schedules of `links`. The field also runs a link to compile its kernels."""
     transmissions = defaultdict(list)
-    (directory / _LOG_FILE).touch()
     for *key, entries in map(json.loads, (directory / _LOG_FILE).read_text().splitlines()):
         transmissions[tuple(key)] += map(tuple, entries)
     return [

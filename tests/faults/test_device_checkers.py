@@ -14,6 +14,7 @@ from tests.faults.history import (
     Device,
     History,
     Query,
+    Schedule,
     State,
     Workload,
 )
@@ -35,6 +36,7 @@ def history():
         Workload(["a", "b"], ["link", "link"], 0, samples, 250, first_seconds={0: 5, 1: 5}),
         audits=[Audit("the last fault", math.inf, np.array(ROWS, READING_DTYPE))],
         tick_times={"link": np.arange(10) + 1.0},
+        schedules=[Schedule("link", "beacon", [(0, 20)])],
         devices=[
             Device(0, 0, np.array([5.0, 6.0, 7.0]), [Acknowledgement(0, 5, 6, 9)], end=7),
             Device(1, 0, np.array([8.99])),
@@ -152,3 +154,13 @@ def test_two_samples_within_the_error_bound_are_matched_in_order(history, second
         readings=np.array(ROWS[:4] + rows, READING_DTYPE)
     )
     assert [name for name in list_failed_checkers(history) if name != "device_order"] == expected
+
+
+def test_sample_in_two_seconds_of_different_results_violates_timestamps(history):
+    add_query(history, (1, 6, ROWS[4][2], State.OK))
+    assert "timestamps" in list_failed_checkers(history)
+
+
+def test_link_without_a_logged_schedule_violates_radio_budget(history):
+    history.schedules.clear()
+    assert list_failed_checkers(history) == ["device_radio_budget"]

@@ -64,12 +64,17 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
         cluster.start_nodes(A)
         cluster.wait_until(lambda: not cluster.read_configuration(A).incomplete_revocations)
         completed = cluster.read_configuration(A)
+        # The ancestors are the generations since `confirmed`, then `confirmed` and its ancestors.
+        ancestors = completed.documents[ANCESTORS_KEY]
+        offset = 8 * (completed.generation - confirmed.generation - 1)
+        expected = confirmed.updated_at_ns.to_bytes(8) + confirmed.documents[ANCESTORS_KEY]
+        assert offset >= 0 and ancestors[offset:] == expected
         confirmed = replace(
             confirmed,
             generation=completed.generation,
             updated_at_ns=completed.updated_at_ns,
             incomplete_revocations=(),
-            documents=confirmed.documents | {ANCESTORS_KEY: completed.documents[ANCESTORS_KEY]},
+            documents=confirmed.documents | {ANCESTORS_KEY: ancestors},
         )
         cluster.wait_until(lambda: get_etcd_generation(cluster) == confirmed.generation)
         for name in NODES:
