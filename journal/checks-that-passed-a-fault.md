@@ -40,4 +40,4 @@ Seed 7302 reported a missing sample. A killed instrument's last two lines, at 39
 
 An earlier run of seed 4111 never recovered from `roll_back_replica_set_change`, its first fault: two coordinators made about 490 generations. It preceded the fix of [N25](N25-etcd-divergence.md). With that fix the rolled-back member found that its state differed, and rejoined. So that fault reproduces N25.
 
-Of 2,000 seeds, 1720 fails the new check of collisions. No airtime was granted twice: the radio delayed one copy of a beacon by 1.58 ms, which a sensor cannot tell from drift, and its packet overlapped the next by 0.58 ms. Both were requested again. The check is unchanged, so that seed still fails.
+Of 2,000 seeds, 1720 fails the new check of collisions. No airtime was granted twice: the radio delayed one copy of a beacon by 1.58 ms, which a sensor cannot tell from drift, and its packet overlapped the next by 0.58 ms. Both were requested again. [N121](N121-delayed-beacon-taken-for-drift.md) has the fix.

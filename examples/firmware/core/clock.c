@@ -6,6 +6,8 @@
 #define MAX_DRIFT_PPB INT64_C(200000)
 /* The baseline of the drift estimate is halved when it exceeds this. */
 #define MAX_BASELINE_US (600 * MICROSECONDS)
+/* The error of a clock that the margin of a cell allows for. */
+#define CLOCK_ERROR_US 500
 
 /* Dividing in two steps avoids an overflow after years without a beacon. */
 static int64_t compute_drift(int64_t elapsed_us, int64_t drift_ppb) {
@@ -39,6 +41,13 @@ static bool confirm_step(Clock *clock, Instant end, int32_t jitter_us) {
     return is_confirmed;
 }
 
+/* Whether a delay of `error_us` would move a packet out of its cell. */
+static bool is_late(const Clock *clock, int64_t error_us, int64_t elapsed_us, int32_t jitter_us) {
+    /* The jitter affects both beacons, and the drift estimate. */
+    int64_t baseline_us = select_max(1, clock->accepted.link_us - clock->anchor.link_us);
+    return error_us > 2 * jitter_us * (baseline_us + elapsed_us) / baseline_us + CLOCK_ERROR_US;
+}
+
 static void estimate_drift(Clock *clock, int32_t jitter_us) {
     int64_t baseline_us = clock->accepted.link_us - clock->anchor.link_us;
     int64_t gain_us = clock->accepted.local_us - clock->anchor.local_us - baseline_us;
@@ -56,6 +65,14 @@ bool synchronize_clock(Clock *clock, Instant end, int32_t jitter_us) {
     int64_t error_us = convert_to_link_time(clock, end.local_us) - end.link_us;
     int64_t elapsed_us = end.link_us - clock->accepted.link_us;
     bool is_agreed = clock->is_set && is_within_tolerance(error_us, elapsed_us, jitter_us);
+    /* A slightly late beacon can show drift or a delay, so only the second one counts. */
+    clock->was_late =
+        is_agreed && !clock->was_late && is_late(clock, error_us, elapsed_us, jitter_us);
+    if (clock->was_late) {
+        clock->proposed = end;
+        clock->has_proposal = true;
+        return false;
+    }
     if (!is_agreed && !confirm_step(clock, end, jitter_us)) return false;
     clock->accepted = end;
     clock->is_set = true;

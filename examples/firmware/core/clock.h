@@ -13,7 +13,7 @@ typedef struct {
     /* The last beacon accepted, the last one refused, and the start of the drift estimate. */
     Instant accepted, proposed, anchor;
     int32_t drift_ppb;
-    bool is_set, has_proposal;
+    bool is_set, has_proposal, was_late;
 } Clock;
 
 int64_t convert_to_link_time(const Clock *clock, int64_t local_us);

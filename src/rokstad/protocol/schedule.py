@@ -30,7 +30,7 @@ RETRY_SECONDS = 2
 # Further seconds of `max_age` that are left for retries.
 _MAX_SPARE_SECONDS = 2
 # The error that a sensor's clock may accumulate between beacons.
-_CLOCK_ERROR_US = 500
+CLOCK_ERROR_US = 500
 # The first alert cell takes at most this much of each second, on average.
 _MAX_ALERT_US = 125_000
 # A link has a second alert cell if both fit beside blocks of this size.
@@ -113,7 +113,7 @@ class Airtime:
         self._rate, self._overhead = budget.bytes_per_second, budget.packet_overhead_bytes
         self.jitter_us = round(1000 * budget.timestamp_jitter_ms)
         self.delay_us = round(1000 * budget.sensor_delay_ms)
-        self.margin_us = (round(1000 * budget.guard_ms) + 1) // 2 + self.jitter_us + _CLOCK_ERROR_US
+        self.margin_us = (round(1000 * budget.guard_ms) + 1) // 2 + self.jitter_us + CLOCK_ERROR_US
         self.max_size = self.get_capacity(MICROSECONDS)
 
     def get_duration(self, size: int) -> int:

@@ -1,0 +1,18 @@
+# N121: a delayed beacon was taken for drift, and a packet collided
+
+**Found by** seed 1720 of the cluster simulation. The radio delayed a copy of a beacon by 1.58 ms, and a sensor's packet overlapped the next by 0.58 ms.
+
+**Cause.** A sensor set its clock by any beacon within 1 ms plus 200 ppm of the time since the last one. A cell allows for an error of 0.5 ms.
+
+**Fix.** A radio can delay a beacon, but not advance it. So an early one is still taken at once. One that is late by more than the cell and the jitter allow is refused, unless the previous one was late too, which shows drift. Both sensors do this.
+
+**Rejected.**
+- Wider margins cost airtime in every cell.
+- Obeying the late beacon on the unchanged clock. If it shows drift, the answer is out of its cell by the same amount.
+- Lowering the tolerance of every beacon. A step restarts the drift estimate, so with jitter a fast oscillator would never be measured.
+
+**Cost.** One refused beacon or copy when the oscillator has gained over 0.5 ms unexpectedly. That error had already moved the sensor's packets out of their cells.
+
+**Limit.** The two beacons that set a clock have no earlier one to be compared with.
+
+**Tests.** `tests/sensor/test_link_clock.py`.
