@@ -20,6 +20,12 @@ With two gateways, `dead_link` came 199 to 252 s after the link died.
 
 **Cost.** The commits every 10 s begin after 60 s of silence, with the defaults.
 
-**Limit.** On a link that has never delivered, each change of ownership still forgets up to 10 s: the silence since the last commit. `test_changes_of_ownership_do_not_delay_dead_link_before_any_reading` is expected to fail.
-
 **Test.** `test_changes_of_ownership_do_not_delay_dead_link`.
+
+## On a link that has never delivered
+
+**Cause.** Each change of ownership forgot the silence since the last commit, up to 10 s.
+
+**Fix.** The checkpoint has the second of its last check. A new owner adds the time since then, but at most 20 s, so that a stopped cluster does not count.
+
+**Test.** `test_changes_of_ownership_do_not_delay_dead_link_before_any_reading`.

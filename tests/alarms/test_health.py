@@ -165,12 +165,7 @@ def test_changes_of_ownership_do_not_delay_dead_link(turn_seconds):
     assert harness.get_events() == [("raised", "dead_link")]
 
 
-UNCOMMITTED_SILENCE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N4: a new owner lacks the silence since a commit"
-)
-
-
-@pytest.mark.parametrize("turn_seconds", [1000, pytest.param(30, marks=UNCOMMITTED_SILENCE)])
+@pytest.mark.parametrize("turn_seconds", [1000, 30])
 def test_changes_of_ownership_do_not_delay_dead_link_before_any_reading(tmp_path, turn_seconds):
     async def run_scenario(owner, _):
         owner.rules = DEFAULT_RULES

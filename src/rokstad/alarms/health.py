@@ -18,6 +18,9 @@ from rokstad.protocol.ranges import find_gaps
 # Takes the role of the dead-link rule on a link that still delivers older readings.
 _LATE_LINK_TRIGGER = Trigger("late_link", "warning", BUILT_IN_RULE)
 
+# The silence that a new owner assumes at most. It spans a commit period and a change of ownership.
+_MAX_UNCOMMITTED_SECONDS = 20
+
 # (interval_seconds, valid_until) of a series' former installations that had a longer interval.
 _LongerIntervals = tuple[tuple[int, int], ...]
 
@@ -155,9 +158,18 @@ class HealthEvaluator:
     def check_timeouts(self, second: int, *, now: float, is_link_time: bool) -> None:
         """Raise and clear the alarms that depend on the time `second`."""
         elapsed = max(second - self._checked_seconds.get(is_link_time, second), 0)
+        progress = self._progress
+        if is_link_time not in self._checked_seconds and is_link_time in progress.overdue_checks:
+            last_second, last_overdue = progress.overdue_checks[is_link_time]
+            overdue = last_overdue + min(second - last_second, _MAX_UNCOMMITTED_SECONDS)
+            elapsed = max(overdue - progress.overdue_seconds, 0)
         self._checked_seconds[is_link_time] = second
         self._check_link(self._first_seconds.setdefault(is_link_time, second), second, elapsed, now)
-        newest_end = self._progress.newest_end
+        newest_end = progress.newest_end
+        if newest_end is None and progress.overdue_seconds:
+            progress.overdue_checks[is_link_time] = second, progress.overdue_seconds
+        else:
+            progress.overdue_checks.clear()
         if newest_end is None or newest_end == self._checked_end:
             return
         self._checked_end = newest_end

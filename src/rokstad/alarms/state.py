@@ -72,6 +72,8 @@ class Progress(msgspec.Struct, array_like=True):
     known_silence_addresses: list[int] = []
     # For an address that a move has begun: `Handover.newest_samples` of its complete handover.
     moved_samples: dict[int, dict[int, Sample]] = {}
+    # On a link that has never delivered: (second, `overdue_seconds`) of each clock's last check.
+    overdue_checks: dict[bool, tuple[int, int]] = {}
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""
