@@ -8,3 +8,8 @@
 - **Wrong guess.** We took an id that both branches have for one event. Each can attach it to another alarm id, and a receiver has only one of the two.
 - **Cost.** The last commit's events are repeated, and a merge adds `raised`, `cleared`, `corrected` and `cancelled` events. A late cursor reaches back only as far as the outbox, at least 2,048 entries.
 - **Test.** `tests/alarms/test_branches.py`. Seed 4111 with only its three rollback faults passes `liveness` and `notifications`.
+
+## The second id cannot be avoided
+An owner names a crossing from the readings that it has, and must send it before it has the others. Let the first owner have only the reading of second 4, and the second only that of second 9, both beyond the limit. If the seconds between are beyond it too, the two ids must be equal. If one of them clears the alarm, they must differ, or deduplication drops a real crossing. Each owner has the same input in both cases.
+
+An id from the previous event instead of the sample time, or from a rounded time, makes them equal in both cases. That trades a superfluous notification for a missed one, so it was not built. Waiting for the unreachable copy has no bound. `test_crossing_whose_start_was_corrected_is_raised_once` keeps its expected failure.

@@ -23,3 +23,9 @@
 | The majority ends the alarm under a predictable id | It cannot know whether one was sent, so each dead node would cause an event for every link. |
 
 The message now says that the node reaches no other, and no longer states that the readings are not collected. `tests/server/test_watchdog.py` has the expected failure.
+
+## No fix is possible
+- **The raise.** A node without replies has the same input whether it is cut off or the last one alive. The last one must report, so both do.
+- **The end.** The cut-off node never learns that the link is served. The majority has the same input whether that node lost power, or was cut off and reported. To end the alarm in the second case, it must send an event for every link whenever a node stops, for an alarm that the receiver never got.
+
+Only a third party that both sides reach could tell them apart. The receiver is the only one, and neither a webhook nor a mail server can be asked.
