@@ -20,3 +20,6 @@ Take one receiver that refuses event A for good, and one that fails all events u
 | Send a test email first | A filter that rejects it would block every later email. |
 
 These were rejected by argument, and not built. `test_webhook_that_is_repaired_while_later_events_are_tried_gets_none_early` is expected to fail.
+
+## Its harm can
+If the early event was an alarm's `cleared`, a receiver that drops repeated ids got `raised` last. The repeat now has a new id whenever an earlier event of that alarm was overtaken (`test_event_that_arrives_early_at_a_repair_leaves_the_true_state`).

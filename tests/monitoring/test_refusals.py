@@ -9,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.channels import WebhookChannel
+from rokstad.server.alarms.notifier import LinkNotifier, Outbox
+from rokstad.server.alarms.senders import NotificationSender
 from tests.monitoring import test_email_flood
 from tests.monitoring.test_email_flood import (
     CRITICAL_VALUE,
@@ -224,19 +226,114 @@ def test_each_further_refused_event_is_posted_alone_only_twice(tmp_path):
     assert [requests.count([sequence]) for sequence in range(1, 9)] == [2] * 8
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N54: each refused event delays the later ones by its repetitions",
-)
-def test_known_refusal_is_not_repeated_with_delays_for_each_event(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("status", "delay_count"), [(422, 3), (500, 12)])
+def test_known_refusal_is_not_repeated_with_delays_for_each_event(
+    tmp_path, monkeypatch, status, delay_count
+):
     def get_status(body):
-        return 422 if any(e["sequence"] % 2 for e in json.loads(body)["events"]) else 200
+        return status if any(e["sequence"] % 2 for e in json.loads(body)["events"]) else 200
 
     compute_delay = Mock(return_value=0)
     monkeypatch.setattr("rokstad.server.alarms.webhooks.compute_retry_delay", compute_delay)
     assert post_alarms(tmp_path, 9, get_status)[0] == [0, 2, 4, 6, 8]
-    assert compute_delay.call_count == 6
+    assert compute_delay.call_count == delay_count
+
+
+def list_first_arrivals(webhook, sensor_id="s0"):
+    """Return the types of a sensor's events, as a receiver that drops repeated ids has them."""
+    events = {e["id"]: e for e in webhook.get_events() if e["alarm"]["sensor_id"] == sensor_id}
+    return [event["type"] for event in events.values()]
+
+
+def clear_first_alarm(link):
+    link.add_values(1, [0], 0)
+    link.raise_alarms(WARNING_VALUE, 0)
+
+
+@pytest.mark.parametrize(
+    ("refused_type", "expected"),
+    [(b'"raised"', ["cleared", "raised", "cleared"]), (b'"cleared"', ["raised", "cleared"])],
+)
+def test_refused_event_arrives_after_a_failover_and_leaves_the_true_state(
+    tmp_path, refused_type, expected
+):
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path / "first", hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            clear_first_alarm(link)
+            link.raise_alarms(WARNING_VALUE, 1)
+            await wait_until(link.is_notified)
+            link.commit_state()
+        assert len(list_first_arrivals(webhook)) == len(list_first_arrivals(webhook, "s1")) == 1
+        link.fail_over()
+        log, sender = link.state.log, NotificationSender()
+        async with asyncio.TaskGroup() as group:
+            outbox = Outbox(log, sender, Mock(), link.sensors.copy, list, lambda: None)
+            notifier = LinkNotifier(outbox, group)
+            notifier.set_channels([hook])
+            await wait_until(lambda: sender.counts["hook", "failed"] > 10)
+            webhook.get_status = lambda _: 200
+            await wait_until(lambda: not log.refused_events["hook"])
+            notifier.set_channels([])
+
+    with start_webhook_server() as webhook:
+        webhook.get_status = lambda body: 422 if b'"s0"' in body and refused_type in body else 200
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook) == expected
+
+
+def test_event_that_arrives_early_at_a_repair_leaves_the_true_state(tmp_path):
+    def get_status(body):
+        requests.append([event["sequence"] for event in json.loads(body)["events"]])
+        return 200 if not requests[-1] or [1] in requests else 400
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            clear_first_alarm(link)
+            await wait_until(link.is_notified)
+
+    requests = []
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook)[-2:] == ["raised", "cleared"]
+
+
+def test_critical_alarm_does_not_wait_for_the_retry_of_a_rejected_email(
+    tmp_path, mailbox, channel, smtp_filter, monkeypatch
+):
+    async def send_alarms():
+        async with start_links(tmp_path, channel) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            await wait_until(lambda: link.notifier.failing_channels)
+            link.raise_alarms(CRITICAL_VALUE, 1)
+            await wait_until(link.is_notified)
+
+    monkeypatch.setattr(
+        "rokstad.server.alarms.notifier.compute_retry_delay", lambda count: 3600 * (count - 1)
+    )
+    smtp_filter["DATA"] = b"/ s0:"
+    asyncio.run(send_alarms())
+    assert set(list_mailed_addresses(mailbox, 0)) == {1}
+
+
+def test_long_rate_limit_does_not_split_a_request(tmp_path, monkeypatch):
+    def get_status(body):
+        if compute_delay.call_count < 8 * (len(accepted) + 1):
+            return 429
+        accepted.append(len(json.loads(body)["events"]))
+        return 200
+
+    accepted, compute_delay = [], Mock(return_value=0)
+    monkeypatch.setattr(
+        "rokstad.server.alarms.notifier.compute_retry_delay",
+        lambda count: compute_delay() if count > 1 else 0,
+    )
+    assert post_alarms(tmp_path, 8, get_status)[0] == list(range(8))
+    assert accepted == [8]
 
 
 def test_rate_limit_does_not_split_a_request(tmp_path):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from rokstad.alarms.event_ids import EventIds, RecurringCauses
 from rokstad.alarms.model import ActionEvent, AlarmEvent, LogEntry
+from rokstad.alarms.refused_events import RefusedEvent
 from rokstad.configuration.actions import OperatorAction
 
 # The entries of one state record.
@@ -25,8 +26,9 @@ MAX_PAGE_COUNT = 256
 class EventLog:
     """Events in sequence order, stored as full pages in reusable slots plus an unpaged tail.
 
-    `cursors` holds each notification channel's next sequence number. The entries before
-    `archived_sequence` are in chunks, and no later one is ever overwritten.
+    `cursors` holds each notification channel's next sequence number, and `refused_events` the
+    earlier events that it has not confirmed. The entries before `archived_sequence` are in chunks,
+    and no later one is ever overwritten.
     """
 
     def __init__(
@@ -36,6 +38,7 @@ class EventLog:
         cursors: Mapping[str, int],
         archived_sequence: int,
         recurring_causes: Iterable[RecurringCauses] = (),
+        refused_events: Mapping[str, list[RefusedEvent]] | None = None,
     ) -> None:
         events = {event.sequence: event for page in (*pages.values(), tail) for event in page}
         self._events = [events[sequence] for sequence in sorted(events)]
@@ -43,9 +46,10 @@ class EventLog:
         self._pages = sorted((page[-1].sequence + 1, slot) for slot, page in pages.items())
         self.page_checksums = {slot: compute_checksum(page) for slot, page in pages.items()}
         self.cursors = dict(cursors)
+        self.refused_events = dict(refused_events or {})
         self.archived_sequence = archived_sequence
         self.committed_sequence = self.next_sequence
-        # The entries that expired from the chunks before a channel had taken them.
+        # The entries that expired from the chunks or `refused_events` before a channel took them.
         self.dropped_notification_count = 0
         self.ids = EventIds(recurring_causes)
         self.ids.reset_ids(self._events)
@@ -123,6 +127,8 @@ class EventLog:
         An owner with an old configuration learns of a channel long after its creation.
         """
         self.cursors = {name: each for name, each in self.cursors.items() if name in names}
+        for name in self.refused_events.keys() - names:
+            del self.refused_events[name]
         for name in sorted(names - self.cursors.keys()):
             start_time = (creation_times or {}).get(name, math.inf)
             sequences = (

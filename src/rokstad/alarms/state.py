@@ -17,6 +17,7 @@ from rokstad.alarms.event_log import EventLog, select_own_pages
 from rokstad.alarms.model import Alarm, Condition, LogEntry, Sample, Threshold
 from rokstad.alarms.moves import Predecessor
 from rokstad.alarms.persistence import Run
+from rokstad.alarms.refused_events import RefusedEvent
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Revision
@@ -127,6 +128,7 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     page_checksums: dict[int, int] = {}
     recurring_causes: list[RecurringCauses] = []
     chunks: KnownChunks = msgspec.field(default_factory=KnownChunks)
+    refused_events: dict[str, list[RefusedEvent]] = {}
 
 
 class _Page(msgspec.Struct, array_like=True):
@@ -155,6 +157,7 @@ class LinkAlarmState:
             checkpoint.cursors,
             checkpoint.archived_sequence,
             checkpoint.recurring_causes,
+            checkpoint.refused_events,
         )
         if checkpoint.version < 4:
             self.chunks.legacy_sequence = self.log.next_sequence
@@ -181,6 +184,7 @@ class LinkAlarmState:
             self.log.page_checksums,
             list(filter(self._can_cause_recur, self.log.ids.saved.values())),
             self.chunks,
+            {name: each for name, each in self.log.refused_events.items() if each},
         )
         return msgspec.msgpack.encode(checkpoint)
 

@@ -28,6 +28,11 @@ class EmailPoster:
         # Those of them whose content was rejected in an email of their own.
         self._isolated_ids: set[str] = set()
 
+    @property
+    def is_refusing_content(self) -> bool:
+        """Whether the first event is rejected, and a later one would be tried."""
+        return bool(self._isolated_ids)
+
     async def mail_events(
         self,
         channel: EmailChannel,

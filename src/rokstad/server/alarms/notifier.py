@@ -15,6 +15,7 @@ from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
 from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.model import Alarm, AlarmEvent, LogEntry
+from rokstad.alarms.refused_events import drop_oldest_events
 from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.errors import UnavailableError
@@ -22,6 +23,7 @@ from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.alarms.emails import EmailPoster
 from rokstad.server.alarms.mailer import Mailer
+from rokstad.server.alarms.retrier import RefusedEventRetrier
 from rokstad.server.alarms.senders import NotificationError, NotificationSender
 from rokstad.server.alarms.webhooks import WebhookPoster
 
@@ -104,7 +106,23 @@ class _ChannelFollower:
         self._channel, self._outbox, self._log = channel, outbox, outbox.log
         self._has_deferral = asyncio.Event()
         self._refusal, self._is_refusal_new = "", False
-        self._poster = self._create_poster()
+        self._refused_events = self._log.refused_events.setdefault(channel.name, [])
+        self._poster: WebhookPoster | None = None
+        self._retrier: RefusedEventRetrier | None = None
+        if isinstance(channel, WebhookChannel):
+            self._poster = WebhookPoster(
+                channel,
+                outbox.sender,
+                self._report_refusal,
+                self._refused_events,
+                lambda event: self._has_more_urgent_event(event.sequence, get_urgency(event)),
+            )
+            self._retrier = RefusedEventRetrier(channel, outbox.sender, self._refused_events)
+        self._refused_events[:] = [
+            each
+            for each in self._refused_events
+            if self._retrier and self._select_events([each.event])
+        ]
         # By the key of the cursor from which each sends.
         self._email_posters: dict[str, EmailPoster] = defaultdict(self._create_email_poster)
         steps = [self._send_events, self._send_deferred_events]
@@ -128,11 +146,6 @@ class _ChannelFollower:
     def cancel_tasks(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
-
-    def _create_poster(self) -> WebhookPoster | None:
-        if not isinstance(self._channel, WebhookChannel):
-            return None
-        return WebhookPoster(self._channel, self._outbox.sender, self._report_refusal)
 
     def _create_email_poster(self) -> EmailPoster:
         return EmailPoster(self._outbox.mailer, self._report_refusal)
@@ -166,7 +179,13 @@ class _ChannelFollower:
         _logger.warning(
             "notification_failed", channel=name, attempt=failure_count, error=str(error)
         )
-        await asyncio.sleep(compute_retry_delay(failure_count))
+        delay, start = compute_retry_delay(failure_count), self._log.committed_sequence
+        await asyncio.sleep(first_delay := min(delay, compute_retry_delay(1)))
+        posters = self._poster, self._email_posters.get(name)
+        if any(poster and poster.is_refusing_content for poster in posters):
+            await self._wait_for_urgent_event(delay - first_delay, start, "warning")
+        else:
+            await asyncio.sleep(delay - first_delay)
 
     async def _send_events(self) -> None:
         channel = self._channel
@@ -174,22 +193,42 @@ class _ChannelFollower:
         if not events:
             self._log.advance_cursor(channel.name, end)
             if end == self._log.committed_sequence:
-                await self._outbox.has_committed.wait()
+                await self._wait_for_commit()
         elif isinstance(channel, EmailChannel):
             await self._send_email(channel, events)
         else:
             await self._send_webhook(events)
+
+    async def _wait_for_commit(self) -> None:
+        """Return after a commit, or after a retry of a refused event."""
+        if self._poster:
+            self._poster.forget_content_error()
+        try:
+            async with asyncio.timeout(self._retrier.get_delay() if self._retrier else None):
+                await self._outbox.has_committed.wait()
+        except TimeoutError:
+            await self._retry_refused_event()
+
+    async def _retry_refused_event(self) -> None:
+        """Only the task that sends the later events may call this, which keeps them in order."""
+        if not (retrier := self._retrier) or retrier.get_delay() != 0:
+            return
+        if await retrier.post_next_event(self._outbox.get_sensors()):
+            self._outbox.request_commit()
 
     async def _send_webhook(self, events: list[AlarmEvent]) -> None:
         assert self._poster is not None
         end = events[-1].sequence + 1
         while events:
             count = await self._poster.post_prefix(events, self._outbox.get_sensors())
+            self._log.dropped_notification_count += drop_oldest_events(self._refused_events)
             self._log.advance_cursor(self._channel.name, events[count - 1].sequence + 1)
             self._outbox.request_commit()
             self._failure_counts[self._send_events] = 0
             del events[:count]
         await self._pause_sending(_WEBHOOK_INTERVAL_SECONDS, end, "warning")
+        if not self._has_more_urgent_event(end, "warning"):
+            await self._retry_refused_event()
 
     async def _send_email(self, channel: EmailChannel, events: list[AlarmEvent]) -> None:
         omitted = _get_deferred_recipients(channel, self._log).keys()
@@ -266,7 +305,9 @@ class _ChannelFollower:
     async def _deliver_reminders(self, due_time: float) -> None:
         channel, sensors = self._channel, self._outbox.get_sensors()
         recipients = list(channel.recipients) if isinstance(channel, EmailChannel) else []
-        poster, posted_ids = self._create_poster(), set[str]()
+        poster, posted_ids = None, set[str]()
+        if isinstance(channel, WebhookChannel):
+            poster = WebhookPoster(channel, self._outbox.sender, self._report_refusal, [])
         mail_events, deferred = self._create_email_poster().mail_events, list[str]()
         for attempt_count in itertools.count(1):
             alarms = (
@@ -296,16 +337,24 @@ class _ChannelFollower:
                 recipients, deferred, posted_ids = deferred, [], set()
 
     async def _pause_sending(self, seconds: float, start: int, urgency: Severity) -> None:
-        """Wait for `seconds`, or until an event from `start` is more urgent than `urgency`."""
         self._failure_counts[self._send_events] = 0
+        await self._wait_for_urgent_event(seconds, start, urgency)
+
+    async def _wait_for_urgent_event(self, seconds: float, start: int, urgency: Severity) -> None:
+        """Wait for `seconds`, or until an event from `start` is more urgent than `urgency`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                while all(
-                    SEVERITY_RANKS[get_urgency(event)] <= SEVERITY_RANKS[urgency]
-                    for event in self._select_events(self._log.get_committed_entries(start))
-                ):
+                while not self._has_more_urgent_event(start, urgency):
                     start = self._log.committed_sequence
                     await self._outbox.has_committed.wait()
+
+    def _has_more_urgent_event(self, start: int, urgency: Severity) -> bool:
+        """Return whether the channel gets an event from `start` that is above `urgency`."""
+        return any(
+            SEVERITY_RANKS[get_urgency(event)] > SEVERITY_RANKS[urgency]
+            and self._select_events([event])
+            for event in self._log.get_committed_events(start)
+        )
 
     async def _read_events(self, key: str) -> tuple[list[AlarmEvent], int]:
         """Return the next events from the cursor `key`, and the sequence number read up to."""

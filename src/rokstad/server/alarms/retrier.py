@@ -1,0 +1,86 @@
+"""Retries of the events that a webhook has refused while it accepted later ones."""
+
+import time
+from collections import Counter, deque
+from collections.abc import Sequence
+
+from rokstad.alarms.channels import WebhookChannel
+from rokstad.alarms.refused_events import RefusedEvent, confirm_events, has_same_subject
+from rokstad.alarms.views import create_event_view
+from rokstad.net.outbound import compute_retry_delay
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.alarms.senders import DeferralError, NotificationError, NotificationSender
+
+# An event is in every round until it has failed this often. Then the events take turns.
+_INITIAL_ATTEMPT_COUNT = 6
+
+
+class RefusedEventRetrier:
+    """Posts `refused_events` in rounds, with a growing delay, and removes the confirmed ones.
+
+    A permanent filter costs at most two requests in a round. A success starts a round of all.
+    """
+
+    def __init__(
+        self,
+        channel: WebhookChannel,
+        sender: NotificationSender,
+        refused_events: list[RefusedEvent],
+    ) -> None:
+        self._channel, self._sender, self._refused_events = channel, sender, refused_events
+        # By sequence number.
+        self._attempt_counts: Counter[int] = Counter()
+        self._queue: deque[RefusedEvent] = deque()
+        self._round_count, self._is_full_round, self._due_time = 0, False, 0.0
+        self._newest_sequence = self._turn_sequence = -1
+
+    def get_delay(self) -> float | None:
+        """Return the seconds until `post_next_event` is due, or None without refused events."""
+        if not self._refused_events:
+            return None
+        if (sequence := self._refused_events[-1].event.sequence) > self._newest_sequence:
+            self._newest_sequence, self._round_count = sequence, 0
+            self._due_time = min(self._due_time, time.monotonic() + compute_retry_delay(1))
+        return 0 if self._queue else max(self._due_time - time.monotonic(), 0)
+
+    async def post_next_event(self, sensors: Sequence[SensorInfo]) -> bool:
+        """Make at most one request, and return whether it was confirmed."""
+        if not self._queue:
+            self._start_round()
+        refused, is_confirmed = self._queue.popleft(), False
+        if any(each is refused for each in self._refused_events):
+            is_confirmed = await self._post_event(refused, sensors)
+        if is_confirmed and not self._is_full_round:
+            self._queue, self._is_full_round = deque(self._refused_events), True
+        self._due_time = time.monotonic() + compute_retry_delay(max(self._round_count, 1))
+        return is_confirmed
+
+    def _start_round(self) -> None:
+        events = self._refused_events
+        counts = {each.event.sequence: self._attempt_counts[each.event.sequence] for each in events}
+        self._attempt_counts = Counter(counts)
+        turn = next((e for e in events if e.event.sequence > self._turn_sequence), events[0])
+        self._turn_sequence = turn.event.sequence
+        # After a repair, an alarm's events must begin with its oldest.
+        oldest = next(each for each in events if has_same_subject(each.event, turn.event))
+        self._queue = deque(
+            each
+            for each in events
+            if each is turn
+            or each is oldest
+            or counts[each.event.sequence] < _INITIAL_ATTEMPT_COUNT
+        )
+        self._round_count, self._is_full_round = self._round_count + 1, False
+
+    async def _post_event(self, refused: RefusedEvent, sensors: Sequence[SensorInfo]) -> bool:
+        views = [create_event_view(each, sensors) for each in refused.list_request_events()]
+        try:
+            await self._sender.send_webhook(self._channel, views)
+        except DeferralError:
+            self._queue.clear()
+            return False
+        except NotificationError:
+            self._attempt_counts[refused.event.sequence] += 1
+            return False
+        confirm_events(self._refused_events, [refused.event])
+        return True
