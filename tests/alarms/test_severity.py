@@ -103,12 +103,7 @@ def test_channel_that_got_an_alarm_gets_its_end_at_a_lower_severity():
     assert all(channel.is_subscribed(each.alarm, harness.sensors) for each in events)
 
 
-FORMER_SEVERITY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N55: later occurrences inherit former_severity"
-)
-
-
-@pytest.mark.parametrize("is_acknowledged", [True, pytest.param(False, marks=FORMER_SEVERITY)])
+@pytest.mark.parametrize("is_acknowledged", [True, False])
 def test_critical_channel_omits_an_occurrence_under_a_lowered_rule(is_acknowledged):
     harness = MonitorHarness([])
     for second, severity in ((0, "critical"), (100, "advisory")):

@@ -169,7 +169,7 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shelf: Shelf | None = None
     # The newest requests to acknowledge it that took no effect.
     later_comments: tuple[Acknowledgement, ...] = ()
-    # The greatest severity of its earlier triggers.
+    # The greatest severity of the earlier triggers of its newest occurrence.
     former_severity: Severity = "advisory"
     escalation: Escalation | None = None
     # For a link's alarm: the dams that had left the link when its newest occurrence was raised.
@@ -178,7 +178,7 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def max_severity(self) -> Severity:
-        """The greatest severity that it has had. The channels that got it also get its end."""
+        """The greatest severity of its newest occurrence, whose channels also get its end."""
         return max(self.trigger.severity, self.former_severity, key=SEVERITY_RANKS.__getitem__)
 
     @property

@@ -602,7 +602,9 @@ def _continue_alarm(previous: Alarm | None, alarm: Alarm) -> Alarm:
 
 def _inherit_urgency(previous: Alarm, alarm: Alarm) -> Alarm:
     """Keep the shelf unless the severity rose. An invalid value never lowers the severity."""
-    alarm = replace(alarm, former_severity=previous.max_severity)
+    # The channels of a former severity have had the end of an inactive alarm.
+    former_severity = previous.max_severity if previous.is_active else "advisory"
+    alarm = replace(alarm, former_severity=former_severity)
     if _is_escalation(previous, alarm.trigger):
         return replace(alarm, shelf=None)
     trigger = previous.trigger if alarm.trigger.condition == "invalid_value" else alarm.trigger
