@@ -159,7 +159,7 @@ def test_message_explains_a_delivered_peak_below_the_limit():
     harness = MonitorHarness([LimitRule(name="r", high=12)])
     harness.add_values(0, [12.03] * 3)
     view = create_alarm_view(harness.get_open_alarms()[0], harness.sensors)
-    assert view.message == "H limit 12 mm reached, peak 11.99 ± 0.05 mm"
+    assert view.message == "H limit 12 mm reached, peak 11.988 ± 0.05 mm"
 
 
 def test_change_of_exactly_the_maximum_raises():

@@ -149,15 +149,10 @@ def test_shown_value_is_within_the_error_bound(page, cluster):
     with cluster.create_client() as client:
         report = client.send_request("GET", "/api/v1/report", period).text
     for text in (page.locator(".tile").first.inner_text(), report):
-        values = list(map(float, re.findall(r"(?<!peak )\b438\.\d+", text)))
+        values = list(map(float, re.findall(r"\b438\.\d+", text)))
         assert values and values == pytest.approx([SAMPLE] * len(values), abs=0.1)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="An alarm's message rounds its peak to the bound's decimals",
-)
 def test_peak_in_an_alarm_message_is_within_the_error_bound(cluster):
     alarms = wait_until(lambda: send_request(cluster, "GET", "alarms")["alarms"])
     (message,) = (each["message"] for each in alarms if each["sensor_id"] == "coarse")

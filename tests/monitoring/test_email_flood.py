@@ -192,7 +192,7 @@ def test_digest_counts_every_event_and_lists_the_most_urgent():
         "       1  dam-1: CRITICAL high_high raised",
         "     400  dam-1: WARNING high raised",
     ]
-    assert "CRITICAL raised: dam-1 / s399: HH limit 20 mm reached, peak 24.98 mm\n  Link:" in text
+    assert "CRITICAL raised: dam-1 / s399: HH limit 20 mm reached, peak 24.975 mm\n  Link:" in text
     assert len(re.findall("^1970-", text, re.MULTILINE)) == MAX_ENTRY_COUNT
 
 

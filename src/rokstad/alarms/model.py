@@ -175,6 +175,8 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # For a link's alarm: the dams that had left the link when its newest occurrence was raised.
     # A backdated move does not change them, so a dam that got the raise also gets the end.
     former_dams: tuple[str, ...] = ()
+    # False if an earlier release has raised it, whose logged and sent messages must not change.
+    has_precise_message: bool = False
 
     @property
     def max_severity(self) -> Severity:

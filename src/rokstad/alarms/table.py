@@ -503,6 +503,7 @@ class AlarmTable:
             last_raise=excursions[-1].first,
             peak=trigger.select_peak(*(excursion.peak for excursion in excursions)),
             occurrence_count=len(excursions),
+            has_precise_message=True,
         )
 
     def _record_event(

@@ -10,6 +10,7 @@ import msgspec
 
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition, EventType
 from rokstad.alarms.rules import LIMIT_LABELS, Severity
+from rokstad.codec.quantizer import compute_decimal_count
 from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.views import JsonFloat, convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
@@ -212,7 +213,10 @@ def _format_message(alarm: Alarm, sensor: SensorInfo | None) -> str:
     assert peak is not None and sensor is not None
     trigger, bound = alarm.trigger, sensor.error_bound
     suffix = f" {sensor.unit}" if sensor.unit else ""
-    peak_text = f"{round(peak, math.ceil(-math.log10(bound))):.10g}"
+    if alarm.has_precise_message:
+        peak_text = repr(round(peak, compute_decimal_count(bound))).removesuffix(".0")
+    else:
+        peak_text = f"{round(peak, math.ceil(-math.log10(bound))):.10g}"
     if limit is None:
         return f"The instrument reports invalid values, such as {peak_text}{suffix}"
     if trigger.compute_level(peak) < trigger.compute_level(limit):

@@ -11,6 +11,7 @@ A symbol is one of:
   infinities. As an int64, each such pattern has a magnitude of at least 2**52.
 """
 
+import math
 from collections.abc import Sequence
 from fractions import Fraction
 from functools import lru_cache
@@ -87,3 +88,9 @@ def _scale_symbols(
     special = symbols[is_special]
     values[is_special] = np.where(special == MISSING, np.nan, special.view(np.float64))
     return values
+
+
+def compute_decimal_count(error_bound: float) -> int:
+    """Return the number of decimals at which a rounded reading stays within `error_bound`."""
+    # Quantization leaves only a thousandth of the error bound for rounding.
+    return max(math.ceil(math.log10(500 / error_bound)), 0)

@@ -1,6 +1,5 @@
 """The report as one HTML file, with no script and no external resource."""
 
-import math
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -12,6 +11,7 @@ from zoneinfo import ZoneInfo
 import jinja2
 
 from rokstad.alarms.rules import LIMIT_LABELS
+from rokstad.codec.quantizer import compute_decimal_count
 from rokstad.delivery.annotations import Annotation
 from rokstad.delivery.register_views import build_annotation_list, build_installation_list
 from rokstad.delivery.times import convert_to_datetime, format_duration
@@ -101,6 +101,5 @@ def render_report(report: Report) -> str:
 def _format_reading(value: float | None, sensor: SensorInfo) -> str:
     if value is None:
         return "none"
-    # Quantization leaves only a thousandth of the error bound for rounding.
-    decimal_count = max(math.ceil(math.log10(500 / sensor.error_bound)), 0)
+    decimal_count = compute_decimal_count(sensor.error_bound)
     return min(f"{value:.{decimal_count}f}", f"{value:.16e}", key=len)
