@@ -388,12 +388,7 @@ def test_reassigned_flash_of_a_replacing_device_regains_its_seconds_after_a_rest
     assert list(get_values(register.read_query()).values()) == [1] * 10 + [2] * 40
 
 
-BENCH_SAMPLES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="inherited samples count as the failed device's"
-)
-
-
-@pytest.mark.parametrize("is_reassigned", [False, pytest.param(True, marks=BENCH_SAMPLES)])
+@pytest.mark.parametrize("is_reassigned", [False, True])
 def test_early_replacement_omits_the_bench_samples_of_the_spare(is_reassigned):
     register = Register()
     register.collect_samples(register.chain[0], 0, 0, 20)
@@ -403,3 +398,24 @@ def test_early_replacement_omits_the_bench_samples_of_the_spare(is_reassigned):
     register.collect_samples(register.chain[-1], first, first, 50, 20, is_inherited=is_reassigned)
     register.redate_installations()
     assert list(get_values(register.read_query())) == [*range(20), *range(40, 50)]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(
+    ("first", "symbol", "expected_start"), [(5, 20, 40), (25, 20, 40), (0, 10, 20), (10, 10, 20)]
+)
+def test_early_replacement_takes_the_backlog_only_from_the_failed_devices_flash(
+    first, symbol, expected_start, is_restored
+):
+    register = Register()
+    register.harness.commit_records(LINKS[0], *[RESTORE_RECORD] * is_restored)
+    register.collect_samples(register.chain[0], 0, 0, 20)
+    register.end_installation(1000)
+    register.collect_samples(register.chain[1], 5, 5, 30, 20)
+    register.end_installation(40, is_provisional=True, abandons_backlog=True)
+    for start, end in ((40, 50), (first, 40)):
+        register.collect_samples(register.chain[-1], first, start, end, symbol, is_inherited=True)
+        register.redate_installations()
+    values = get_values(register.read_query())
+    assert list(values) == [*range(20), *range(expected_start, 50)]
+    assert values == get_values(register.read_stream()) and values[19] == 1

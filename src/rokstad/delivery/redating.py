@@ -111,6 +111,9 @@ async def choose_start(
     if start is not None and start < valid_from and is_movable:
         reports = await survey_installations(predecessors, start)
         pairs = list(zip(predecessors, reports, strict=True))
+        is_spare = await _has_samples_of_spare(source, address, pairs, read_symbols)
+        if is_spare is not False:
+            return Redating(valid_from) if is_spare else None
         return await _find_earliest_start(
             source.get_series(address), start, pairs, read_symbols, link_second
         )
@@ -120,6 +123,50 @@ async def choose_start(
         each.is_end_provisional or each.link != series.sensor.link for each in predecessors
     )
     return Redating(valid_from) if has_effect and not series.may_start_earlier() else None
+
+
+async def _has_samples_of_spare(
+    source: LinkSource,
+    address: int,
+    predecessors: Sequence[tuple[SensorInfo, InstallationReport]],
+    read_symbols: ReadSymbols,
+) -> bool | None:
+    """Return whether the flash is from a scheduled installation that this one has preempted.
+
+    The alternative is a predecessor's flash, which repeats that one's last stored readings. The
+    result is None until the device has sent those seconds.
+    """
+    series = source.get_series(address)
+    sensor, first_sample = series.sensor, series.first_sample
+    valid_from = get_installed_range(sensor)[0]
+    preempted = [
+        source.get_series(each.address)
+        for each in source.sensors[:address]
+        if each.sensor_id == sensor.sensor_id
+        and each.is_end_redated
+        and not each.is_start_provisional
+        and get_installed_range(each) == (valid_from, valid_from)
+    ]
+    is_inherited = series.has_inherited_samples and sensor.is_start_provisional
+    if not (preempted and is_inherited) or first_sample is None:
+        return False
+    has_spare_reported = any(
+        each.first_sample is not None and each.first_sample <= first_sample for each in preempted
+    )
+    if not (has_spare_reported or _has_predecessor_samples(series)):
+        return False
+    for predecessor, report in reversed(predecessors):
+        first, end = _find_overlap(predecessor, report, first_sample) or (valid_from, valid_from)
+        end = min(end, valid_from)
+        if (first := max(first, end - _PAGE_SECONDS)) >= end:
+            continue
+        if source.get_series(address).plan_span(first, end).undecoded and is_collectable(sensor):
+            return None
+        old, new = [await read_symbols(each, first, end) for each in (predecessor, sensor)]
+        is_stored = ~(np.isin(old, (UNDECODED, LOST)) | np.isin(new, (UNDECODED, LOST)))
+        if is_stored.any():
+            return not np.array_equal(old[is_stored], new[is_stored])
+    return has_spare_reported
 
 
 async def _find_earliest_start(
