@@ -172,6 +172,29 @@ def test_only_a_future_change_can_be_advanced(cluster, client, run_command):
     assert ends == [convert_to_datetime(START + offset) for offset in (110, 110, 120)]
 
 
+def test_id_is_not_silently_added_at_its_scheduled_retirement(
+    cluster, client, run_command, tmp_path
+):
+    def add_sensor(unit):
+        path = tmp_path / "added.csv"
+        path.write_text(f"sensor_id,dam,link,kind,unit\nflume,dam-z,z,strain,{unit}\n")
+        return run_command("cluster", "add-sensors", cluster.directory, "--sensors", path)
+
+    def schedule_change(command, second):
+        run_command("cluster", command, cluster.directory, "flume", "--at", format_time(second))
+
+    add_sensor("l/s")
+    first, second = (int(time.time()) + day * 86400 for day in (1, 2))
+    schedule_change("retire-sensors", first)
+    with pytest.raises(InvalidInputError, match=f"replace-sensors .* `--at {format_time(first)}`"):
+        add_sensor("l/s")
+    schedule_change("replace-sensors", first)
+    schedule_change("retire-sensors", second)
+    assert f"begins at its scheduled retirement, {format_time(second)}" in add_sensor("m3/s")
+    ends = [each.end for each in client.get_installations(sensor="flume")]
+    assert ends == [convert_to_datetime(first), convert_to_datetime(second), None]
+
+
 NOTE = {"type": "note", "sensor": "weir", "start": "2026-01-01", "end": "2026-01-02", "text": "a"}
 
 

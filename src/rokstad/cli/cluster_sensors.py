@@ -1,7 +1,10 @@
 """The commands that add, replace, move and retire sensors."""
 
 import getpass
+import shlex
 import time
+from collections.abc import Sequence
+from operator import attrgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -16,7 +19,13 @@ from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, ChangeAction, SensorInfo
 
 if TYPE_CHECKING:
+    from rokstad.configuration.model import Configuration
     from rokstad.configuration.requests import AnyCommand
+
+# A retirement within this time is taken as the start of the change of device that is under way.
+_MAX_CHANGEOVER_SECONDS = 3600
+# The fields that `replace-sensors` cannot change.
+_get_measurement_fields = attrgetter("dam", "link", "kind", "unit", "position")
 
 _BoundOption = Annotated[float | None, typer.Option(help="In the sensor's unit.")]
 _IntervalOption = Annotated[
@@ -66,7 +75,39 @@ def add_sensors(
 
     command = AddSensors(tuple(read_checked_inventory(sensors)), _create_author(reason))
     with Administrator(directory) as administrator:
+        notes = _check_scheduled_retirements(administrator.fetch_configuration(), command.sensors)
         _print_generation(administrator.add_sensors(command, is_forced=force).generation)
+    for note in notes:
+        typer.echo(note)
+
+
+def _check_scheduled_retirements(
+    configuration: "Configuration", sensors: Sequence[SensorInfo]
+) -> list[str]:
+    """Return a note for each of `sensors` that will begin at its id's scheduled retirement.
+
+    Raises `InvalidInputError` for a mere change of device, which may be meant for now or for then.
+    """
+    from rokstad.configuration.sensor_changes import find_scheduled_retirements
+
+    now, notes = int(time.time()), []
+    retiring = find_scheduled_retirements(configuration, (each.sensor_id for each in sensors), now)
+    for new in sensors:
+        if (old := retiring.get(new.sensor_id)) is None or old.valid_until is None:
+            continue
+        name, end = new.sensor_id, format_time(old.valid_until)
+        is_replacement = _get_measurement_fields(old) == _get_measurement_fields(new)
+        if is_replacement and old.valid_until > now + _MAX_CHANGEOVER_SECONDS:
+            raise InvalidInputError(
+                f"sensor_id {name!r} is installed until its retirement at {end}; to change its "
+                f"device now, run `rokstad cluster replace-sensors DIR {shlex.quote(name)}`, or "
+                f"with `--at {end}` to change it then; nothing was added"
+            )
+        notes.append(
+            f"Sensor {name!r} begins at its scheduled retirement, {end}. To begin now, run "
+            f"`rokstad cluster replace-sensors DIR {shlex.quote(name)}` before you provision it."
+        )
+    return notes
 
 
 def replace_sensors(

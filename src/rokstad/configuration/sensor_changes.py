@@ -77,16 +77,31 @@ def _has_explicit_end(sensor: SensorInfo) -> bool:
     return bool(retirements and retirements[-1].fields)
 
 
+def find_scheduled_retirements(
+    configuration: Configuration, sensor_ids: Iterable[str], second: int
+) -> dict[str, SensorInfo]:
+    """Return, by id, the newest installations for which an operator chose an end after `second`."""
+    return {
+        sensor_id: chain[-1]
+        for sensor_id, chain in index_installations(configuration, sensor_ids).items()
+        if chain and _is_retirement_scheduled(chain[-1], second)
+    }
+
+
+def _is_retirement_scheduled(sensor: SensorInfo, second: int) -> bool:
+    return (sensor.valid_until or 0) > second and _has_explicit_end(sensor)
+
+
 def find_installed_from(
     configuration: Configuration, sensor_ids: Collection[str], second: int
 ) -> list[SensorInfo]:
     """Return each sensor's newest installation, and the predecessors scheduled to outlast `second`.
 
-    A sensor counts as retired unless an operator chose an end after `second`.
+    A sensor counts as retired unless an operator chose an end at `second` or later.
     """
     installed = []
     for sensor_id, chain in index_installations(configuration, sensor_ids).items():
-        if not (chain and (chain[-1].valid_until or 0) > second and _has_explicit_end(chain[-1])):
+        if not (chain and _is_retirement_scheduled(chain[-1], second - 1)):
             _validate_installed(sensor_id, chain)
         for sensor in reversed(chain):
             installed.append(sensor)
