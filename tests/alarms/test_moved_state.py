@@ -5,10 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.model import Acknowledgement, Shelf
-from rokstad.alarms.moves import Predecessor
+from rokstad.alarms.moves import Predecessor, find_moves
+from rokstad.configuration.register import Author, SensorFields
+from rokstad.configuration.sensor_commands import EndInstallations
 from tests.alarms.test_moves import MOVE_SECOND, create_links, transfer_series
 from tests.alarms.test_series import HIGH, RATE
 from tests.support.alarms import NOW
+from tests.support.configurations import build_configuration
 
 SHELF = Shelf(Acknowledgement("kari", NOW), NOW + 3600)
 
@@ -21,8 +24,12 @@ def transfer_newest_samples(old, new):
         harness.monitor.check_timeouts(MOVE_SECOND, now=NOW)
     request = new.monitor.handovers.create_request(0, new.predecessors[0][0])
     handover = old.monitor.handovers.export_series(request)
-    handover.newest_samples = old.monitor.handovers.compute_newest_samples(0, old.blocks)
+    handover.newest_samples = old.monitor.handovers.compute_newest_samples(
+        0, old.blocks, request.window_seconds
+    )
     new.monitor.handovers.continue_series(0, handover, now=NOW)
+    new.monitor.check_timeouts(MOVE_SECOND, now=NOW)
+    assert not new.monitor.handovers.needs_rule_update
     new.commit_state()
     new.fail_over()
 
@@ -68,6 +75,7 @@ def raise_shelved_alarm_after_move(is_unshelved):
     transfer_series(old, new)
     if is_unshelved:
         old.state.table.shelve_alarms([alarm.id], replace(SHELF, expiry_time=NOW))
+        transfer_series(old, new)
     new.add_values(150, [0, 20])
     new.commit_state()
     [event] = [each for each in new.state.log.get_committed_events() if each.type == "raised"]
@@ -78,34 +86,20 @@ def test_unshelving_the_original_id_after_a_move_restores_notifications():
     assert not raise_shelved_alarm_after_move(is_unshelved=True).is_silent
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N83: a handover omits the shelf of a cleared alarm",
-)
 def test_shelf_of_a_cleared_alarm_holds_on_the_new_link():
     assert raise_shelved_alarm_after_move(is_unshelved=False).is_silent
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N81: a handover has the newest change only for the old link's rate window",
-)
 def test_new_rate_window_is_compared_with_the_readings_before_the_move():
     old, new = create_links(replace(HIGH, high=40))
     old.add_values(0, [0] * 120 + [25] * 30)
     transfer_newest_samples(old, new)
     new.set_rules([RATE])
+    transfer_newest_samples(old, new)
     assert new.get_events() == [("raised", "rate_of_change")]
 
 
-EARLIER_LIMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N81: a handover applies every limit of the new link"
-)
-
-
-@pytest.mark.parametrize("last_value", [0, pytest.param(25, marks=EARLIER_LIMIT)])
+@pytest.mark.parametrize("last_value", [0, 25])
 def test_unchanged_limit_of_the_new_link_ignores_the_value_before_the_move(last_value):
     old, _ = create_links(replace(HIGH, high=40))
     _, new = create_links(HIGH)
@@ -115,12 +109,7 @@ def test_unchanged_limit_of_the_new_link_ignores_the_value_before_the_move(last_
     assert new.get_events() == []
 
 
-COPIED_SHELF = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N83: an unshelving does not reach the new link"
-)
-
-
-@pytest.mark.parametrize("is_moved_first", [False, pytest.param(True, marks=COPIED_SHELF)])
+@pytest.mark.parametrize("is_moved_first", [False, True])
 def test_unshelving_the_original_id_of_an_active_alarm_restores_notifications(is_moved_first):
     old, new = create_links(HIGH)
     old.add_values(0, [20] * 150)
@@ -134,3 +123,101 @@ def test_unshelving_the_original_id_of_an_active_alarm_restores_notifications(is
     new.commit_state()
     events = [each for each in new.state.log.get_committed_events() if each.type == "raised"]
     assert not events[-1].is_silent
+
+
+def test_scheduled_move_ignores_a_limit_that_was_set_before_it():
+    old, new = create_links(replace(HIGH, high=40))
+    new.monitor.check_timeouts(100, now=NOW)
+    new.set_rules([HIGH])
+    old.add_values(0, [25] * MOVE_SECOND)
+    transfer_newest_samples(old, new)
+    assert new.get_events() == []
+
+
+def test_unchanged_rate_window_of_the_new_link_ignores_the_change_before_the_move():
+    old, _ = create_links(replace(HIGH, high=40))
+    _, new = create_links(RATE)
+    old.add_values(0, [0] * 120 + [25] * 30)
+    for _ in range(2):
+        transfer_newest_samples(old, new)
+    assert new.get_events() == []
+    assert not new.monitor.handovers.create_request(0, new.predecessors[0][0]).window_seconds
+
+
+@pytest.mark.parametrize("is_active", [False, True])
+def test_value_before_the_move_raises_for_a_shared_rule_or_an_active_alarm(is_active):
+    old, _ = create_links(replace(HIGH, high=20 if is_active else 40))
+    _, new = create_links(HIGH)
+    old.add_values(0, [25] * MOVE_SECOND)
+    if not is_active:
+        # The new link has learned of the move and of the rule together.
+        old.monitor.check_timeouts(MOVE_SECOND, now=NOW)
+        old.set_rules([HIGH])
+    transfer_newest_samples(old, new)
+    assert new.get_events() == [("raised", "high")]
+
+
+def create_shelved_links(old_rule=HIGH, new_rule=HIGH):
+    """The old link's alarm is cleared and shelved. Neither link has reached the move."""
+    (old, _), (_, new) = create_links(old_rule), create_links(new_rule)
+    old.add_values(0, [0] * 110 + [20] * 5 + [0] * 5)
+    [alarm] = old.get_open_alarms()
+    old.state.table.shelve_alarms([alarm.id], SHELF)
+    new.predecessors = {0: [Predecessor(old.sensors[0])]}
+    new.fail_over()
+    transfer_shelves(old, new)
+    return old, new, alarm.id
+
+
+def transfer_shelves(old, new):
+    if request := new.monitor.handovers.create_shelf_request(0):
+        handover = old.monitor.handovers.export_series(request)
+        new.monitor.handovers.continue_series(0, handover, now=NOW)
+    if new.monitor.handovers.needs_commit:
+        new.commit_state()
+    new.fail_over()
+
+
+def test_shelf_applies_before_the_handover_and_follows_its_original():
+    old, new, alarm_id = create_shelved_links()
+    assert not new.get_open_alarms()
+    new.add_values(150, [20])
+    assert [each.shelf for each in new.get_open_alarms()] == [SHELF]
+    new.commit_state()
+    old.monitor.check_timeouts(MOVE_SECOND, now=NOW)
+    for shelf in (replace(SHELF, expiry_time=NOW + 60), None):
+        old.state.table.shelve_alarms([alarm_id], shelf or replace(SHELF, expiry_time=NOW))
+        transfer_shelves(old, new)
+        assert [each.shelf for each in new.get_open_alarms()] == [shelf]
+    events = [(each.type, each.is_silent) for each in new.state.log.get_committed_events()]
+    assert events == [("raised", True), ("shelved", False), ("unshelved", False)]
+    assert new.monitor.handovers.create_shelf_request(0) is None
+
+
+def test_shelf_that_was_ended_under_the_new_id_does_not_return():
+    old, new, _ = create_shelved_links()
+    new.add_values(150, [20, 0])
+    [alarm] = new.get_open_alarms()
+    new.state.table.shelve_alarms([alarm.id], replace(SHELF, expiry_time=NOW))
+    new.acknowledge_alarms()
+    new.commit_state()
+    transfer_shelves(old, new)
+    new.add_values(152, [20])
+    assert [each.shelf for each in new.get_open_alarms()] == [None]
+
+
+def test_moved_shelf_does_not_suppress_a_higher_severity():
+    _, new, _ = create_shelved_links(RATE, replace(RATE, severity="critical"))
+    new.add_values(150, [0] * 110 + [20])
+    assert [each.shelf for each in new.get_open_alarms()] == [None]
+
+
+def test_old_link_waits_for_the_first_report_until_the_successors_scheduled_end():
+    configuration, author = build_configuration(3, link_count=2), Author("admin", 1)
+    for command in (
+        EndInstallations("moved", ("0/0",), 100, author, SensorFields(link="link-1"), True),
+        EndInstallations("retired", ("0/0",), 1000, author),
+    ):
+        configuration = command.apply_to(configuration)
+    assert find_moves(configuration, "link-0", 999)[1:] == ({0}, 1000)
+    assert not find_moves(configuration, "link-0", 1000).waiting_addresses

@@ -70,6 +70,30 @@ def test_persistence_and_rate_window_span_a_move_to_another_link(cluster):
         assert get_starts()["high"] == format_time(START + 100)
 
 
+def test_unshelving_an_alarm_ends_its_shelf_on_the_link_to_which_it_moved(cluster):
+    with create_http_client(cluster) as http:
+
+        def get_shelves(link):
+            alarms = http.get(f"/api/v1/alarms?sensor=ramp&link={link}").json().get("alarms", ())
+            return {
+                each["id"]: each["shelved_by"] for each in alarms if each["condition"] == "high"
+            }
+
+        def shelve_alarm(duration_seconds):
+            body = {"ids": [alarm_id], "duration_seconds": duration_seconds}
+            http.post("/api/v1/alarms/shelves", json=body).raise_for_status()
+
+        invoke_command(cluster, "alarm rule set level --sensor ramp --high 10")
+        cluster.wait_until(lambda: get_shelves("new"))
+        [alarm_id] = get_shelves("new")
+        shelve_alarm(3600)
+        options = "--link=old", f"--at={format_time(START + 300)}"
+        run_command("cluster", "move-sensors", cluster.directory, "ramp", *options)
+        cluster.wait_until(lambda: any(get_shelves("old").values()))
+        shelve_alarm(0)
+        assert list(get_shelves("old").values()) == [None]
+
+
 def test_limited_operators_rule_does_not_follow_its_sensor_to_another_dam(cluster):
     secret = invoke_command(cluster, "token create kari --role operator --dam own")
     rule = {"type": "limit", "name": "exempt", "sensor": "reused", "enabled": False}

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from rokstad.alarms.history import BlockHistory, get_pairing_tolerance, list_input_ranges
-from rokstad.alarms.model import Alarm, AlarmEvent, Condition, Sample
+from rokstad.alarms.model import Alarm, AlarmEvent, Condition, Sample, Trigger
 from rokstad.alarms.moves import (
     Handover,
     HandoverRequest,
@@ -18,6 +18,7 @@ from rokstad.alarms.moves import (
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.series import StoredRanges, has_ended
+from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.arrays import FloatArray
@@ -28,6 +29,7 @@ from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import MIN_SECOND, SensorRange, clip_ranges
 
 _CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
+_SHELVED_CONDITIONS: tuple[Condition, ...] = (*_CONDITIONS, "no_data", "drift")
 # The old link's state enters the new link's as the seconds this far before the move. Each is
 # evaluated once, and they have the order of the readings that they stand for. From the last:
 # no reading, so that the `no_data` timeout starts at the move at the latest;
@@ -50,6 +52,10 @@ class SeriesHandovers:
         self._state, self._progress = update.state, update.state.progress
         # A healthy sensor's newest reading can be this old.
         self._max_delay_seconds = 2 * max_age
+        # Whether a threshold has become new, so that the rules must be applied again.
+        self.needs_rule_update = False
+        # Whether a shelf has arrived or ended, which need not cause an event. The caller resets it.
+        self.needs_commit = False
 
     def observe_values(self, address: int, values: FloatArray) -> None:
         """Record that a value among `values` supersedes a silence before the series' move."""
@@ -57,14 +63,27 @@ class SeriesHandovers:
         if self._needs_silence(first) and not np.isnan(values).all():
             self._progress.known_silence_addresses.append(first.address)
 
+    def create_shelf_request(self, address: int) -> HandoverRequest | None:
+        """Return a request for only the shelves of the moved `address`, if they can change.
+
+        They are followed from before the move, so that they apply to the first reading after it.
+        """
+        if not self._needs_shelves(self._update.sensors[address]):
+            return None
+        old = self._state.predecessors[address][-1].sensor
+        return HandoverRequest(
+            old.address, get_installed_range(old)[1], None, [], needs_shelves=True
+        )
+
     def create_request(self, address: int, predecessor: Predecessor) -> HandoverRequest | None:
         """Return what the moved installation `address` still needs from `predecessor`."""
         sensor = self._update.sensors[address]
-        if (end := sensor.valid_from) is None or end > self._update.second:
-            return None
-        installed, missing, start = get_installed_range(predecessor.sensor), [], None
         is_last = predecessor is self._state.predecessors[address][-1]
-        if has_reported := not is_unreported(sensor):
+        shelf_request = self.create_shelf_request(address) if is_last else None
+        if (end := sensor.valid_from) is None or end > self._update.second:
+            return shelf_request
+        installed, missing, start = get_installed_range(predecessor.sensor), [], None
+        if has_reported := not is_unreported(sensor, self._update.second):
             required = clip_ranges(self._find_required_ranges(address, end), *installed)
             missing = subtract_ranges(required, predecessor.known_ranges)
         if has_reported and is_last and self._is_pending(sensor):
@@ -73,22 +92,27 @@ class SeriesHandovers:
             continued = self._find_continued_alarms(address, end).values()
             start = min([start, *(each.started_at - 1 for each in continued)])
         needs_silence = is_last and self._needs_silence(sensor)
-        if not (missing or needs_silence) and start is None:
-            return None
-        old_address = predecessor.sensor.address
-        return HandoverRequest(old_address, installed[1], start, missing, needs_silence)
+        samples, window = self._update.get_moved_samples(address), self._get_window(address)
+        window = window if is_last and samples and window not in samples else 0
+        if not (missing or needs_silence or window) and start is None:
+            return shelf_request
+        old_address, needs_shelves = predecessor.sensor.address, shelf_request is not None
+        return HandoverRequest(
+            old_address, installed[1], start, missing, needs_silence, needs_shelves, window
+        )
 
     def export_series(self, request: HandoverRequest) -> Handover | None:
-        """Return the handover without its blocks, or None if the installation has not ended."""
+        """Return the handover without its readings, or None if it would have nothing yet."""
         address, update = request.address, self._update
-        needs_final_end = request.start is not None or bool(request.missing_ranges)
-        if (
-            address >= len(update.sensors)
-            or (sensor := update.sensors[address]).valid_until != request.end
-            or not has_ended(sensor, update.second)
-            or (needs_final_end and address in self._state.waiting_addresses)
-        ):
+        if address >= len(update.sensors) or update.sensors[address].valid_until != request.end:
             return None
+        shelves = self._export_shelves(address) if request.needs_shelves else None
+        needs_final_end = request.start is not None or bool(request.missing_ranges)
+        if not has_ended(update.sensors[address], update.second) or (
+            needs_final_end and address in self._state.waiting_addresses
+        ):
+            partial = Handover(request, [], [], False, [], shelves=shelves, has_ended=False)
+            return partial if shelves else None
         series, empty, known = update.series[address], list[Range](), list[Range]()
         for each in series:
             evaluated = self._progress.evaluated.get(each.address, [])
@@ -100,38 +124,53 @@ class SeriesHandovers:
         missing = request.missing_ranges
         ranges = subtract_ranges(missing, subtract_ranges(missing, known))
         silence = self._find_silence(address, request.end) if request.needs_silence else None
-        handover = Handover(request, [], [], False, ranges, silence=silence)
+        handover = Handover(request, [], [], False, ranges, silence=silence, shelves=shelves)
         if request.start is None:
             return handover
         runs = list(self._find_open_runs(address, request.end, empty))
         start = min([request.start, *(r.run.samples[0].second - 1 for r in runs if r.run.samples)])
         alarms = [a for each in _CONDITIONS for a in self._state.table.list_alarms(address, each)]
         is_complete = not find_gaps(known, start, request.end)
-        return replace(handover, runs=runs, alarms=alarms, is_complete=is_complete)
+        triggers = self._list_newest_triggers(address)
+        return replace(
+            handover, runs=runs, alarms=alarms, is_complete=is_complete, newest_triggers=triggers
+        )
 
-    def find_newest_ranges(self, address: int) -> list[SensorRange]:
+    def find_newest_ranges(self, address: int, window: int = 0) -> list[SensorRange]:
         """Return the ranges whose blocks `compute_newest_samples` needs."""
         if (second := self._update.find_value_second(address)) is None:
             return []
         address = self._update.find_reporting_address(address)
-        return list_input_ranges(self._update.sensors[address], second, self._get_window(address))
+        window = window or self._get_window(address)
+        return list_input_ranges(self._update.sensors[address], second, window)
 
     def compute_newest_samples(
-        self, address: int, blocks: Iterable[SymbolRecord]
+        self, address: int, blocks: Iterable[SymbolRecord], window: int = 0
     ) -> dict[int, Sample]:
-        """Return the `Handover.newest_samples` of the series of `address`."""
+        """Return the `Handover.newest_samples` of `address`, for `window` or its own window."""
         if (second := self._update.find_value_second(address)) is None:
             return self._update.get_moved_samples(address)
         address = self._update.find_reporting_address(address)
         history = BlockHistory(blocks, self._update.sensors)
+        samples = {
+            each: Sample(second, history.compute_value(address, second, each))
+            for each in (0, window or self._get_window(address))
+        }
         return {
-            window: Sample(second, value)
-            for window in (0, self._get_window(address))
-            if not np.isnan(value := history.compute_value(address, second, window))
+            each: sample
+            for each, sample in samples.items()
+            if 0 < window == each or not np.isnan(sample.value or 0.0)
         }
 
     def continue_series(self, address: int, handover: Handover, *, now: float) -> None:
         """Apply `handover` to installation `address`. A repetition has no effect."""
+        if handover.shelves:
+            table = self._state.table
+            self.needs_commit |= table.follow_shelves(address, handover.shelves, now=now)
+        if not handover.has_ended:
+            return
+        if window := handover.request.window_seconds:
+            self._add_newest_change(address, window, handover.newest_samples.get(window))
         sensor, end = self._update.sensors[address], handover.request.end
         if handover.silence and self._needs_silence(sensor):
             self._continue_silence(address, handover.silence, now)
@@ -147,7 +186,7 @@ class SeriesHandovers:
             runs = self._correct_provisional_runs(address, handover, now)
         if handover.is_complete:
             self._progress.moved_samples[address] = handover.newest_samples
-            runs = [*self._create_newest_runs(address, end), *runs]
+            runs = [*self._create_newest_runs(address, handover), *runs]
             self._add_runs(address, end - _COMPLETE_OFFSET, runs, now)
         elif raised := [each for each in runs if each.alarm]:
             self._add_runs(address, end - _PROVISIONAL_OFFSET, raised, now)
@@ -156,13 +195,62 @@ class SeriesHandovers:
         trigger = self._update.triggers[address].get("rate_of_change")
         return trigger.window_seconds if trigger else 0
 
-    def _create_newest_runs(self, address: int, end: int) -> Iterator[OpenRun]:
-        """Yield the runs of the newest value, for limits set between the move and its handover."""
+    def _needs_shelves(self, sensor: SensorInfo) -> bool:
+        """Return whether `sensor` has moved here, and its shelves on the old link can change."""
+        return (
+            sensor.address in self._state.predecessors
+            and get_installed_range(sensor)[0] >= self._progress.legacy_end
+            and self._progress.moved_shelves.get(sensor.address, SeriesShelves()).can_change
+        )
+
+    def _export_shelves(self, address: int) -> SeriesShelves:
+        update, first = self._update, self._update.series[address][0]
+        own = self._progress.moved_shelves.get(first.address, SeriesShelves())
+        is_final = (
+            has_ended(update.sensors[address], update.second)
+            and address not in self._state.waiting_addresses
+            and (own.is_final or not self._needs_shelves(first))
+        )
+        shelves = {
+            condition: shelf
+            for condition in _SHELVED_CONDITIONS
+            if (shelf := self._state.table.find_shelf(address, condition))
+        }
+        return SeriesShelves(shelves, is_final)
+
+    def _list_newest_triggers(self, address: int) -> list[Trigger]:
+        """Return the triggers that apply to the newest value of the series of `address`."""
+        former = self._progress.move_thresholds.get(self._update.series[address][0].address, ())
+        if self._update.find_value_second(address) is not None:
+            former = ()
+        triggers = list_value_triggers(self._update.triggers[address])
+        return [each for each in triggers if each.threshold not in former]
+
+    def _add_newest_change(self, address: int, window: int, sample: Sample | None) -> None:
+        """Store the newest change over `window`, and compare a limit set since the move with it."""
         samples = self._update.get_moved_samples(address)
+        if not (samples and sample) or window in samples:
+            return
+        samples[window] = sample
+        for trigger in self._list_newest_triggers(address):
+            in_force = self._progress.threshold_addresses[trigger.threshold]
+            if trigger.window_seconds == window and address in in_force:
+                in_force.remove(address)
+                self.needs_rule_update = True
+
+    def _create_newest_runs(self, address: int, handover: Handover) -> Iterator[OpenRun]:
+        """Yield the runs of the newest value, for limits set between the move and its handover.
+
+        Another limit of this link applies to that value only to continue an active alarm.
+        """
+        samples, end = self._update.get_moved_samples(address), handover.request.end
+        applicable = [*self._list_newest_triggers(address), *handover.newest_triggers]
+        active_conditions = {each.trigger.condition for each in handover.runs if each.alarm}
         for trigger in list_value_triggers(self._update.triggers[address]):
             sample = samples.get(trigger.window_seconds)
             if (
                 sample
+                and (trigger in applicable or trigger.condition in active_conditions)
                 and trigger.compute_level(sample.value or 0.0) >= trigger.raise_level
                 and not self._update.has_persistence(address, trigger.condition)
                 and not self._state.table.is_active(address, trigger.condition)
@@ -225,7 +313,7 @@ class SeriesHandovers:
             table.correct_start(alarm, first, first, now=now)
         else:
             table.raise_alarm(address, replace(trigger, limit=timeout), first.second, now=now)
-        self._continue_responses(address, [old], sequence, now)
+        self._continue_responses(address, [old], sequence)
 
     def _find_required_ranges(self, address: int, end: int) -> list[Range]:
         """Return the seconds before the move at `end` on which uncompared readings depend."""
@@ -245,21 +333,28 @@ class SeriesHandovers:
             return
         sequence = self._state.log.next_sequence
         self._values.continue_runs(address, second, runs, now=now)
-        self._continue_responses(address, (each.alarm for each in runs), sequence, now)
+        self._continue_responses(address, (each.alarm for each in runs), sequence)
 
     def _continue_responses(
-        self, address: int, old_alarms: Iterable[Alarm | None], sequence: int, now: float
+        self, address: int, old_alarms: Iterable[Alarm | None], sequence: int
     ) -> None:
         """Copy the responses to `old_alarms`, which the events from `sequence` have continued."""
-        log = self._state.log
-        for old in old_alarms:
-            self._copy_responses(address, old, now)
-        # A copied shelf also suppresses the event that has raised its alarm.
-        for event in log.take_new_entries(sequence):
-            assert isinstance(event, AlarmEvent)
-            alarm = self._state.table.find_alarm(address, event.alarm.trigger.condition)
-            is_shelved = bool(alarm and alarm.shelf and alarm.id == event.alarm.id and event.sample)
-            log.append_event(replace(event, is_silent=event.is_silent or is_shelved))
+        log, table = self._state.log, self._state.table
+        raised_ids = {
+            each.alarm.id
+            for each in log.get_entries(sequence, log.next_sequence)
+            if isinstance(each, AlarmEvent) and each.type == "raised"
+            if each.alarm.occurrence_count == 1
+        }
+        for old in filter(None, old_alarms):
+            alarm = table.find_alarm(address, old.trigger.condition)
+            if not (alarm and alarm.trigger.is_equivalent(old.trigger)):
+                continue
+            if alarm.shelf and alarm.id in raised_ids:
+                # Its raise was silent, so this event tells the channels the new id.
+                table.shelve_alarms([alarm.id], alarm.shelf)
+            if old.acknowledgement and not alarm.acknowledgement and alarm.occurrence_count == 1:
+                table.acknowledge_alarms([alarm.id], old.acknowledgement)
 
     def _find_continued_alarms(self, address: int, end: int) -> dict[Condition, Alarm]:
         """Return the alarms that began before the move at `end`."""
@@ -308,16 +403,6 @@ class SeriesHandovers:
                 yield OpenRun(alarm.trigger, Run(end, end, (first, peak, peak), True), alarm)
             elif trigger and runs and not find_gaps(empty, runs[-1].end, end):
                 yield OpenRun(trigger, runs[-1])
-
-    def _copy_responses(self, address: int, old: Alarm | None, now: float) -> None:
-        """Give the continuation of `old` its acknowledgement and its shelf."""
-        table = self._state.table
-        alarm = old and table.find_alarm(address, old.trigger.condition)
-        if old and alarm and alarm.trigger.is_equivalent(old.trigger):
-            if old.shelf and old.shelf.expiry_time > now and not alarm.shelf:
-                table.shelve_alarms([alarm.id], old.shelf)
-            if old.acknowledgement and not alarm.acknowledgement and alarm.occurrence_count == 1:
-                table.acknowledge_alarms([alarm.id], old.acknowledgement)
 
     def _is_evaluated(self, address: int, second: int) -> bool:
         return not find_gaps(self._progress.evaluated.get(address, ()), second, second + 1)

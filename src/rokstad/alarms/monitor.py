@@ -252,7 +252,7 @@ class LinkMonitor:
 
     def _update_service(self, second: int, now: float) -> None:
         """Apply the rules again if other installations are in service at link time `second`."""
-        if self.is_change_due(second):
+        if self.is_change_due(second) or self.handovers.needs_rule_update:
             self._progress.service_second = second
             update = RuleUpdate(self._state, self._sensors, self._update.rules)
             self.apply_update(update, series_starts=self._stored.series_starts, now=now)

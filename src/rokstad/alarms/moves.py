@@ -4,7 +4,7 @@ The new link cannot evaluate the old one's readings. It gets the runs that last 
 readings of the last rate window, the newest value, the shelves and the start of a silence.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -14,10 +14,13 @@ from msgspec.structs import replace
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import Alarm, Sample, Trigger
 from rokstad.alarms.persistence import Run
-from rokstad.alarms.series import is_successor
+from rokstad.alarms.series import has_ended, is_successor
+from rokstad.alarms.shelves import SeriesShelves
 from rokstad.configuration.model import Configuration
-from rokstad.configuration.sensor_changes import index_installations
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.configuration.sensor_changes import index_installations, is_scheduled
+from rokstad.delivery.selection import get_installed_range
+from rokstad.delivery.times import MAX_SECOND
+from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, add_ranges
 from rokstad.protocol.records import Block
 
@@ -29,6 +32,8 @@ class LinkMoves(NamedTuple):
     predecessors: dict[int, list[SensorInfo]]
     # The addresses whose alarms stay active, because their successor has not yet reported.
     waiting_addresses: frozenset[int]
+    # The first scheduled end of those successors, from which the result is outdated.
+    valid_until: int = MAX_SECOND
 
 
 class HandoverRequest(msgspec.Struct, frozen=True):
@@ -41,6 +46,9 @@ class HandoverRequest(msgspec.Struct, frozen=True):
     # The seconds whose readings the successor lacks.
     missing_ranges: list[Range]
     needs_silence: bool = False
+    needs_shelves: bool = False
+    # Unless 0: a rate window for which the successor lacks the newest change.
+    window_seconds: int = 0
 
 
 class Silence(msgspec.Struct, frozen=True):
@@ -75,7 +83,14 @@ class Handover(msgspec.Struct):
     # None unless it was requested, and the old link has the silence of its own predecessor.
     silence: Silence | None = None
     # If `is_complete`: the newest value under the key 0, and its change under the rate window.
+    # A requested window has a change of NaN if no reading precedes it by that time.
     newest_samples: dict[int, Sample] = {}
+    # The old link's triggers that apply to those samples.
+    newest_triggers: list[Trigger] = []
+    # None unless it was requested.
+    shelves: SeriesShelves | None = None
+    # False if the installation has no final end yet. The answer then has only `shelves`.
+    has_ended: bool = True
 
 
 class Predecessor:
@@ -92,8 +107,8 @@ class Predecessor:
         add_ranges(self.known_ranges, ranges)
 
 
-def find_moves(configuration: Configuration, link: str) -> LinkMoves:
-    """Return the moves of `link`. One waits while its second can still be redated."""
+def find_moves(configuration: Configuration, link: str, second: int) -> LinkMoves:
+    """Return the moves of `link` at link time `second`. One waits while it can be redated."""
     sensor_ids = {
         each.sensor_id
         for each in configuration.links[link]
@@ -104,21 +119,49 @@ def find_moves(configuration: Configuration, link: str) -> LinkMoves:
         (old, new)
         for chain in chains.values()
         for old, new in pairwise(chain)
-        if old.link != new.link and is_successor(old, new)
+        if _is_move(old, new)
     ]
+    waiting = {
+        old.address: new for old, new in moves if old.link == link and is_unreported(new, second)
+    }
     return LinkMoves(
         {
             new.address: _list_predecessors(chains[new.sensor_id], new)
             for _, new in moves
             if new.link == link
         },
-        frozenset(old.address for old, new in moves if old.link == link and is_unreported(new)),
+        frozenset(waiting),
+        min((get_installed_range(each)[1] for each in waiting.values()), default=MAX_SECOND),
     )
 
 
-def is_unreported(sensor: SensorInfo) -> bool:
-    """Return whether the start of a current installation waits for its device's first report."""
-    return sensor.is_start_provisional and sensor.valid_until is None
+def list_later_links(
+    configuration: Configuration, origins: Collection[tuple[str, str]], second: int
+) -> list[set[str]]:
+    """Return the links that the sensors have reached by their first, second, ... move.
+
+    `origins` has each sensor's id, and the link from which its moves until `second` are counted.
+    """
+    chains = index_installations(configuration, {sensor_id for sensor_id, _ in origins})
+    steps: list[set[str]] = []
+    for sensor_id, link in origins:
+        chain = chains[sensor_id]
+        start = next((index for index, each in enumerate(chain) if each.link == link), len(chain))
+        moves = (new for old, new in pairwise(chain[start:]) if _is_move(old, new))
+        for index, sensor in enumerate(each for each in moves if not is_scheduled(each, second)):
+            if index == len(steps):
+                steps.append(set())
+            steps[index].add(sensor.link)
+    return steps
+
+
+def _is_move(old: SensorInfo, new: SensorInfo) -> bool:
+    return old.link != new.link and is_successor(old, new)
+
+
+def is_unreported(sensor: SensorInfo, second: int) -> bool:
+    """Return whether an installation's start waits for a first report at link time `second`."""
+    return sensor.is_start_provisional and is_collectable(sensor) and not has_ended(sensor, second)
 
 
 def _list_predecessors(chain: Sequence[SensorInfo], sensor: SensorInfo) -> list[SensorInfo]:

@@ -19,6 +19,7 @@ from rokstad.alarms.triggers import (
     resolve_link_triggers,
     select_triggers,
 )
+from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_ranges, find_gaps
 from rokstad.protocol.records import SymbolRecord
@@ -156,6 +157,7 @@ class RuleUpdate:
             end = max(alarm.last_raise.second + 1, self._find_cancellation_second(alarm, second))
             table.clear_alarm(*_get_key(alarm), end, now=now, is_cancelled=True)
         self._reset_progress()
+        self._update_move_thresholds(second)
         for alarm in table.get_alarms():
             if alarm.is_active and alarm.peak.value is not None:
                 self._continue_alarm(alarm, now)
@@ -245,6 +247,23 @@ class RuleUpdate:
                 evaluated = list(progress.evaluated.get(address, ()))
                 compared = ComparedRanges(trigger.window_seconds, evaluated)
             progress.compared[address] = compared
+
+    def _update_move_thresholds(self, second: int) -> None:
+        """Record the thresholds that have been in force since before each series' start."""
+        previous, self._progress.move_thresholds = self._progress.move_thresholds, {}
+        for sensor in self.sensors:
+            address = sensor.address
+            if sensor.valid_from is None or sensor is not self.series[address][0]:
+                continue
+            if self.find_value_second(address) is None:
+                thresholds = [
+                    each.threshold for each in list_value_triggers(self.triggers[address])
+                ]
+                if address in previous and (
+                    second == MIN_SECOND or not is_scheduled(sensor, second)
+                ):
+                    thresholds = [each for each in thresholds if each in previous[address]]
+                self._progress.move_thresholds[address] = thresholds
 
     def _start_threshold(
         self, address: int, trigger: Trigger, series_start: float, now: float

@@ -18,6 +18,7 @@ from rokstad.alarms.model import Alarm, Condition, LogEntry, Sample, Threshold
 from rokstad.alarms.moves import Predecessor
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.refused_events import RefusedEvent
+from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Revision
@@ -75,6 +76,11 @@ class Progress(msgspec.Struct, array_like=True):
     moved_samples: dict[int, dict[int, Sample]] = {}
     # On a link that has never delivered: (second, `overdue_seconds`) of each clock's last check.
     overdue_checks: dict[bool, tuple[int, int]] = {}
+    # For an address that a move has begun: the shelves of its series on the former link.
+    moved_shelves: dict[int, SeriesShelves] = {}
+    # For a series without a value yet: the thresholds that have been in force since before its
+    # start. They do not apply to `moved_samples`.
+    move_thresholds: dict[int, list[Threshold]] = {}
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""
@@ -167,7 +173,7 @@ class LinkAlarmState:
         # See `LinkMoves`. They follow from the configuration, and are not encoded either.
         self.predecessors: dict[int, list[Predecessor]] = {}
         self.waiting_addresses: frozenset[int] = frozenset()
-        self.table = AlarmTable(link, checkpoint.alarms, self.log)
+        self.table = AlarmTable(link, checkpoint.alarms, self.log, self.progress.moved_shelves)
 
     def encode_checkpoint(self) -> bytes:
         """Return the value of `CHECKPOINT_KEY`."""

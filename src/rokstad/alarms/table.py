@@ -26,6 +26,7 @@ from rokstad.alarms.model import (
 )
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.alarms.series import Series
+from rokstad.alarms.shelves import ConditionShelf, SeriesShelves
 from rokstad.protocol.ranges import Range, find_gaps
 
 # The comments that an alarm shows besides that of its acknowledgement. The log has all.
@@ -43,9 +44,16 @@ class AlarmTable:
     Every transition is appended to `log` with the wall-clock time `now`.
     """
 
-    def __init__(self, link: str, alarms: Iterable[Alarm], log: EventLog) -> None:
+    def __init__(
+        self,
+        link: str,
+        alarms: Iterable[Alarm],
+        log: EventLog,
+        moved_shelves: dict[int, SeriesShelves],
+    ) -> None:
         self._link = link
         self._log = log
+        self._moved_shelves = moved_shelves
         # For each address of a series with several installations or an end: its newest address.
         self._newest_addresses: dict[int, int] = {}
         # For each dam: the end of its last installation on the link.
@@ -354,6 +362,47 @@ class AlarmTable:
                 results.append((replace(alarm, id=alarm_id), outcome))
         return results
 
+    def follow_shelves(self, address: int, shelves: SeriesShelves, *, now: float) -> bool:
+        """Apply what has changed in the `shelves` of the former link of the moved `address`.
+
+        A shelf that was set on this link stays, and one that was ended here does not return.
+        Return whether the record of the former link's shelves has changed.
+        """
+        known = self._moved_shelves.setdefault(address, SeriesShelves())
+        previous = dict(known.by_condition), known.is_final
+        # A former link that has lost its checkpoint is no longer final, and reports them again.
+        added = {} if known.is_final and shelves.is_final else shelves.by_condition
+        for condition in known.by_condition | added:
+            old, new = known.by_condition.get(condition), shelves.by_condition.get(condition)
+            if old == new:
+                continue
+            known.by_condition.pop(condition, None)
+            if condition in known.pending_conditions:
+                known.pending_conditions.remove(condition)
+            alarm = self.find_alarm(address, condition)
+            if new:
+                known.by_condition[condition] = new
+            if not (alarm and alarm.is_open):
+                known.pending_conditions += [condition] if new else []
+            elif alarm.shelf is None or (old and alarm.shelf == old.shelf):
+                shelf = new.shelf if new and new.applies_to(alarm.trigger, now=now) else None
+                if shelf and shelf != alarm.shelf:
+                    shelved = replace(alarm, shelf=shelf)
+                    self._record_event("shelved", shelved, None, now, shelf.response)
+                elif shelf != alarm.shelf:
+                    self._record_event("unshelved", replace(alarm, shelf=None), None, now)
+        known.is_final = shelves.is_final
+        return (known.by_condition, known.is_final) != previous
+
+    def find_shelf(self, address: int, condition: Condition) -> ConditionShelf | None:
+        """Return the shelf that the next occurrence of `address` and `condition` would have."""
+        if moved := self._find_pending_shelves(address, condition):
+            return moved.by_condition[condition]
+        alarm = self.find_alarm(address, condition)
+        return (
+            ConditionShelf(alarm.shelf, alarm.trigger.severity) if alarm and alarm.shelf else None
+        )
+
     def expire_shelves(self, *, now: float) -> None:
         """Unshelve the alarms whose shelf has expired."""
         for alarm in self.get_alarms():
@@ -401,6 +450,23 @@ class AlarmTable:
                 self.active_conditions.setdefault(address, set()).add(condition)
         for each in self._alarms.values():
             each.sort(key=lambda alarm: (alarm.is_active, alarm.last_raise.second))
+
+    def _find_pending_shelves(self, address: int, condition: Condition) -> SeriesShelves | None:
+        key = self.get_key(address, condition)
+        for origin, shelves in self._moved_shelves.items():
+            if condition in shelves.pending_conditions and self.get_key(origin, condition) == key:
+                return shelves
+        return None
+
+    def _take_moved_shelf(self, alarm: Alarm, now: float) -> Alarm:
+        """Return the raised `alarm` with the shelf that its series had on its former link."""
+        condition = alarm.trigger.condition
+        if moved := self._find_pending_shelves(alarm.address, condition):
+            moved.pending_conditions.remove(condition)
+            pending = moved.by_condition[condition]
+            if alarm.shelf is None and pending.applies_to(alarm.trigger, now=now):
+                return replace(alarm, shelf=pending.shelf)
+        return alarm
 
     def _escalate_alarm(self, alarm: Alarm, trigger: Trigger, sample: Sample, now: float) -> None:
         """Raise the current occurrence of the active `alarm` again, under a more severe trigger."""
@@ -528,7 +594,7 @@ class AlarmTable:
         event_id = self._log.create_event_id(derive_id(self._link, *event.cause, *context))
         if event_type == "raised":
             alarm_id = alarm.id or derive_id(self._link, event_id)
-            alarm = replace(alarm, id=alarm_id, raise_wall_time=now)
+            alarm = self._take_moved_shelf(replace(alarm, id=alarm_id, raise_wall_time=now), now)
         # An operator can respond to an alarm that is only in the log.
         if response is None or current:
             self._put_alarm(alarm)

@@ -1,5 +1,6 @@
 """Alarm requests from any node to the owners of the links concerned."""
 
+import time
 from collections.abc import AsyncIterator, Collection
 from typing import Generic, Literal, TypeVar
 
@@ -8,7 +9,7 @@ import msgspec
 from rokstad.alarms.listing import merge_alarm_lists
 from rokstad.alarms.log_query import LogPart, LogQuery, merge_log_parts, parse_log_cursor
 from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, ShelfOutcome, get_id_prefix
-from rokstad.alarms.moves import Handover, HandoverRequest
+from rokstad.alarms.moves import Handover, HandoverRequest, list_later_links
 from rokstad.alarms.rules import Rule, Severity
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.delivery.selection import Selection
@@ -73,7 +74,21 @@ class ExportSeries(msgspec.Struct, tag=5):
     requests: list[HandoverRequest]
 
 
-Operation = ListAlarms | LogQuery | AcknowledgeAlarms | ShelveAlarms | RecordOutage | ExportSeries
+class RefreshShelves(msgspec.Struct, tag=6):
+    """Applies the current shelves that the sensors have on the links from which they moved."""
+
+    sensor_ids: set[str]
+
+
+Operation = (
+    ListAlarms
+    | LogQuery
+    | AcknowledgeAlarms
+    | ShelveAlarms
+    | RecordOutage
+    | ExportSeries
+    | RefreshShelves
+)
 
 
 class Request(msgspec.Struct):
@@ -149,7 +164,9 @@ class AlarmDirectory:
         links = self._find_links(operation.alarm_ids)
         parts, _ = await self._query_owners(links, operation, response_type, False)
         results = [result for part in parts for result in part]
-        _require_alarms(operation, [alarm for alarm, _ in results], "open alarm")
+        alarms = [alarm for alarm, _ in results]
+        await self._refresh_shelves(alarms, is_required=not operation.duration_seconds)
+        _require_alarms(operation, alarms, "open alarm")
         return results
 
     async def record_outage(self, link: str, events: list[AlarmEvent]) -> None:
@@ -161,6 +178,16 @@ class AlarmDirectory:
         operation = ExportSeries(requests)
         parts, _ = await self._query_owners([link], operation, Response[list[Handover]], False)
         return [handover for part in parts for handover in part]
+
+    async def _refresh_shelves(self, alarms: list[AlarmView], *, is_required: bool) -> None:
+        """Pass a change of the shelves of `alarms` to the links to which their sensors moved.
+
+        Those links also poll for it, but until an unshelving arrives they would omit notifications.
+        """
+        origins = {(each.sensor_id, each.link) for each in alarms if each.sensor_id}
+        operation = RefreshShelves({sensor_id for sensor_id, _ in origins})
+        for links in list_later_links(self._context.configuration, origins, int(time.time())):
+            await self._query_owners(links, operation, Response[None], not is_required)
 
     def _find_links(self, alarm_ids: set[str]) -> list[str]:
         prefixes = {alarm_id.partition("-")[0] for alarm_id in alarm_ids}

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Collection
 from contextlib import suppress
 
 from rokstad.alarms.handovers import SeriesHandovers
@@ -15,8 +16,9 @@ from rokstad.server.context import NodeContext
 # The least time between two requests for the same handover.
 _POLL_SECONDS = 2.0
 
-# A request with the successor's address.
+# A request, and an answer, with the successor's address.
 _PendingRequest = tuple[int, Predecessor, HandoverRequest]
+_Answer = tuple[int, Predecessor, Handover]
 
 
 class HandoverFetcher:
@@ -29,18 +31,21 @@ class HandoverFetcher:
         self._inventory: object = None
         self._moves = LinkMoves({}, frozenset())
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        # The answers that are not yet applied, each with the successor's address.
-        self._received: list[tuple[int, Predecessor, Handover]] = []
+        # The answers that are not yet applied.
+        self._received: list[_Answer] = []
+        # A refresh outdates the shelves of every answer that was requested before its end.
+        self._refresh_lock, self._refresh_count = asyncio.Lock(), 0
 
-    def update_moves(self) -> bool:
-        """Give the state the moves of the current inventory, and return whether they changed."""
+    def update_moves(self, second: int) -> bool:
+        """Give the state the moves at link time `second`, and return whether they changed."""
         configuration, previous = self._context.configuration, self._moves
-        if configuration.links is self._inventory:
+        if configuration.links is self._inventory and second < previous.valid_until:
             return False
-        self._inventory, self._moves = configuration.links, find_moves(configuration, self._link)
+        self._inventory = configuration.links
+        self._moves = find_moves(configuration, self._link, second)
         if self._moves == previous:
             return False
-        sensors, self._state.waiting_addresses = self._moves
+        sensors, self._state.waiting_addresses, _ = self._moves
         self._state.predecessors = {
             address: list(map(Predecessor, each)) for address, each in sensors.items()
         }
@@ -62,16 +67,47 @@ class HandoverFetcher:
                 self._tasks[link] = self._group.create_task(self._fetch_handovers(link, pending))
         return any(handover.ranges for _, _, handover in received)
 
+    async def refresh_shelves(
+        self, handovers: SeriesHandovers, sensor_ids: Collection[str]
+    ) -> None:
+        """Fetch and apply the shelves of `sensor_ids` now, or raise `UnavailableError`."""
+        async with self._refresh_lock:
+            requests: dict[str, list[_PendingRequest]] = defaultdict(list)
+            for address, (*_, last) in self._state.predecessors.items():
+                request = handovers.create_shelf_request(address)
+                if request and last.sensor.sensor_id in sensor_ids:
+                    requests[last.sensor.link].append((address, last, request))
+            for link, pending in requests.items():
+                answers = await self._request_handovers(link, pending)
+                if len(answers) < len(pending):
+                    raise UnavailableError(f"link {link!r} has not reported its shelves")
+                self._refresh_count += 1
+                _discard_shelves(self._received)
+                for address, _, handover in answers:
+                    handovers.continue_series(address, handover, now=time.time())
+
     async def _fetch_handovers(self, link: str, pending: list[_PendingRequest]) -> None:
+        refresh_count = self._refresh_count
+        with suppress(UnavailableError):
+            answers = await self._request_handovers(link, pending)
+            if refresh_count != self._refresh_count:
+                _discard_shelves(answers)
+            self._received += answers
+        await asyncio.sleep(_POLL_SECONDS)
+
+    async def _request_handovers(self, link: str, pending: list[_PendingRequest]) -> list[_Answer]:
         by_address: dict[int, list[_PendingRequest]] = defaultdict(list)
         for address, predecessor, request in pending:
             by_address[request.address].append((address, predecessor, request))
-        with suppress(UnavailableError):
-            requests = [request for _, _, request in pending]
-            for handover in await AlarmDirectory(self._context).fetch_handovers(link, requests):
-                self._received += [
-                    (address, predecessor, handover)
-                    for address, predecessor, request in by_address[handover.request.address]
-                    if request == handover.request
-                ]
-        await asyncio.sleep(_POLL_SECONDS)
+        requests = [request for _, _, request in pending]
+        return [
+            (address, predecessor, handover)
+            for handover in await AlarmDirectory(self._context).fetch_handovers(link, requests)
+            for address, predecessor, request in by_address[handover.request.address]
+            if request == handover.request
+        ]
+
+
+def _discard_shelves(answers: list[_Answer]) -> None:
+    for _, _, handover in answers:
+        handover.shelves = None

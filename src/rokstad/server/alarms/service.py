@@ -22,6 +22,7 @@ from rokstad.server.alarms.directory import (
     ExportSeries,
     ListAlarms,
     RecordOutage,
+    RefreshShelves,
     Request,
     Response,
     ShelveAlarms,
@@ -145,6 +146,9 @@ class AlarmService:
                 for worker in workers.values()
                 for handover in await worker.export_series(operation.requests)
             ]
+        elif isinstance(operation, RefreshShelves):
+            for worker in workers.values():
+                await worker.refresh_shelves(operation.sensor_ids)
         elif isinstance(operation, RecordOutage):
             for worker in workers.values():
                 # A watcher and its successor can both end one outage.

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -106,12 +106,14 @@ class LinkWorker(LinkEvaluator):
                 break
             exporter = self._monitor.handovers
             if handover := exporter.export_series(request):
-                if handover.is_complete:
+                address, window = request.address, request.window_seconds
+                if handover.is_complete or (window and handover.has_ended):
                     # A damaged block must not keep the alarms from continuing.
                     with suppress(UnavailableError):
-                        address = request.address
-                        blocks = await self.feed.read_blocks(exporter.find_newest_ranges(address))
-                        handover.newest_samples = exporter.compute_newest_samples(address, blocks)
+                        inputs = exporter.find_newest_ranges(address, window)
+                        blocks = await self.feed.read_blocks(inputs)
+                        samples = exporter.compute_newest_samples(address, blocks, window)
+                        handover.newest_samples = samples
                 ranges = [(request.address, *each) for each in handover.ranges]
                 handover.blocks, read = await self.feed.read_blocks(ranges), list[Range]()
                 for block in handover.blocks:
@@ -122,6 +124,13 @@ class LinkWorker(LinkEvaluator):
                 second_count += sum(end - start for start, end in read)
                 handovers.append(handover)
         return handovers
+
+    async def refresh_shelves(self, sensor_ids: Collection[str]) -> None:
+        """Commit the current shelves that the sensors have on the links from which they moved."""
+        if self._monitor is None:
+            raise UnavailableError(f"the alarms of link {self._link!r} are being loaded")
+        await self._fetcher.refresh_shelves(self._monitor.handovers, sensor_ids)
+        await self.committer.commit_state()
 
     def list_recent_entries(self) -> list[LogEntry]:
         """Return the committed entries and queued actions that are in no chunk yet."""
@@ -199,6 +208,9 @@ class LinkWorker(LinkEvaluator):
                 # Silent gateways take turns, and each turn ends the ownership.
                 self.committer.request_commit()
             feed.is_behind |= self._fetcher.poll_handovers(monitor.handovers)
+            if monitor.handovers.needs_commit:
+                monitor.handovers.needs_commit = False
+                self.committer.request_commit()
         if owned.collector:
             owned.collector.set_urgent_starts(monitor.find_urgent_starts())
         for condition, get_findings in self._resources.sources.items():
@@ -233,7 +245,8 @@ class LinkWorker(LinkEvaluator):
     async def _update_monitor(self) -> LinkMonitor:
         """Return the monitor, with the current inventory and rules."""
         inputs, monitor = (self._get_sensors(), self._resources.settings.get_rules()), self._monitor
-        if not self._fetcher.update_moves() and monitor and inputs == self._inputs:
+        has_new_moves = self._fetcher.update_moves(self._resources.get_second(self.owned))
+        if not has_new_moves and monitor and inputs == self._inputs:
             return monitor
         update, starts = await self.prepare_update(inputs[1]), self.owned.summary.series_starts
         with self._merger.omit_repeats():
