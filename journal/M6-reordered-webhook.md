@@ -23,3 +23,5 @@ These were rejected by argument, and not built. `test_webhook_that_is_repaired_w
 
 ## Its harm can
 If the early event was an alarm's `cleared`, a receiver that drops repeated ids got `raised` last. The repeat now has a new id whenever an earlier event of that alarm was overtaken (`test_event_that_arrives_early_at_a_repair_leaves_the_true_state`).
+
+That id first named the overtaken event. If this was then set aside, the copy that followed it had the same id. A run of 400 random receivers showed it once (`test_early_event_is_restated_again_after_an_event_that_was_set_aside`).

@@ -302,6 +302,27 @@ def test_event_that_arrives_early_at_a_repair_leaves_the_true_state(tmp_path):
     assert list_first_arrivals(webhook)[-2:] == ["raised", "cleared"]
 
 
+def test_early_event_is_restated_again_after_an_event_that_was_set_aside(tmp_path):
+    def get_status(body):
+        requests.append(sequences := [each["sequence"] for each in json.loads(body)["events"]])
+        return 400 if 0 in sequences or (sequences and [2] not in requests) else 200
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 2)
+            clear_first_alarm(link)
+            await wait_until(link.is_notified)
+            webhook.get_status = lambda _: 200
+            await wait_until(lambda: not link.log.refused_events["hook"])
+
+    requests = []
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook)[-2:] == ["raised", "cleared"]
+
+
 def test_critical_alarm_does_not_wait_for_the_retry_of_a_rejected_email(
     tmp_path, mailbox, channel, smtp_filter, monkeypatch
 ):

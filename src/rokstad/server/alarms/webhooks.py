@@ -188,8 +188,10 @@ class WebhookPoster:
 
         If one succeeds, the receiver was repaired, and the later ones follow in order.
         """
-        if related := [each for each in failed if has_same_subject(each, accepted)]:
-            self._restatements[accepted.id] = restate_event(accepted, related[-1])
+        if any(has_same_subject(each, accepted) for each in failed):
+            # The id must differ from that of the copy after any event that is set aside.
+            posted = self._restatements.get(accepted.id, accepted)
+            self._restatements[accepted.id] = restate_event(posted, accepted)
         # A receiver that has no known filter was more probably repaired.
         first_count = 1 if self._refused_events else _REFUSAL_REPEAT_COUNT
         for index, event in enumerate(failed):
