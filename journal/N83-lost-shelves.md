@@ -6,8 +6,6 @@
 
 **Fix.** A cleared, shelved alarm is copied to the new link. A hidden shelf was rejected, because nobody could end it. Surveys carry the shelves of `link_unavailable`, and the other nodes copy them from the watcher. An earlier outage's id denotes the alarm that continues it.
 
-**Left.** The watcher has the shelves of its last survey, in memory. If it restarts without a majority, it notifies despite a shelf. An unshelving within the 3 s before an outage does not reach it.
-
 **Tests.** `tests/alarms/test_moved_state.py`, `tests/alarms/test_link_alarms.py`, `tests/server/test_watchdog.py`.
 
 ## Regressions of that fix
@@ -23,3 +21,16 @@ Found by a model that tested the alarm fixes.
 **Open.** The shelf of a cleared alarm does not hold across a move (strict xfail `test_shelf_of_a_cleared_alarm_holds_on_the_new_link`). A fix must forward an unshelving to the new link's owner.
 
 An alarm that is active at the move still has its shelf copied, so unshelving the original id leaves it silent. That was found by reading the code. `test_unshelving_the_original_id_of_an_active_alarm_restores_notifications` is expected to fail.
+
+## The shelf of `link_unavailable`
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Unshelved within 3 s before an outage, it stayed silent. | The watcher had the shelves of its last survey. | The owner tells all nodes before it replies. An ended shelf overrides every older reply, and surveys pass it on. |
+| After a restart without a majority, it was sent despite the shelf. | The shelves were only in memory. | The watcher saves a shelf from the first survey that misses its link. |
+
+**Rejected.** Saving every shelf. A node that starts alone has the same input whether all nodes stopped together, or the alarm was unshelved while it was stopped. The second case would miss an outage. So a node that stops before it has noticed the outage still notifies, and `test_restarted_watcher_knows_the_shelf[0]` is expected to fail.
+
+**Cost.** A node that does not answer delays a change of that shelf by 2 s.
+
+**Tests.** `test_announced_unshelving_overrides_an_older_survey_reply` and `test_restarted_watcher_knows_the_shelf`. On three node processes, an outage right after a shelving was silent, and one right after an unshelving was sent, also if the watcher was stopped during the unshelving. A restart 16 s into an outage kept the shelf.

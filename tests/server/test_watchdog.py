@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 
 from rokstad.alarms.model import Acknowledgement, Shelf
@@ -78,20 +79,65 @@ def test_outage_is_silent_under_the_last_known_shelf(tmp_path, monkeypatch, name
     assert event.is_silent == bool(event.alarm.shelf) == (state == "shelved")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N83: the watcher keeps shelves only in memory"
+STOPPED_BEFORE_OUTAGE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N83: the node cannot tell whether the alarm was unshelved while it was stopped",
 )
-def test_restarted_watcher_knows_the_shelf(tmp_path, monkeypatch):
+
+
+@pytest.mark.parametrize("miss_count", [2, pytest.param(0, marks=STOPPED_BEFORE_OUTAGE)])
+def test_restarted_watcher_knows_the_shelf(tmp_path, monkeypatch, miss_count):
+    async def run_watchdog(replies, is_finished):
+        async def get_replies(*_, **__):
+            return replies.pop(0) if replies else await asyncio.Future()
+
+        monkeypatch.setattr(watchdog._SURVEY, "gather_replies", get_replies)
+        node = watchdog.LinkWatchdog(context, settings, Mock(), Mock(), dict)
+        monkeypatch.setattr(node, "_start_reports", lambda added, _: outages.update(added))
+        task = asyncio.create_task(node.run())
+        async with asyncio.timeout(30):
+            while replies or not is_finished(node):  # noqa: ASYNC110
+                await asyncio.sleep(0.01)
+        task.cancel()
+
     context, nodes = Mock(settings=Mock(data_directory=tmp_path)), {"node-00": None}
-    context.name = "node-00"
-    context.configuration = Mock(voters=nodes, nodes=nodes, placements={}, links={}, documents={})
-    arguments = context, Mock(get_value=lambda: Mock(channels=())), Mock(), Mock(), dict
+    context.name, outages = "node-00", {}
+    context.configuration = Mock(
+        voters=nodes, nodes=nodes, placements={"link": None}, links={}, documents={}
+    )
+    settings = Mock(get_value=lambda: Mock(channels=()))
     shelves = {"link": Shelf(Acknowledgement("kari", 0), 1e10)}
-    replies = [{"node-00": watchdog._SurveyReply({"link": ""}, {}, shelves)}] * 20
-    survey = AsyncMock(side_effect=[*replies, asyncio.CancelledError])
-    monkeypatch.setattr(watchdog._SURVEY, "gather_replies", survey)
+    served = [{"node-00": watchdog._SurveyReply({"link": ""}, {}, shelves)}] * 20
+    missed = [{"node-00": watchdog._SurveyReply({}, {})}]
     monkeypatch.setattr(watchdog, "SURVEY_INTERVAL_SECONDS", 0)
-    with pytest.raises(asyncio.CancelledError):
-        asyncio.run(watchdog.LinkWatchdog(*arguments).run())
-    [outage] = watchdog.LinkWatchdog(*arguments)._create_outage("link", 100).values()
+    asyncio.run(
+        run_watchdog(
+            served + missed * miss_count,
+            lambda node: not node._file.shelves or node._file.is_saved.is_set(),
+        )
+    )
+    asyncio.run(run_watchdog(missed * 8, lambda _: outages))
+    [outage] = outages.values()
     assert outage.decode_state().log.get_committed_events()[0].is_silent
+
+
+def test_announced_unshelving_overrides_an_older_survey_reply(tmp_path, monkeypatch):
+    async def deliver_change(_transport, _nodes, change, _timeout_seconds):
+        await handlers["alarms/shelves"]("node-01", msgspec.msgpack.encode(change))
+
+    context, handlers = Mock(settings=Mock(data_directory=tmp_path)), {}
+    context.name, context.configuration = "node-00", Mock(nodes={"node-00": None}, links={})
+    context.transport.register_request_handler = lambda channel, handler, **_: handlers.update(
+        {channel: handler}
+    )
+    settings = Mock(get_value=lambda: Mock(channels=()))
+    node = watchdog.LinkWatchdog(context, settings, Mock(), Mock(), dict)
+    shelves = {"link": Shelf(Acknowledgement("kari", 0), 1e10)}
+    replies = {"node-01": watchdog._SurveyReply({"link": ""}, {}, shelves)}
+    monkeypatch.setattr(watchdog._SURVEY, "gather_replies", AsyncMock(return_value=replies))
+    monkeypatch.setattr(watchdog._CHANGE_SHELVES, "gather_replies", deliver_change)
+    asyncio.run(node.announce_shelves(shelves, {}))
+    asyncio.run(node._survey_links())
+    [outage] = node._create_outage("link", 100).values()
+    assert not outage.decode_state().log.get_committed_events()[0].is_silent

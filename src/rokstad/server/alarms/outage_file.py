@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 import structlog
 
+from rokstad.alarms.model import Shelf
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.errors import DECODE_ERRORS
 from rokstad.storage.private_files import write_private_file
@@ -25,23 +26,32 @@ class Outage(msgspec.Struct, frozen=True, array_like=True):
         return LinkAlarmState(self.link, {CHECKPOINT_KEY: self.checkpoint})
 
 
-class OutageFile:
-    """`outages` are keyed by alarm id. `is_saved` is set while no write is pending.
+class _Content(msgspec.Struct, array_like=True):
+    version: Literal[1]
+    outages: dict[str, Outage]
+    shelves: dict[str, Shelf] = {}
 
-    The alarm also reports failed disks, so an error of this file is only logged.
+
+class OutageFile:
+    """`outages` are keyed by alarm id, and `shelves` by link.
+
+    `is_saved` is set while no write is pending. The alarm also reports failed disks, so an error of
+    this file is only logged.
     """
 
     def __init__(self, path: Path) -> None:
         self.outages: dict[str, Outage] = {}
+        self.shelves: dict[str, Shelf] = {}
         self.is_saved = asyncio.Event()
         self._path, self._has_changed = path, asyncio.Event()
 
     async def read_outages(self) -> dict[str, Outage]:
-        """Return the outages that the node's previous process has saved."""
+        """Return the outages that the node's previous process has saved, and load `shelves`."""
         try:
             data = await asyncio.to_thread(self._path.read_bytes)
-            _, outages = msgspec.msgpack.decode(data, type=tuple[Literal[1], dict[str, Outage]])
-            return {key: each for key, each in outages.items() if each.decode_state()}
+            content = msgspec.msgpack.decode(data, type=_Content)
+            self.shelves = content.shelves
+            return {key: each for key, each in content.outages.items() if each.decode_state()}
         except FileNotFoundError:
             return {}
         except (OSError, *DECODE_ERRORS) as error:
@@ -56,18 +66,27 @@ class OutageFile:
             self.outages[alarm_id] = outage
         else:
             del self.outages[alarm_id]
-        self.is_saved.clear()
-        self._has_changed.set()
+        self._request_write()
+
+    def set_shelves(self, shelves: dict[str, Shelf]) -> None:
+        """Replace the saved shelves."""
+        if shelves != self.shelves:
+            self.shelves = shelves
+            self._request_write()
 
     async def run(self) -> None:
         """Write each change until cancelled."""
         while True:
             await self._has_changed.wait()
             self._has_changed.clear()
-            data = msgspec.msgpack.encode((1, self.outages))
+            data = msgspec.msgpack.encode(_Content(1, self.outages, self.shelves))
             try:
                 await asyncio.to_thread(write_private_file, self._path, data)
             except OSError as error:
                 _logger.error("outage_file_failed", error=str(error))
             if not self._has_changed.is_set():
                 self.is_saved.set()
+
+    def _request_write(self) -> None:
+        self.is_saved.clear()
+        self._has_changed.set()

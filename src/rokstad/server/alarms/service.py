@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from itertools import compress, islice
 from typing import Any
@@ -10,7 +10,7 @@ from typing import Any
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
-from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Condition, Shelf
+from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Alarm, Condition, Shelf
 from rokstad.alarms.views import AlarmList, create_alarm_view, list_dams
 from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.health import Component
@@ -106,12 +106,8 @@ class AlarmService:
         }
 
     def _get_shelves(self) -> dict[str, Shelf]:
-        return {
-            link: alarm.shelf
-            for link, worker in self._evaluators.find_current_workers(self.workers).items()
-            for alarm in worker.committer.open_alarms
-            if alarm.shelf and alarm.trigger.condition == "link_unavailable"
-        }
+        workers = self._evaluators.find_current_workers(self.workers)
+        return _index_shelves({link: each.committer.open_alarms for link, each in workers.items()})
 
     def _estimate_second(self, owned: OwnedLink) -> int:
         return self._delivery.served.links[owned.link].estimate_second()
@@ -156,11 +152,7 @@ class AlarmService:
                     worker.state.table.add_notified_events(operation.events)
                 await worker.committer.commit_state()
         else:
-            result = [
-                each
-                for link, worker in workers.items()
-                for each in await self._apply_response(link, worker, operation)
-            ]
+            result = await self._apply_responses(workers, operation)
         if any(self.workers.get(link) is not worker for link, worker in workers.items()):
             raise UnavailableError(f"{self._context.name} lost a link during the request")
         return Response(list(workers), result)
@@ -198,6 +190,25 @@ class AlarmService:
                 scan.add_entries(await reader.read_original_entries(header), inventory[reader.link])
         return await asyncio.to_thread(scan.create_part)
 
+    async def _apply_responses(
+        self, workers: dict[str, LinkWorker], operation: AcknowledgeAlarms | ShelveAlarms
+    ) -> list[object]:
+        def get_table_shelves() -> dict[str, Shelf]:
+            return _index_shelves({link: e.state.table.get_alarms() for link, e in workers.items()})
+
+        before = get_table_shelves()
+        try:
+            return [
+                each
+                for link, worker in workers.items()
+                for each in await self._apply_response(link, worker, operation)
+            ]
+        finally:
+            # If the commit has failed, either shelf can be in force, so none silences an outage.
+            after = dict(get_table_shelves().items() & self._get_shelves().items())
+            if isinstance(operation, ShelveAlarms):
+                await self._watchdog.announce_shelves(before, after)
+
     async def _apply_response(
         self, link: str, worker: LinkWorker, operation: AcknowledgeAlarms | ShelveAlarms
     ) -> list[object]:
@@ -221,3 +232,13 @@ class AlarmService:
         )
         await worker.committer.commit_state()
         return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]
+
+
+def _index_shelves(alarms: Mapping[str, Iterable[Alarm]]) -> dict[str, Shelf]:
+    """Return the shelf of `link_unavailable` for each link of `alarms` that has one."""
+    return {
+        link: alarm.shelf
+        for link, each in alarms.items()
+        for alarm in each
+        if alarm.shelf and alarm.trigger.condition == "link_unavailable"
+    }

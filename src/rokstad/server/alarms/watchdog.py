@@ -8,7 +8,7 @@ copies, from which the next watcher continues.
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -37,6 +37,8 @@ _MISSED_SURVEY_COUNT = 8
 _MIN_REMOVED_ACTIONS = 100
 # A stalled disk delays an outage's event by this time.
 _SAVE_TIMEOUT_SECONDS = 1.0
+# A node that does not answer delays the reply to a change of a shelf by this time.
+_ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 
 _TRIGGER = Trigger("link_unavailable", "critical", BUILT_IN_RULE)
 
@@ -49,8 +51,15 @@ class _SurveyReply(msgspec.Struct):
     outages: dict[str, Outage]
     # The shelves of `link_unavailable` by link: of the served links, and the last known of others.
     shelves: dict[str, Shelf] = {}
+    ended_shelves: set[Shelf] = set()
 
 
+class _ShelfChange(msgspec.Struct):
+    shelves: dict[str, Shelf]
+    ended_shelves: set[Shelf]
+
+
+_CHANGE_SHELVES = Call[_ShelfChange, None]("alarms/shelves", _ShelfChange, type(None))
 _SURVEY = Call[None, _SurveyReply]("alarms/survey", type(None), _SurveyReply)
 
 
@@ -81,18 +90,39 @@ class LinkWatchdog:
         self._copies: dict[str, dict[str, Outage]] = {}
         # No owner can be asked for a shelf during an outage.
         self._shelves: dict[str, Shelf] = {}
+        # Those that were ended or replaced before their expiry. They override every older reply.
+        self._ended_shelves: set[Shelf] = set()
 
         async def answer_survey(_request: None) -> _SurveyReply:
             self._update_shelves(served := get_served_links(), get_shelves())
-            return _SurveyReply(served, self._file.outages, self._shelves)
+            return _SurveyReply(served, self._file.outages, self._shelves, self._ended_shelves)
+
+        async def apply_change(change: _ShelfChange) -> None:
+            self._shelves |= change.shelves
+            self._end_shelves(change.ended_shelves)
 
         _SURVEY.register_handler(context.transport, answer_survey)
+        _CHANGE_SHELVES.register_handler(context.transport, apply_change)
+
+    async def announce_shelves(
+        self, before: Mapping[str, Shelf], after: Mapping[str, Shelf]
+    ) -> None:
+        """Tell all nodes of changed shelves, since an outage can begin before the next survey."""
+        if before != after:
+            await _CHANGE_SHELVES.gather_replies(
+                self._context.transport,
+                self._context.configuration.nodes,
+                _ShelfChange(dict(after), {*before.values()} - {*after.values()}),
+                _ANNOUNCEMENT_TIMEOUT_SECONDS,
+            )
 
     async def run(self) -> None:
         """Survey the links until cancelled."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._file.run())
-            self._start_reports(await self._file.read_outages(), group)
+            outages = await self._file.read_outages()
+            self._shelves = self._file.shelves | self._shelves
+            self._start_reports(outages, group)
             while True:
                 await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
                 is_watcher = await self._is_watcher()
@@ -106,6 +136,9 @@ class LinkWatchdog:
                     link: [*self._miss_times.get(link, ()), time.time()]
                     for link in links - served.keys() - self._unavailable_links
                 }
+                # The shelf of a served link is not saved: it can end while this node is stopped.
+                missed = links - served.keys()
+                self._file.set_shelves({e: shelf for e in missed if (shelf := self._find_shelf(e))})
                 for link, times in self._miss_times.items():
                     if len(times) >= _MISSED_SURVEY_COUNT:
                         self._start_reports(self._create_outage(link, int(times[0])), group)
@@ -123,6 +156,7 @@ class LinkWatchdog:
             ):
                 self._copies = {name: reply.outages for name, reply in replies.items()}
                 self._shelves = replies[min(replies)].shelves
+                self._end_shelves(replies[min(replies)].ended_shelves)
                 return False
         return True
 
@@ -145,6 +179,7 @@ class LinkWatchdog:
         )
         for reply in replies.values():
             self._update_shelves(reply.action_ids, reply.shelves)
+            self._end_shelves(reply.ended_shelves)
         others = configuration.nodes.keys() - {self._context.name}
         self._is_isolated = bool(others) and others.isdisjoint(replies)
         return merge_replies(replies)
@@ -153,6 +188,15 @@ class LinkWatchdog:
         """Take the `shelves` of the links that their node has `served`."""
         self._shelves = {link: each for link, each in self._shelves.items() if link not in served}
         self._shelves |= {link: each for link, each in shelves.items() if link in served}
+
+    def _end_shelves(self, ended: Iterable[Shelf]) -> None:
+        now = time.time()
+        self._ended_shelves = {e for e in (*self._ended_shelves, *ended) if e.expiry_time > now}
+
+    def _find_shelf(self, link: str) -> Shelf | None:
+        shelf = self._shelves.get(link)
+        is_valid = shelf and shelf.expiry_time > time.time() and shelf not in self._ended_shelves
+        return shelf if is_valid else None
 
     def _create_outage(self, link: str, start: int) -> dict[str, Outage]:
         state = LinkAlarmState(link, {})
@@ -168,7 +212,7 @@ class LinkWatchdog:
             )
         state.log.set_channels([each.name for each in self._settings.get_value().channels])
         state.table.raise_alarm(LINK_ADDRESS, _TRIGGER, start, now=time.time(), message=message)
-        if (shelf := self._shelves.get(link)) and shelf.expiry_time > time.time():
+        if shelf := self._find_shelf(link):
             [event] = state.log.take_new_entries(0)
             assert isinstance(event, AlarmEvent)
             state.table.restore_alarm(alarm := replace(event.alarm, shelf=shelf))
@@ -205,6 +249,10 @@ class LinkWatchdog:
                         LINK_ADDRESS, _TRIGGER.condition, int(time.time()), now=time.time()
                     )
                 if table.active_conditions:
+                    [alarm] = table.get_alarms()
+                    if alarm.shelf and alarm.shelf in self._ended_shelves:
+                        shelf = replace(alarm.shelf, expiry_time=0)
+                        table.restore_alarm(replace(alarm, shelf=shelf))
                     table.expire_shelves(now=time.time())
                 self._file.set_outage(alarm_id, Outage(link, state.encode_checkpoint()))
                 with suppress(TimeoutError):
