@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
@@ -11,7 +12,7 @@ from shutil import copyfileobj
 from msgspec.structs import replace
 
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
-from rokstad.protocol.rates import Epoch
+from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import UNVERIFIED_RATES_KEY, LinkSummary, Record, StateRecord
 from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_file
 from rokstad.storage.archiver import read_unsealed_blocks
@@ -60,6 +61,7 @@ from rokstad.storage.summary import (
     create_restored_start,
     find_missing_chunks,
     list_end_revocations,
+    merge_records,
 )
 
 _ENTRIES_PER_TRANSACTION = 2000
@@ -89,6 +91,14 @@ class MergeInventories:
     target: IdentityMap = field(default_factory=dict)
     inspect_chunk: ChunkInspector = lambda _: MAX_LINK_ADDRESSES
     source_starts: dict[tuple[str, int], int] = field(default_factory=dict)
+
+
+@dataclass
+class _LogMetadata:
+    """The highest epoch and the metadata records in a source's log, by link."""
+
+    epochs: dict[str, Epoch] = field(default_factory=dict)
+    summaries: dict[str, LinkSummary] = field(default_factory=lambda: defaultdict(LinkSummary))
 
 
 def merge_store(
@@ -145,7 +155,7 @@ class _Merge:
         inventories: MergeInventories,
         report_progress: Callable[[MergeReport], None],
     ) -> None:
-        self.report = MergeReport()
+        self.report, self._metadata = MergeReport(), _LogMetadata()
         self._source, self._staging_directory = source, staging_directory
         self._inventories, self._report_progress = inventories, report_progress
         self._unindexed_paths = _find_unindexed_paths(source)
@@ -212,7 +222,13 @@ class _Merge:
             # The sensors may have taken other rates since the backup.
             unverified = StateRecord(UNVERIFIED_RATES_KEY, summary.rate_revision, b"")
             records = [RESTORE_RECORD, unverified, *self._list_restored_starts(link)]
-            records += list_end_revocations(previous.get(link, LinkSummary()), summary)
+            records += list_end_revocations(
+                previous.get(link, LinkSummary()),
+                summary,
+                # The keys of a transferred link name other addresses.
+                None if link in targets else self._metadata.summaries[link],
+                self._metadata.epochs.get(link, NO_EPOCH).number,
+            )
             store.write({link: records})
 
     def _list_restored_starts(self, link: str) -> list[StateRecord]:
@@ -271,7 +287,9 @@ class _Merge:
             if is_selected(derive_directory_name(link)):
                 _remove_duplicates(store, link, source_names)
                 store.rebuild_coverage(link)
-        _merge_log(self._log_path, self._salvaged_entries, select_link, store, report)
+        _merge_log(
+            self._log_path, self._salvaged_entries, select_link, store, report, self._metadata
+        )
         store.import_segment_files(source)
         if self._inventories.target:
             identify_addresses(store, self._identities)
@@ -400,6 +418,7 @@ def _merge_log(
     select_link: Callable[[str], bool],
     store: Store,
     report: MergeReport,
+    metadata: _LogMetadata,
 ) -> None:
     with closing(Database(path)) as database:
         log = RecordLog(database)
@@ -421,7 +440,10 @@ def _merge_log(
                 else:
                     records.setdefault(entry.link, []).extend(entry.records)
                     epochs[entry.link] = max(entry.epoch, epochs.get(entry.link, entry.epoch))
+                    merge_records(metadata.summaries[entry.link], entry.records)
             store.write(records, epochs)
+            for link, epoch in epochs.items():
+                metadata.epochs[link] = max(epoch, metadata.epochs.get(link, epoch))
             report.log_entry_count += len(batch)
     if log.damaged_entry_count:
         report.damage.append(f"{DATABASE_NAME}: {log.damaged_entry_count} entries are damaged")

@@ -35,7 +35,8 @@ HORIZON_KEY = "retention/horizon/1"
 RESTORE_RECORD = StateRecord("restore/1", (0, 0), b"")
 # An address follows it in the key of a restored start.
 _RESTORED_START_PREFIX = "restore/start/1/"
-# `ADDRESS/VALID_UNTIL` follows it in the key of a final end. The revision is (epoch number, end).
+# `ADDRESS/VALID_UNTIL` follows it in the key of a final end. The revision is (rank, end), and the
+# value is the number of the epoch that recorded it.
 _FINAL_END_PREFIX = "installation/end/1/"
 
 
@@ -51,13 +52,17 @@ def get_restored_start(summary: LinkSummary, address: int) -> int:
 
 
 def create_final_end(
-    summary: LinkSummary, address: int, valid_until: int, end: int, epoch_number: int
-) -> StateRecord:
-    """Return the record that excludes a device's seconds from `end` on from its sensor's series."""
-    key = _get_final_end_key(address, valid_until)
+    summary: LinkSummary, address: int, valid_until: int, end: int, epoch_number: int,
+    *, has_read_quorum: bool = True,
+) -> StateRecord:  # fmt: skip
+    """Return the record that excludes a device's seconds from `end` on from its sensor's series.
+
+    Without a read quorum, it yields to a record that only an absent replica holds.
+    """
+    key, rank = _get_final_end_key(address, valid_until), epoch_number if has_read_quorum else 0
     if previous := summary.states.get(key):
-        epoch_number = max(epoch_number, previous.revision[0] + 1)
-    return StateRecord(key, (epoch_number, end), b"")
+        rank = max(rank, previous.revision[0] + 1)
+    return StateRecord(key, (rank, end), epoch_number.to_bytes(8))
 
 
 def get_final_end(summary: LinkSummary, address: int, valid_until: int) -> int:
@@ -66,15 +71,26 @@ def get_final_end(summary: LinkSummary, address: int, valid_until: int) -> int:
     return record.revision[1] if record else MAX_SECOND
 
 
-def list_end_revocations(previous: LinkSummary, restored: LinkSummary) -> list[StateRecord]:
-    """Return records that revoke each final end of `previous` that would hide restored readings."""
+def list_end_revocations(
+    previous: LinkSummary, restored: LinkSummary, backup: LinkSummary | None = None,
+    backup_epoch_number: int = 0,
+) -> list[StateRecord]:  # fmt: skip
+    """Return records that lift each final end of `previous` which was recorded without a backup.
+
+    Such an end may hide readings that were in the series. It moves to the final end in the states
+    of `backup`, or else is revoked. An end from `backup_epoch_number` or before stays, since the
+    backup's later readings were collected after it, during a rollback.
+    """
     records = []
     for key, record in previous.states.items():
-        if key.startswith(_FINAL_END_PREFIX):
+        if key.startswith(_FINAL_END_PREFIX) and backup_epoch_number < int.from_bytes(record.value):
             address = int(key.removeprefix(_FINAL_END_PREFIX).partition("/")[0])
-            epoch_number, end = record.revision
-            if _get_covered_end(restored, address) > max(end, _get_covered_end(previous, address)):
-                records.append(StateRecord(key, (epoch_number, MAX_SECOND), b""))
+            rank, end = record.revision
+            saved = backup.states.get(key) if backup else None
+            saved_end = saved.revision[1] if saved else MAX_SECOND
+            added_end = min(saved_end, _get_covered_end(restored, address))
+            if added_end > max(end, _get_covered_end(previous, address)):
+                records.append(StateRecord(key, (rank, saved_end), record.value))
     return records
 
 
