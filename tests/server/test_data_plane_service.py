@@ -50,13 +50,14 @@ def elect_owner(contexts, name):
 
 
 @contextlib.asynccontextmanager
-async def run_services(directory):
-    """Yield the contexts and services. The first node owns the link."""
+async def run_services(directory, edit_configuration=lambda base: base, running_count=3):
+    """Yield the contexts and services of the running nodes. The first one owns the link."""
     sensors = [SensorInfo("sensor", "dam", LINK, "strain")]
     configuration = create_cluster(directory, sensors, base_port=find_base_port(3), node_count=3)
+    configuration = edit_configuration(configuration)
     contexts, services, tasks = [], [], []
     try:
-        for name in configuration.nodes:
+        for name in list(configuration.nodes)[:running_count]:
             settings = load_settings(directory / name)
             context = NodeContext(
                 settings=settings,
@@ -75,7 +76,10 @@ async def run_services(directory):
             tasks.append(asyncio.create_task(services[-1].run()))
         elect_owner(contexts, contexts[0].name)
         await wait_until(
-            lambda: any(each.has_read_quorum for each in services[0].owned_links.values())
+            lambda: any(
+                each.has_read_quorum or running_count < 3
+                for each in services[0].owned_links.values()
+            )
         )
         yield contexts, services
         assert not any(task.done() for task in tasks)

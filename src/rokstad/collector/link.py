@@ -288,6 +288,11 @@ class LinkCollector:
         series = self._series if self._guard else ()
         return [address for address, each in enumerate(series) if each.deferred]
 
+    def may_lack_records(self) -> bool:
+        """Return whether a rollback shows, or may yet show in a sensor's report."""
+        guard = self._guard
+        return bool(guard and (guard.has_lost_records or not guard.has_all_reports(self.second)))
+
     def _restore_takeovers(self, table: RateTable, summary: LinkSummary) -> None:
         """Displace each device that an owner kept because a rollback had hidden its successor."""
         for address, entry in enumerate(table.entries):

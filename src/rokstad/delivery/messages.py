@@ -69,6 +69,8 @@ class ReadRequest(_Message):
     grid: Grid | None
     flagged: dict[int, list[Range]] = {}
     sensors: dict[int, SensorInfo] = {}
+    # Whether `OwnedLink.has_intact_quorum` suffices for seconds that have no block.
+    accepts_intact_quorum: bool = False
 
 
 class SurveyRequest(_Message):

@@ -96,11 +96,14 @@ class StoredSeries:
         """Whether a further block after `valid_until` would extend the series."""
         return not self.sensor.is_end_redated and self.final_end >= MAX_SECOND
 
-    def build_final_end(self, epoch_number: int) -> StateRecord:
+    def build_final_end(self, epoch_number: int, *, has_read_quorum: bool = True) -> StateRecord:
         """Return the record that sets `final_end` to the present end of an ended installation."""
         valid_until = get_installed_range(self.sensor)[1]
         end = max(valid_until, self.get_stored_end())
-        return create_final_end(self._summary, self.sensor.address, valid_until, end, epoch_number)
+        return create_final_end(
+            self._summary, self.sensor.address, valid_until, end, epoch_number,
+            has_read_quorum=has_read_quorum,
+        )  # fmt: skip
 
     def find_hidden_start(self) -> int | None:
         """Return the `valid_from` of a restored backup, if the present one hides its samples."""

@@ -117,8 +117,9 @@ class LinkSource:
         The most delayed sensors come first. The row count exceeds `max_rows` by less than an hour
         of one sensor, plus a row for each position that is LATEST, since all those are resolved.
 
-        Without a read quorum, the summary may lack acknowledged blocks. Then no installation is
-        complete, and an abandoned one has no lost seconds. An extensible one is never complete.
+        Without a read quorum or an intact one, the summary may lack acknowledged blocks. Then an
+        installation is complete only at a redated or final end, and an abandoned one has no lost
+        seconds. An extensible one is never complete.
         """
         positions = unpack_symbols([poll.positions])[: len(self.sensors)]
         ends = self._series_ends[: positions.size].copy()
@@ -140,11 +141,10 @@ class LinkSource:
                 ends[address] = end
             elif address in poll.superseded or self.sensors[address].is_abandoned:
                 ends[address] = max(end, ends[address])
-            if (
-                address in poll.superseded
-                and has_read_quorum
-                and positions[address] >= ends[address]
-            ):
+            is_end_known = (
+                has_read_quorum or series.sensor.is_end_redated or ends[address] >= series.final_end
+            )
+            if address in poll.superseded and is_end_known and positions[address] >= ends[address]:
                 delta.completed.append(address)
         addresses = np.flatnonzero(positions < ends)
         pending = zip(positions[addresses].tolist(), addresses.tolist(), strict=True)

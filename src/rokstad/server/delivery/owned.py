@@ -51,6 +51,11 @@ class ServedLink:
         """Whether the summary is known to have everything that was acknowledged until recently."""
         return self.owned.has_read_quorum and self.has_quorum
 
+    @property
+    def has_trusted_summary(self) -> bool:
+        """Whether the summary may decide a change of a device, even with a replica absent."""
+        return (self.owned.has_read_quorum or self.owned.has_intact_quorum) and self.has_quorum
+
     def sample_idle_seconds(self) -> float:
         """Return the time since a call first saw the current link time."""
         now = time.monotonic()

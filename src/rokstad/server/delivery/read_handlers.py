@@ -69,7 +69,7 @@ class ReadHandlers:
         for link in links:
             served = self._served.links[link]
             deltas[link], plans, row_count = served.source.plan_poll(
-                request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
+                request.links[link], remaining_rows, has_read_quorum=served.has_trusted_summary
             )
             deltas[link].link_second = served.estimate_second()
             remaining_rows -= row_count
@@ -88,6 +88,9 @@ class ReadHandlers:
         for address, start, end in request.spans:
             sensor = request.sensors.get(address, served.source.get_series(address).sensor)
             plans.append(StoredSeries(sensor, served.owned.summary).plan_span(start, end))
-        if not served.owned.has_read_quorum and any(plan.uncovered for plan in plans):
+        is_complete = served.owned.has_read_quorum or (
+            request.accepts_intact_quorum and served.has_trusted_summary
+        )
+        if not is_complete and any(plan.uncovered for plan in plans):
             raise UnavailableError("a majority of its replicas has not recovered")
         return await self._query_workers.run_function(reader.read_page, self._store, request, plans)

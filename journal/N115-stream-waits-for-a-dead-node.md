@@ -1,0 +1,27 @@
+# N115: with one node dead, a stream waited at a change of device
+
+**Found by** a model that upgraded 0.2.0 with one node of three down. Each stream stopped at its sensor's first replacement
+or move until that node started.
+
+**Cause.** The upgrade was incidental. Replicas that restart without a peer cannot recover, so their owner has no read quorum.
+Four things needed one: recording a final end (N77), passing it even if it was recorded, delivering an abandoned gap as `lost`,
+and fixing a provisional start. So any restart of the cluster with a dead node did the same.
+
+**Fix.** A recorded or redated end is passed without any quorum. The other three also accept an intact quorum: a replica is
+absent, everything that the others hold is on a majority, and N1's check of the disks, the gateway and the sensors has shown no
+rollback. A gateway that is silent for 10 s is not waited for. A final end from such an owner has the lowest rank. Otherwise
+it would replace the absent replica's record, and bring N77 back.
+
+**Cost.** After such a restart, a stream waits at an unrecorded end until the sensors have reported their rates, or for 10 s
+without a gateway.
+
+**What remains.** Both are from the code, and were not run.
+
+- If a rollback that nothing shows hides readings but not the configuration, an end or a `lost` gap is decided without those
+  readings. The owner's inputs are then those of an ordinary restart, as in N1.
+- A cluster that cannot change its configuration cannot fix a provisional start. If a device was replaced with
+  `--abandon-backlog`, and its successor first reports in that state, the stream waits at the abandoned gap.
+
+**Tests.** `tests/delivery/test_end_finalizer.py` runs `EndFinalizer` on real data planes, with three and with two nodes. The
+other delivery tests write final ends themselves, and passed with a finalizer that wrote none.
+`test_stream_passes_a_final_end_without_a_read_quorum` covers a recorded end.
