@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from rokstad.codec.quantizer import MISSING
 from rokstad.configuration.sensor_commands import AddSensors
-from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.cursor import LATEST, Cursor
 from rokstad.delivery.selection import Selection, select_device
 from rokstad.delivery.stream import OrderedStream
 from rokstad.replication.events import OwnershipStarted
-from rokstad.storage.summary import copy_summary, list_end_revocations
+from rokstad.storage.summary import copy_summary, create_final_end, list_end_revocations
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_register_commands import AUTHOR, LINKS, SENSOR_ID, Register, get_values
 
@@ -61,6 +61,70 @@ def test_stream_stops_at_valid_until_while_the_final_end_is_unknown():
     register.end_installation(10)
     assert len(read_new_stream(register, has_read_quorum=False)) == 10
     assert len(read_new_stream(register)) == 12
+
+
+def test_stream_passes_a_final_end_without_a_read_quorum():
+    register, _ = create_register(12)
+    register.end_installation(10)
+    register.collect_samples(register.chain[1], 12, 12, 20, 20)
+    assert len(register.read_stream()) == 20
+    assert read_new_stream(register, has_read_quorum=False) == register.streamed
+
+
+def test_final_end_without_a_read_quorum_yields_to_that_of_an_absent_replica():
+    register, outdated = create_register(20)
+    register.end_installation(10)
+    summary = register.harness.summaries[LINKS[0]]
+    earlier = create_final_end(summary, outdated.address, 10, 12, 1)
+    later = register.harness.get_series(register.chain[0]).build_final_end(2, has_read_quorum=False)
+    register.harness.commit_records(LINKS[0], later, earlier)
+    assert len(register.read_query()) == 12
+
+
+def create_moved_node(owners, old_sensor):
+    """Return a node whose old device has stored seconds 0 to 2, and its successor second 1."""
+    sensors = [replace(SENSORS[0], valid_until=1), replace(SENSORS[0], link="y", valid_from=1)]
+    node = Node(owners, sensors)
+    for sensor in old_sensor, sensors[1]:
+        owned = node.service.served.links[sensor.link].owned
+        owned.sensors, owned.has_read_quorum = [sensor], True
+        node.service.served.handle_event(OwnershipStarted(sensor.link, owned))
+    for link, second in ("x", 1), ("x", 2), ("y", 1):
+        node.commit_reading(link, second)
+    node.stream = node.service.follow_stream(Cursor(Selection(), LATEST))
+    return node
+
+
+@pytest.mark.parametrize("has_final_end", [False, True])
+def test_latest_stream_begins_in_a_predecessor_that_provides_its_second(has_final_end):
+    old_sensor = replace(SENSORS[0], valid_until=1) if has_final_end else SENSORS[0]
+    node = create_moved_node({"x": "live", "y": "live"}, old_sensor)
+    if has_final_end:
+        series = node.service.served.links["x"].source.get_series(0)
+        node.harness.commit_records("x", series.build_final_end(1))
+    assert asyncio.run(node.receive_keys()) == [("a", 1), ("a", 2)]
+
+
+def test_latest_stream_does_not_wait_for_the_ownerless_link_of_a_predecessor():
+    node = create_moved_node({"y": "live"}, SENSORS[0])
+    assert asyncio.run(node.receive_keys()) == [("a", 1)]
+
+
+IN_SERIES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N116: a link's stream waits for no other link"
+)
+
+
+@pytest.mark.parametrize("is_link_query", [True, pytest.param(False, marks=IN_SERIES)])
+def test_rows_of_a_link_stream_outlast_later_readings_of_a_predecessor(is_link_query):
+    register, outdated = create_register(10)
+    register.end_installation(10, "moved", LINKS[1])
+    register.collect_samples(register.chain[1], 10, 10, 20, 20)
+    stream = OrderedStream(Cursor(Selection((SENSOR_ID,), LINKS[1:])), register.harness.catalog)
+    delivered = register.harness.drain_stream(stream)
+    register.collect_samples(outdated, 0, 10, 15)
+    sensors = register.chain[1:] if is_link_query else register.chain
+    assert register.harness.read_rows(10, sensors=sensors) == delivered
 
 
 def test_query_beyond_valid_until_waits_for_the_final_end():

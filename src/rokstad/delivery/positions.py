@@ -57,6 +57,7 @@ class StreamPositions:
                     self._chains.pop(origin.sensor_id, None)
                     suspended_indices += [self._get_index(each) for each in selected]
         located = [self._locate_installation(cursor, chain) for chain in self._chains.values()]
+        self._latest_ids = [sensor.sensor_id for sensor, second in located if second == LATEST]
         is_selected = np.zeros(size, np.bool_)
         for link, link_addresses in addresses.items():
             is_selected[self._offsets[link] :][link_addresses] = True
@@ -85,18 +86,30 @@ class StreamPositions:
         }
         self.superseded: dict[str, set[int]] = {link: set() for link in addresses}
         for sensor, second in located:
-            self._select_installation(sensor, second)
+            self.select_installation(sensor, second)
+
+    def select_installation(self, sensor: SensorInfo, second: int) -> None:
+        """Read the sensor from `second` on in the installation `sensor`."""
+        chain, whole_chain = self._chains[sensor.sensor_id], self._catalog.chains[sensor.sensor_id]
+        for each in chain:
+            self._seconds[self._get_index(each)] = second if each is sensor else MAX_SECOND
+            self.superseded[each.link].discard(each.address)
+        if sensor is not chain[-1]:
+            self.superseded[sensor.link].add(sensor.address)
+        origin_index = self._get_index(whole_chain[0])
+        self._current_indices[origin_index] = self._get_index(sensor)
+        self._completed_counts[origin_index] = whole_chain.index(sensor)
 
     def complete_installation(self, sensor: SensorInfo) -> None:
         """Continue with the successor, after the last second that `sensor` has provided."""
         chain = self._chains[sensor.sensor_id]
-        self._select_installation(chain[chain.index(sensor) + 1], self._get_second(sensor))
+        self.select_installation(chain[chain.index(sensor) + 1], self._get_second(sensor))
 
     def skip_empty_installation(self, sensor: SensorInfo) -> None:
         """Resolve LATEST in the predecessor of `sensor`, which has no readings yet."""
         chain = self._chains.get(sensor.sensor_id, [sensor])
         if index := chain.index(sensor):
-            self._select_installation(chain[index - 1], LATEST)
+            self.select_installation(chain[index - 1], LATEST)
         else:
             self._seconds[self._get_index(sensor)] = MIN_SECOND
 
@@ -107,6 +120,15 @@ class StreamPositions:
                 is_scheduled = sensor.link == link and second < get_installed_range(sensor)[0]
                 if is_scheduled and self._get_second(sensor) == LATEST:
                     self.skip_empty_installation(sensor)
+
+    def list_skipped_installations(self) -> list[tuple[SensorInfo, int]]:
+        """Return the selected predecessors of each resolved position LATEST, with its second."""
+        skipped = []
+        for chain in map(self._chains.__getitem__, self._latest_ids):
+            for index, second in enumerate(map(self._get_second, chain)):
+                if LATEST < second < MAX_SECOND:
+                    skipped += [(each, second) for each in chain[:index]]
+        return skipped
 
     def build_cursor(self) -> Cursor:
         """Return the positions by sensor."""
@@ -175,17 +197,6 @@ class StreamPositions:
         while index and second < get_installed_range(chain[index - 1])[1]:
             index -= 1
         return chain[index], second
-
-    def _select_installation(self, sensor: SensorInfo, second: int) -> None:
-        chain, whole_chain = self._chains[sensor.sensor_id], self._catalog.chains[sensor.sensor_id]
-        for each in chain:
-            self._seconds[self._get_index(each)] = second if each is sensor else MAX_SECOND
-            self.superseded[each.link].discard(each.address)
-        if sensor is not chain[-1]:
-            self.superseded[sensor.link].add(sensor.address)
-        origin_index = self._get_index(whole_chain[0])
-        self._current_indices[origin_index] = self._get_index(sensor)
-        self._completed_counts[origin_index] = whole_chain.index(sensor)
 
 
 def _select_addresses(cursor: Cursor, catalog: Catalog) -> dict[str, list[int]]:

@@ -4,6 +4,7 @@ A position advances only together with the batch that holds the readings before 
 of a batch resumes the stream with no gap or repeat.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
@@ -91,6 +92,24 @@ class OrderedStream:
         self.build_poll(link)
         starts = {address: end - 1 for address, end in enumerate(ends) if end > MIN_SECOND}
         self._set_latest_positions(link, starts, {})
+
+    def build_predecessor_polls(self) -> dict[str, LinkPoll]:
+        """Return polls that ask whether the installations end before the resolved positions."""
+        seconds: dict[str, dict[int, int]] = defaultdict(dict)
+        for sensor, second in self._positions.list_skipped_installations():
+            seconds[sensor.link][sensor.address] = second
+        polls = {}
+        for link, link_seconds in seconds.items():
+            positions = np.full(len(self.catalog.links[link]), MAX_SECOND)
+            positions[list(link_seconds)] = list(link_seconds.values())
+            polls[link] = LinkPoll(pack_symbols(positions), set(link_seconds))
+        return polls
+
+    def return_to_predecessors(self, deltas: Mapping[str, LinkDelta]) -> None:
+        """Read each sensor in its first installation that the answer to those polls leaves open."""
+        for sensor, second in reversed(self._positions.list_skipped_installations()):
+            if sensor.link in deltas and sensor.address not in deltas[sensor.link].completed:
+                self._positions.select_installation(sensor, second)
 
     def _set_latest_positions(
         self, link: str, starts: Mapping[int, int], waiting: dict[int, int | None]
