@@ -6,11 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.codec.quantizer import MISSING
+from rokstad.collector.inventory_guard import END_COUNT_KEY
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.cursor import LATEST, Cursor
+from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.selection import Selection, select_device
 from rokstad.delivery.stream import OrderedStream
+from rokstad.errors import UnavailableError
+from rokstad.protocol.records import StateRecord
 from rokstad.replication.events import OwnershipStarted
+from rokstad.server.delivery import calls
 from rokstad.storage.summary import copy_summary, create_final_end, list_end_revocations
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_register_commands import AUTHOR, LINKS, SENSOR_ID, Register, get_values
@@ -110,6 +115,23 @@ def test_latest_stream_does_not_wait_for_the_ownerless_link_of_a_predecessor():
     assert asyncio.run(node.receive_keys()) == [("a", 1)]
 
 
+def test_link_is_unavailable_while_a_rollback_shows_that_its_inventory_lacks_an_end():
+    async def run_test():
+        node = Node({"x": "live"}, SENSORS[:1])
+        node.harness.commit_records("x", StateRecord(END_COUNT_KEY, (1, 1), (1).to_bytes(4)))
+        batch = await node.receive_batch(
+            lambda batch: batch.readings.num_rows or batch.checkpoint.unavailable_links
+        )
+        assert (batch.readings.num_rows, batch.checkpoint.unavailable_links) == (0, ["x"])
+        with pytest.raises(UnavailableError, match="latest change"):
+            await calls.READ.send_request(node, "live", ReadRequest("x", [(0, 0, 1)], None), 5)
+        # With a recovered majority, the count is that from before a restore.
+        node.service.served.links["x"].owned.has_read_quorum = True
+        assert await node.receive_keys() == [("a", 0)]
+
+    asyncio.run(run_test())
+
+
 IN_SERIES = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="N116: a link's stream waits for no other link"
 )
@@ -158,7 +180,7 @@ def test_restore_revokes_a_final_end_only_if_it_adds_readings(restored_end, expe
     assert len(read_new_stream(register)) == len(register.read_query()) == expected_row_count
 
 
-@pytest.mark.xfail(strict=True, reason="N77: a node that lacks a change streams the old device")
+@pytest.mark.xfail(strict=True, reason="N77: a rollback that nothing shows streams the old device")
 def test_rows_that_were_streamed_under_the_earlier_configuration_stay_in_the_series():
     register, outdated = create_register(10)
     earlier = register.configuration
@@ -172,7 +194,7 @@ def test_rows_that_were_streamed_under_the_earlier_configuration_stay_in_the_ser
     assert register.read_query() == delivered
 
 
-@pytest.mark.xfail(strict=True, reason="N77: an owner that lacks an abandonment collects its gap")
+@pytest.mark.xfail(strict=True, reason="N77: a rollback that nothing shows collects a lost gap")
 def test_late_readings_replace_no_delivered_lost_row():
     register, outdated = create_register(5)
     register.end_installation(10, "retired", abandons_backlog=True)

@@ -66,8 +66,8 @@ class BacklogGuard:
             self._deferred.add(address)
             self._series[address].defer_gaps(self._end, self._safe_lengths[address])
 
-    def record_takeover(self, address: int) -> None:
-        """Defer the short gaps of `address` too, which its previous device may have supplied."""
+    def defer_all_gaps(self, address: int) -> None:
+        """Defer the short gaps of `address` too, whose rows may be another device's or `lost`."""
         self._series[address].defer_gaps(self._end)
 
     def check_rate(self, address: int, version: RateVersion, second: int) -> None:

@@ -26,6 +26,7 @@ from rokstad.collector.identity import (
     get_inheritance_key,
     get_takeover_key,
 )
+from rokstad.collector.inventory_guard import END_COUNT_KEY, WITNESS_COUNT, InventoryGuard
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
@@ -67,8 +68,6 @@ from rokstad.protocol.schedule import (
 )
 from rokstad.protocol.uplink import SERIES_ID_BYTES
 
-# A takeover gives this many other sensors a new rate version, which shows a rollback past it.
-_TAKEOVER_WITNESS_COUNT = 3
 # The key of the `_LinkMemory`.
 MEMORY_KEY = "collector/link/2"
 # The key of its version 1, which ends with the same field.
@@ -153,6 +152,10 @@ class LinkCollector:
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
         self._restore_takeovers(table, summary)
+        self._inventory_guard = InventoryGuard(
+            config.sensors, summary, open_grants, has_complete_history=has_complete_history,
+            block_length=length, second=second,
+        )  # fmt: skip
         self._guard: BacklogGuard | None = None
         if not has_complete_history:
             saved = summary.states.get(DEFERRED_BACKLOGS_KEY)
@@ -163,6 +166,8 @@ class LinkCollector:
                 self._guard.record_loss()
             for address in self._unbound.list_duplicates():
                 self._guard.defer_backlog(address)
+            for address in range(sensor_count) if self._inventory_guard.is_outdated else ():
+                self._guard.defer_all_gaps(address)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
         self._sensors = SensorTable(self._series, table.entries, config.budget, length, second)
@@ -249,7 +254,8 @@ class LinkCollector:
 
     def get_open_grants(self) -> OpenGrants:
         """Return what the beacons so far leave in force."""
-        return self.scheduler.get_open_grants(self._rate_revision)
+        grants = self.scheduler.get_open_grants(self._rate_revision)
+        return replace(grants, end_count=self._inventory_guard.end_count)
 
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""
@@ -481,7 +487,7 @@ class LinkCollector:
         if series_id == self.rate_controller.table.entries[address].series_id:
             return
         if self._guard:
-            self._guard.record_takeover(address)
+            self._guard.defer_all_gaps(address)
         value = series_id.to_bytes(SERIES_ID_BYTES)
         self._records.append(StateRecord(get_takeover_key(address), self._get_revision(), value))
         witnesses = (
@@ -489,7 +495,7 @@ class LinkCollector:
             for row in self._sensors.rows
             if row.address != address and row.is_reachable and row.rate.can_change
         )
-        for witness in itertools.islice(witnesses, _TAKEOVER_WITNESS_COUNT):
+        for witness in itertools.islice(witnesses, WITNESS_COUNT):
             self.rate_controller.renew_version(witness)
 
     def _add_records(self, records: list[Record]) -> None:
@@ -503,6 +509,8 @@ class LinkCollector:
         self.rate_controller.review_rates(
             self.second, scheduler.estimate_load(is_usual=True), is_congested=scheduler.is_congested
         )
+        for address in self._inventory_guard.select_witnesses(self._sensors.rows, self.second):
+            self.rate_controller.renew_version(address)
         for address in self._unbound.list_due(self.second):
             scheduler.request_identity(address)
         beacon = scheduler.plan_frame(self.rate_controller.list_biases())
@@ -526,6 +534,8 @@ class LinkCollector:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
         if self._guard and (deferred := self._guard.save_if_changed()) is not None:
             self._records.append(StateRecord(DEFERRED_BACKLOGS_KEY, self._get_revision(), deferred))
+        if (end_count := self._inventory_guard.save_if_changed()) is not None:
+            self._records.append(StateRecord(END_COUNT_KEY, self._get_revision(), end_count))
         duplicates = tuple(self._unbound.list_duplicates())
         memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
         if memory != self._memory:

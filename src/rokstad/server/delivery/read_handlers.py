@@ -68,6 +68,8 @@ class ReadHandlers:
         deltas, reads, remaining_rows = {}, {}, request.max_rows
         for link in links:
             served = self._served.links[link]
+            if served.has_outdated_inventory:
+                continue
             deltas[link], plans, row_count = served.source.plan_poll(
                 request.links[link], remaining_rows, has_read_quorum=served.has_trusted_summary
             )
@@ -84,6 +86,8 @@ class ReadHandlers:
         served = self._served.links.get(request.link)
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
+        if served.has_outdated_inventory:
+            raise UnavailableError("only an absent node has the latest change of its devices")
         plans = []
         for address, start, end in request.spans:
             sensor = request.sensors.get(address, served.source.get_series(address).sensor)

@@ -1,0 +1,79 @@
+"""An old disk hides the end of an installation, and its abandonment, from a majority."""
+
+from contextlib import closing
+
+import pytest
+
+from rokstad.collector.inventory_guard import get_end_count
+from rokstad.configuration.sensor_changes import abandon_backlogs, retire_sensors
+from rokstad.protocol.ranges import find_gaps
+from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
+
+
+@pytest.fixture
+def cluster():
+    options = ClusterOptions(node_count=3, replica_count=3, sample_count=600)
+    with closing(SimulatedCluster(options)) as cluster:
+        cluster.clients.is_enabled = cluster.site.checks_beacons = False
+        yield cluster
+
+
+def abandon_sensor(cluster):
+    """Retire the sensor at address 0, give up its backlog, and return the first lost second."""
+    second = cluster.site.fields[LINK].second
+
+    def edit_configuration(base):
+        retired = retire_sensors(base, [f"{LINK}/0"], second)
+        return abandon_backlogs(retired, retired.links[LINK][:1], None)
+
+    cluster.coordinator.submit_edit("A", edit_configuration)
+    cluster.wait_until(lambda: cluster.nodes["A"].configuration.links[LINK][0].is_abandoned)
+    cluster.run_for(30)
+    return cluster.get_owned_link().summary.covered[0][-1][1]
+
+
+def restart_gateway(cluster):
+    cluster.site.kill_process()
+    cluster.site.start_process()
+
+
+@pytest.mark.parametrize("evidence", ["gateway", "other_sensors"])
+def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(cluster, evidence):
+    cluster.run_for(300)
+    field = cluster.site.fields[LINK]
+    field.devices[0].reboot(field.second + 50)
+    cluster.run_for(15)
+    cluster.kill_nodes("B")
+    snapshot = cluster.nodes["C"].take_snapshot()
+    lost_start = abandon_sensor(cluster)
+
+    cluster.kill_nodes("A")
+    cluster.nodes["C"].replace_disk(snapshot)
+    if evidence != "gateway":
+        restart_gateway(cluster)
+    for _ in range(2):
+        cluster.start_nodes("BC")
+        cluster.run_for(60)
+        owned = cluster.get_owned_link()
+        assert not owned.sensors[0].is_abandoned
+        assert find_gaps(owned.summary.covered[0], lost_start, lost_start + 1)
+        assert owned.blocked_since is not None and not owned.has_intact_quorum
+        assert get_end_count(owned.summary) == (2 if evidence == "gateway" else 0)
+        cluster.kill_nodes("BC")
+        restart_gateway(cluster)
+
+
+@pytest.mark.parametrize("has_gateway_restarted", [False, True])
+def test_restart_without_one_node_after_an_end_is_no_rollback(cluster, has_gateway_restarted):
+    cluster.run_for(60)
+    abandon_sensor(cluster)
+    cluster.kill_nodes("ABC")
+    cluster.run_for(40)
+    if has_gateway_restarted:
+        restart_gateway(cluster)
+    cluster.start_nodes("BC")
+    cluster.run_for(80)
+    owned = cluster.get_owned_link()
+    assert owned.has_intact_quorum and owned.blocked_since is None
+    assert get_end_count(owned.summary) == 2
+    assert len(owned.summary.covered[1]) == 1
