@@ -8,8 +8,10 @@
 
 **Rejected.** The raw clock alone. It stops in a suspend, and lacks the daemon's correction of drift: at 20 ppm, a power loss after 14 hours of outage would leave timestamps 1 s off.
 
-**Open.** A slew while no process runs is not measured. Over a long interval, these two clocks cannot tell it from a suspend. Untried: `CLOCK_MONOTONIC` as a third clock, with its offset in the flash.
+**While no process runs.** Over a long interval, these two clocks cannot tell a slew from a suspend. `CLOCK_MONOTONIC` is slewed but counts no suspend, so it separates them. The slew mark now has all three, and the next process subtracts the slew since. The mark is rewritten once a minute: an older one would allow so much drift that a slew passes for it.
+
+A suspend counts only as far as the monotonic clock has gained on the raw one, since on some systems the raw clock counts it too. So a backward slew and a suspend in the same downtime still look like a pause.
 
 **Cost.** Nine clock reads instead of one, and up to one more synced write a second during a slew. An oscillator that is over 200 ppm off no longer gets the daemon's correction.
 
-**Tests.** `tests/firmware/test_slewed_clock.py` runs both sensors. `tests/devices/test_local_clock.py` has the limits and the open case.
+**Tests.** `tests/firmware/test_slewed_clock.py` runs both sensors. `tests/devices/test_local_clock.py` has the limits, and the slew between two processes.

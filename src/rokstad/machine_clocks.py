@@ -22,6 +22,11 @@ def read_raw_us() -> int:
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) // 1000
 
 
+def read_suspended_us() -> int:
+    """Return the part of the monotonic time in which the machine was suspended, on Linux."""
+    return read_monotonic_us() - time.clock_gettime_ns(time.CLOCK_MONOTONIC) // 1000
+
+
 def read_system_us() -> int:
     """Return the system clock, in microseconds since 1970."""
     return time.time_ns() // 1000

@@ -6,11 +6,14 @@ import pytest
 
 from rokstad.devices import local_clock
 from rokstad.devices.local_clock import LocalClock
+from rokstad.devices.slew_mark import read_slew, save_slew_mark
+from rokstad.sensor.nor import MemoryDevice
 
 
 class Machine:
     def __init__(self):
         self.rng, self.monotonic_us, self.raw_us = random.Random(1), 0, 0
+        self.suspended_us = 0
 
     def advance_clocks(self, seconds, rate_error, clock=None):
         """Read `clock` at irregular intervals, and return its times."""
@@ -28,6 +31,7 @@ def machine(monkeypatch):
     machine = Machine()
     monkeypatch.setattr(local_clock, "read_monotonic_us", lambda: round(machine.monotonic_us))
     monkeypatch.setattr(local_clock, "read_raw_us", lambda: machine.raw_us)
+    monkeypatch.setattr(local_clock, "read_suspended_us", lambda: machine.suspended_us)
     return machine
 
 
@@ -50,8 +54,17 @@ def test_suspend_during_a_slew_is_included(machine, suspend_us):
     assert clock.read_time_us() == pytest.approx(30e6 + suspend_us, abs=100_000)
 
 
-@pytest.mark.xfail(strict=True, reason="only a running process measures a slew")
-def test_slew_between_two_processes_is_excluded(machine):
-    machine.advance_clocks(10, 0, earlier_clock := LocalClock())
-    machine.advance_clocks(30, -0.1)
-    assert LocalClock().read_time_us() - earlier_clock.slew_us == pytest.approx(40e6, abs=500_000)
+@pytest.mark.parametrize(
+    ("rate_error", "suspend_us", "expected_us"),
+    [(-0.1, 0, 0), (0.1, 0, 0), (0.1, 2e6, 2e6), (0, 2e6, 2e6), (150e-6, 0, 4500)],
+)
+def test_slew_between_two_processes_is_excluded(machine, rate_error, suspend_us, expected_us):
+    device, clock = MemoryDevice(), LocalClock()
+    for _ in range(1000):
+        machine.advance_clocks(30, 0, clock)
+        save_slew_mark(device, 1, clock.state)
+    machine.advance_clocks(30, rate_error)
+    machine.monotonic_us += suspend_us
+    machine.suspended_us += round(suspend_us)
+    local_us = (clock := LocalClock()).read_time_us() - read_slew(device, 1, clock.initial_state)
+    assert local_us - machine.raw_us == pytest.approx(expected_us, abs=100)

@@ -64,6 +64,13 @@ def test_lines_that_arrived_while_the_process_was_stopped_are_skipped(pipe):
     assert all(map(math.isnan, pipe.read_samples(range(27))))
 
 
+def test_lines_of_a_pause_of_the_machine_are_no_recording(pipe):
+    for second in range(10):
+        pipe.writer.write(b"%d\n" % second * (2000 if second == 8 else 1))
+        pipe.run_seconds(1)
+    assert pipe.read_samples([9]) == [9]
+
+
 @pytest.mark.parametrize("delay_seconds", [0, 3])
 @pytest.mark.parametrize("line_count", [2, 100])
 def test_a_piped_recording_is_refused_before_any_sample(pipe, delay_seconds, line_count):

@@ -9,7 +9,7 @@ int64_t read_monotonic_us(void);
 int64_t read_system_us(void);
 /* Continues the clock of an earlier process. Call it before the first `read_monotonic_us`. */
 void resume_slew_mark(uint64_t clock_id);
-/* Writes the sum of the slews to the flash file if it has changed. */
+/* Writes the sum of the slews to the flash file if it has changed, or once a minute. */
 void save_slew_mark(void);
 
 #endif

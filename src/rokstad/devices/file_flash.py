@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
-from rokstad.devices.slew_mark import read_slew, save_slew
+from rokstad.devices.local_clock import read_clock_state
+from rokstad.devices.slew_mark import read_slew, read_slew_mark, save_slew_mark
 from rokstad.devices.unverified_samples import UnverifiedSamples, read_clock_mark, write_clock_mark
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_system_us
@@ -204,7 +205,7 @@ def _mount_flash(
         _logger.warning("the flash file was restored or changed; the downtime is reported as lost")
         # The unverified samples must leave the open run before the rollback closes it.
         UnverifiedSamples(flash, derive_clock_id())
-        local_us = start_us - read_slew(device, derive_clock_id())
+        local_us = start_us - read_slew(device, derive_clock_id(), read_clock_state())
         point = ForkPoint(flash.series_id, flash.cell_count)
         flash.record_rollback(derive_clock_id(), local_us // MICROSECONDS + 1)
         _fork_copy(device, flash, point, rng)
@@ -268,7 +269,8 @@ def _build_image(flash: Flash, installation: Installation) -> bytes:
     if flash.inherited_count:
         label.program_bytes(0, _FORK_MARK_OFFSET, _encode_fork_mark(flash.inherited_count))
     write_clock_mark(label, read_clock_mark(flash.device))
-    save_slew(label, derive_clock_id(), read_slew(flash.device, derive_clock_id()))
+    if clock_state := read_slew_mark(flash.device, derive_clock_id()):
+        save_slew_mark(label, derive_clock_id(), clock_state)
     return b"".join(
         (flash.device if sector else label).read_bytes(sector, 0, SECTOR_BYTES)
         for sector in range(count_sectors(flash.capacity))

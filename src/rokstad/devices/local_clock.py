@@ -4,12 +4,22 @@ The raw clock alone would omit suspends, and the daemon's correction of the osci
 """
 
 import threading
+from typing import NamedTuple
 
 from rokstad.gateway.stalls import compute_max_drift, compute_max_slew
-from rokstad.machine_clocks import read_monotonic_us, read_raw_us
+from rokstad.machine_clocks import read_monotonic_us, read_raw_us, read_suspended_us
 
 # The clocks' rates are compared over this interval, in which the error of a read is negligible.
 _RATE_INTERVAL_US = 1_000_000
+
+
+class ClockState(NamedTuple):
+    """The sum of the slews until an instant, and the machine's clocks at that instant."""
+
+    slew_us: int
+    monotonic_us: int
+    raw_us: int
+    suspended_us: int
 
 
 class LocalClock:
@@ -17,23 +27,41 @@ class LocalClock:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        # The monotonic and the raw time at the start of the current interval.
-        self._interval_start = _read_clock_pair()
-        # The sum of the slews before that interval.
-        self.slew_us = 0
+        # The first state, and that at the start of the current interval.
+        self.initial_state = self.state = read_clock_state()
 
     def read_time_us(self) -> int:
         """Return the monotonic time minus the slews since this clock was created."""
         with self._lock:
             monotonic_us, raw_us = _read_clock_pair()
-            elapsed_us = raw_us - self._interval_start[1]
-            gain_us = monotonic_us - self._interval_start[0] - elapsed_us
-            is_suspend = abs(gain_us) > 2 * compute_max_slew(elapsed_us)
-            is_slew = not is_suspend and abs(gain_us) > compute_max_drift(elapsed_us)
-            slew_us = self.slew_us + (gain_us if is_slew else 0)
-            if is_suspend or elapsed_us >= _RATE_INTERVAL_US:
-                self._interval_start, self.slew_us = (monotonic_us, raw_us), slew_us
+            elapsed_us = raw_us - self.state.raw_us
+            gain_us = monotonic_us - self.state.monotonic_us - elapsed_us
+            slew_us = self.state.slew_us + (gain_us if _is_slew(gain_us, elapsed_us) else 0)
+            if _is_suspend(gain_us, elapsed_us) or elapsed_us >= _RATE_INTERVAL_US:
+                self.state = ClockState(slew_us, monotonic_us, raw_us, read_suspended_us())
             return monotonic_us - slew_us
+
+
+def read_clock_state() -> ClockState:
+    """Return the state of a clock that starts now."""
+    return ClockState(0, *_read_clock_pair(), read_suspended_us())
+
+
+def compute_slew(earlier: ClockState, later: ClockState) -> int:
+    """Return the slew between two states, over which a suspend is not evident from the rate."""
+    elapsed_us = later.raw_us - earlier.raw_us
+    gain_us = later.monotonic_us - earlier.monotonic_us - elapsed_us
+    # Some systems' raw clock counts a suspend too.
+    gain_us -= max(0, min(later.suspended_us - earlier.suspended_us, gain_us))
+    return gain_us if _is_slew(gain_us, elapsed_us) else 0
+
+
+def _is_suspend(gain_us: int, elapsed_us: int) -> bool:
+    return abs(gain_us) > 2 * compute_max_slew(elapsed_us)
+
+
+def _is_slew(gain_us: int, elapsed_us: int) -> bool:
+    return abs(gain_us) > compute_max_drift(elapsed_us) and not _is_suspend(gain_us, elapsed_us)
 
 
 def _read_clock_pair() -> tuple[int, int]:

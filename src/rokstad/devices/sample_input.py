@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 import structlog
 
+from rokstad.devices.input_clock import InputClock
 from rokstad.errors import InvalidInputError
 
 # Takes the monotonic time of a sample, and the time up to which input counts for it. Returns its
@@ -28,6 +29,8 @@ _POLL_INTERVAL_SECONDS = 0.05
 _MAX_POLL_INTERVAL_US = 400_000
 # More lines in one poll come from a recording.
 _MAX_POLL_LINES = 1000
+# After this long with live input, they are instead an instrument's lines of a pause.
+_MAX_RECORDING_DELAY_US = 5_000_000
 # Input that ends is a recording if all its lines arrived within this time.
 _MIN_LIVE_US = 1_000_000
 _logger = structlog.get_logger()
@@ -77,10 +80,15 @@ class LiveInput:
     """
 
     def __init__(
-        self, descriptor: int, read_clock_us: Callable[[], int], *, refuses_recordings: bool
+        self,
+        descriptor: int,
+        read_clock_us: Callable[[], int],
+        input_clock: InputClock | None = None,
+        *,
+        refuses_recordings: bool,
     ) -> None:
         self._reader, self._read_clock_us = _LineReader(descriptor), read_clock_us
-        self._refuses_recordings = refuses_recordings
+        self._input_clock, self._refuses_recordings = input_clock, refuses_recordings
         self._lock = threading.RLock()
         # The newest line of each poll, with the time of the poll before.
         self._arrivals: deque[tuple[float, bytes]] = deque()
@@ -112,13 +120,17 @@ class LiveInput:
             return self._reader.is_open and not self._error
 
     def _collect_lines(self) -> None:
-        previous_us, self._poll_us = self._poll_us, self._read_clock_us()
+        previous_us, now_us = self._poll_us, self._read_clock_us()
+        self._poll_us = now_us
         lines = self._reader.read_lines()
         is_timely = self._read_clock_us() - previous_us <= _MAX_POLL_INTERVAL_US
+        is_live = self._last_line_us - self._first_line_us > _MAX_RECORDING_DELAY_US
         if lines:
             if not self._line_count:
                 self._first_line_us = self._poll_us
             self._line_count, self._last_line_us = self._line_count + len(lines), self._poll_us
+            if self._input_clock:
+                self._input_clock.record_lines(self._line_count, now_us=now_us)
             if is_timely:
                 self._arrivals.append((previous_us, lines[-1]))
                 self._kept_count += 1
@@ -129,7 +141,8 @@ class LiveInput:
             and self._last_line_us - self._first_line_us < _MIN_LIVE_US
             and self._line_count > min(self._kept_count, 1)
         )
-        if self._refuses_recordings and (is_burst or (is_timely and len(lines) > _MAX_POLL_LINES)):
+        is_burst |= is_timely and not is_live and len(lines) > _MAX_POLL_LINES
+        if self._refuses_recordings and is_burst:
             raise InvalidInputError(
                 f"standard input: {self._line_count:,} line(s) arrived at once, but a pipe is "
                 "sampled live; replay a recording from a regular file, with `< FILE`, or pass "
@@ -138,12 +151,16 @@ class LiveInput:
 
 
 def open_sample_input(
-    descriptor: int, read_clock_us: Callable[[], int], *, refuses_recordings: bool
+    descriptor: int,
+    read_clock_us: Callable[[], int],
+    input_clock: InputClock | None = None,
+    *,
+    refuses_recordings: bool,
 ) -> ReadSample:
     """Replay a regular file. Poll any other input on a thread, so that no stall delays it."""
     if stat.S_ISREG(os.fstat(descriptor).st_mode):
         return RecordedInput(descriptor).read_sample
-    live = LiveInput(descriptor, read_clock_us, refuses_recordings=refuses_recordings)
+    live = LiveInput(descriptor, read_clock_us, input_clock, refuses_recordings=refuses_recordings)
 
     def poll_input() -> None:
         while live.poll_lines():

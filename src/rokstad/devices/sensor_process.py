@@ -8,10 +8,11 @@ from contextlib import suppress
 import structlog
 
 from rokstad.devices.datagram import MAX_DATAGRAM_BYTES
+from rokstad.devices.input_clock import InputClock
 from rokstad.devices.local_clock import LocalClock
 from rokstad.devices.sample_input import ReadSample
 from rokstad.devices.sensor_host import SensorHost
-from rokstad.devices.slew_mark import read_slew, save_slew
+from rokstad.devices.slew_mark import read_slew, save_slew_mark
 from rokstad.errors import RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_system_us
 from rokstad.protocol.link import MICROSECONDS
@@ -28,12 +29,13 @@ def drive_sensor(
     gateway: tuple[str, int],
     *,
     clock: LocalClock,
+    input_clock: InputClock,
     start_us: int,
 ) -> None:
     """Sample from the time `start_us` of `clock`, until the input has ended and is acknowledged."""
     clock_id = derive_clock_id()
-    # The local seconds in `flash` also exclude the slews that earlier processes measured.
-    earlier_slew_us = read_slew(flash.device, clock_id)
+    # The local seconds in `flash` also exclude the slews from before this process.
+    earlier_slew_us = read_slew(flash.device, clock_id, clock.initial_state)
 
     def read_local_us() -> int:
         return clock.read_time_us() - earlier_slew_us
@@ -57,7 +59,9 @@ def drive_sensor(
     with socket.socket(family, socket.SOCK_DGRAM) as udp_socket:
         udp_socket.setblocking(False)
         while not host.is_finished:
-            save_slew(flash.device, clock_id, earlier_slew_us + clock.slew_us)
+            state = clock.state
+            state = state._replace(slew_us=earlier_slew_us + state.slew_us)
+            save_slew_mark(flash.device, clock_id, state)
             timeout = max(0, host.get_deadline() - read_local_us()) / MICROSECONDS
             # A network error is a lost packet, from which the link protocol recovers.
             if select.select([udp_socket], [], [], timeout)[0]:
@@ -66,6 +70,10 @@ def drive_sensor(
                     host.receive_datagram(data, now_us=read_local_us())
             was_synchronized, was_displaced = host.is_synchronized, host.is_displaced
             host.record_system_time(read_system_us(), now_us=read_local_us())
+            while input_clock.bursts:
+                burst = input_clock.bursts.popleft()
+                burst = burst._replace(start_us=burst.start_us - earlier_slew_us)
+                host.record_burst(burst, now_us=read_local_us())
             for create_datagrams in (host.advance_time, host.poll_subscription):
                 for data in create_datagrams(read_local_us()):
                     with suppress(OSError):
