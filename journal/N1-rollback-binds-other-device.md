@@ -1,8 +1,7 @@
-# N1, N11: after one empty disk, another device's samples replaced acknowledged readings
+# N1: after one empty disk, another device's samples replaced acknowledged readings
 
 **Found by** a model that tested the core. With one replica behind, one empty and the third away for 40 s, 62 of 70
-acknowledged rows took a displaced device's values. The same fault let a replaced device overwrite its successor's rows,
-or left the only device uncollected as a false duplicate.
+acknowledged rows took a displaced device's values. [N11](N11-rollback-replaced-device-or-false-duplicate.md) has the same cause and fix.
 
 **Cause.** A collector that starts without a recovered majority doubted only the rates. It trusted the missing or old series
 id, requested the past seconds from whichever device answered, and was rarely replaced after the recovery. Blocks carry no
