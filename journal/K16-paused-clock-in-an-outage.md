@@ -18,3 +18,31 @@
 **Not detectable.** A pause below 200 ppm of the outage, and one in an outage in which the machine reboots or that began while the sensor was stopped. No second measurement of that clock exists, or none that differs from drift.
 
 **Tests.** `tests/devices/test_unverified_samples.py` and `tests/firmware/test_posix_host.py`. The script `sensor_clock_in_outage.py` shows no wrong row with either sensor.
+
+## Locating the pause
+
+The first fix lost every sample of the outage. Those before the pause have the last reply's time and those after it the next one's, so only the pause's position is missing.
+
+| Evidence | Assessment |
+|---|---|
+| A stall of the process | A pause stops the clock that would measure it. |
+| A step of the system clock | It can come minutes later, so it only bounds the pause. That is [already used](K16-step-of-link-time.md#clock-references). |
+| The mean of both times, for a pause under 2 s | Timestamps are whole seconds, so one side would be over 1 s off. |
+| The hardware clock | It runs through a pause on some hypervisors. Not built: no machine at hand had one to test with. |
+| **The instrument** | Chosen. It is outside the paused machine, and its lines of the pause arrive in a burst. |
+
+**Fix.** `devices/input_clock.py` compares the count of lines with the local clock. The clock mark sums the bursts' gains. If that sum is what the clock has lost, only the samples from the first burst to the last are given up. Delayed lines that catch up gain nothing, so they locate no pause. After a burst the input is centred, or rounding the pause could stamp a line 1.4 s off. The C host does the same.
+
+**Wrong guess.** Centring does not keep every line within 1 s. With a pause of exactly 1.5 s and polls up to 0.2 s apart, a test had 1.13 s: half a second each for the rounding and the input, and the poll interval, which is 0.05 s in a real sensor. Samples from before link time have the same limit.
+
+**Results** on real processes, one run each, with the pause in the middle of 40 s of outage, and lines at 20 and at 1 Hz. `lost` includes the pause itself.
+
+| Pause | Sensor of 0.2.0 | Python and C |
+|---|---|---|
+| All clocks, 20.6 s | 20 wrong, 22 lost | 0 wrong, 24 to 26 lost |
+| The monotonic clock, 3 s | 20 wrong, 4 lost | 0 wrong, 6 to 8 lost |
+| All clocks and the instrument, 5 s | 19 or 20 wrong, 6 lost | 0 wrong, 46 lost |
+
+**Still open.** If the instrument pauses too, drops its lines, is irregular or is a file, everything that the sensor reads is the same wherever the pause was. Those samples have no known time, and stay `lost`: `test_pause_of_all_clocks_in_an_outage_makes_no_sample_lost`.
+
+**Tests.** `tests/devices/test_input_bursts.py` and `tests/firmware/test_paused_host.py`.

@@ -65,3 +65,32 @@ origin, and `test_original_is_not_acknowledged_samples_that_its_copy_reported_as
 kept sampling past the takeover, and so was a duplicate. The bug needs an original that stopped before.
 
 A model that tested the fix found that it has no effect with packets of 22 or 24 bytes, or if the copy ran under 0.2.0.
+
+## The origin from every current sensor
+
+- The C sensor now keeps and reports its origin.
+- A sensor appends it whenever it fits, instead of from a grant of 176 bits. The upgrade procedure lets no newer sensor meet an older node. At most 156 bits and the gap's length are needed, so 22 bytes hold it for 72 hours of samples and a gap of 12 days.
+- A series is superseded from the first second after its copy's inherited samples that was not collected, instead of from the copy's first sample. So an original is a duplicate if it has samples that the copy reported as `lost`.
+
+**Cost.** After an older backup has taken over, a newer backup of the same flash is a duplicate if it has such samples, and needs a new flash file.
+
+**Still open.** A sensor of 0.2.0 reports no origin, and a copy that ran under it took no new id. In 20 or 21 bytes, the origin of a nearly full flash may not fit.
+
+**Tests.** The 20-byte cases of `test_copy_of_a_superseded_original_is_not_acknowledged`, `test_copy_reports_its_origin_if_that_fits` and `test_original_is_not_acknowledged_samples_that_its_copy_reported_as_lost`.
+
+## Clones of a whole disk
+
+| Option | Assessment |
+|---|---|
+| Store neither of two packets in one slot | A real radio delivers one or none of them, and over UDP one loss lets the other through. Not built. |
+| Withhold all blocks after a start until the downtime is requested | Two machines that boot from one image both get that request. A backlog would delay live readings for hours. Not built. |
+| Admit each boot id, after the previous one has been silent | Exact, but every restart becomes a takeover, and readings wait for over a block length. Not built. |
+| **Compare the machine's hardware ids** | Chosen. The disk is cloned, but not the machine. |
+
+**Fix.** The flash file has the ids of the machine that last used it (`devices/hardware_mark.py`, and the C host's file of that name). On a machine with none of them it is a copy, and the rules above apply. One common id suffices, and random or locally administered MAC addresses do not count, so that no ordinary reboot looks like a clone.
+
+**Cost.** A disk that moves to another machine is treated like a moved file: a takeover, and its downtime is `lost`.
+
+**Still open.** A clone on a machine without such an id, or of a running process, has exactly its original's state, and its packets cannot be told apart. `test_undetected_copy_is_never_stored` stays an expected failure.
+
+**Tests.** `tests/firmware/test_cloned_disk.py`. On real processes, one run each with both sensors: a clone with another UUID had no sample stored, and its original was collected throughout. With the same UUID, the C sensors merged and both collections stopped. A touched original whose copy had taken over was not collected.

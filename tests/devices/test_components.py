@@ -50,6 +50,12 @@ def test_the_documented_datagram_vector():
     assert not any(decode_datagram(data[:length], KEY) for length in range(len(data)))
 
 
+def test_only_the_additions_to_version_2_have_version_3():
+    datagrams = [datagram.TimeReply(1, 2, 3, references) for references in (b"", bytes(64))]
+    datagrams += [datagram.Subscription(1), datagram.TimeReport(1)]
+    assert [encode_datagram(each, KEY)[2] for each in datagrams] == [2, 3, 2, 3]
+
+
 def test_authentic_datagrams_of_any_content_are_handled():
     rng, decoded_types = random.Random(1), set()
     for version, kind, size in itertools.product(range(4), range(6), range(30)):

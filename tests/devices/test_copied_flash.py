@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.collector.identity import get_inheritance_key
 from rokstad.devices.file_flash import Installation, open_flash
@@ -19,16 +20,17 @@ from rokstad.sensor.flash import Flash, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from tests.collector.test_acknowledged_range import change_installation
 from tests.collector.test_devices import Rival
-from tests.support.link import START, LinkRun, create_values
+from tests.support.link import DEFAULT_RADIO, START, LinkRun, create_values
 
 OWNER = Installation("s0 at address 0", "s0")
+SHORT_PACKET_RADIO = replace(DEFAULT_RADIO, max_packet_bytes=20)
 
 
 class FlashFiles:
     """A link whose device at address 0 runs from the file `original`."""
 
-    def __init__(self, directory, stack):
-        self.run = LinkRun(create_values(3, 900), max_age=20)
+    def __init__(self, directory, stack, **options):
+        self.run = LinkRun(create_values(3, 900), max_age=20, **options)
         self._directory, self._stack, self._rng = directory, stack, random.Random(1)
         self.original = self.run.field.devices[0]
         self.original.flash = self.open_file("original")
@@ -51,10 +53,10 @@ class FlashFiles:
 
 
 @pytest.fixture
-def files(tmp_path, monkeypatch):
+def files(request, tmp_path, monkeypatch):
     monkeypatch.setattr("rokstad.devices.file_flash.sync_descriptor", lambda descriptor: None)
     with ExitStack() as stack:
-        yield FlashFiles(tmp_path, stack)
+        yield FlashFiles(tmp_path, stack, **getattr(request, "param", {}))
 
 
 @pytest.mark.parametrize("copy_second", [0, 200])
@@ -146,6 +148,7 @@ def test_own_start_is_kept_when_the_ring_overwrites_it():
         flash.append_symbols(end, np.arange(25))
 
 
+@pytest.mark.parametrize("files", [{}, {"radio": SHORT_PACKET_RADIO}], indirect=True)
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_copy_of_a_superseded_original_is_not_acknowledged(files, has_failover):
     run = files.run.run_until(100)
@@ -159,10 +162,10 @@ def test_copy_of_a_superseded_original_is_not_acknowledged(files, has_failover):
     if has_failover:
         run.start_collector(Epoch(2, 1))
     assert run.run_until(500).collector.list_duplicate_addresses() == [0]
-    assert touched.sensor.settings.acknowledged_until <= START + 100
+    assert (touched.sensor.settings.acknowledged_until or START) <= START + 100
 
 
-@pytest.mark.xfail(strict=True, reason="no write mark shows a clone of a whole disk or a chip")
+@pytest.mark.xfail(strict=True, reason="no mark shows a clone without another hardware id")
 def test_undetected_copy_is_never_stored():
     run = LinkRun(create_values(3, 400), max_age=20).run_until(200)
     Rival(run, flash=Flash(copy.deepcopy(run.field.devices[0].flash.device)))
@@ -170,7 +173,7 @@ def test_undetected_copy_is_never_stored():
 
 
 NO_ORIGIN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K4: C and 0.2.0 sensors report no origin"
+    strict=True, raises=AssertionError, reason="K4: a 0.2.0 sensor reports no origin"
 )
 
 
@@ -190,12 +193,7 @@ def test_touched_original_is_not_acknowledged_whatever_its_firmware(files, monke
     assert touched.sensor.settings.acknowledged_until <= START + 100
 
 
-LOST_BY_COPY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K4: an acknowledgement passes a copy's lost range"
-)
-
-
-@pytest.mark.parametrize("is_touched", [False, pytest.param(True, marks=LOST_BY_COPY)])
+@pytest.mark.parametrize("is_touched", [False, True])
 def test_original_is_not_acknowledged_samples_that_its_copy_reported_as_lost(files, is_touched):
     run = files.run.run_until(100)
     files.original.take_samples(run.field._probes, START + 100)

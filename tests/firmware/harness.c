@@ -28,6 +28,11 @@ int64_t get_acknowledged_until(void) { return sensor.settings.acknowledged_until
 
 Flash *get_flash(void) { return &sensor.flash; }
 
+void set_fork(uint32_t inherited_count, uint32_t origin_id, uint32_t origin_count) {
+    sensor.flash.inherited_count = inherited_count;
+    sensor.flash.fork_point = (ForkPoint){origin_id, origin_count};
+}
+
 int64_t read_second(int64_t second) {
     return read_symbol(&(Block){&sensor.flash, second, 1, false}, 0);
 }

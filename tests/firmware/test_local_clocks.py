@@ -1,7 +1,7 @@
 """The C sensor and the product's sensor treat local clocks and doubted downtime alike."""
 
 import random
-from ctypes import c_int64
+from ctypes import c_int64, c_uint32
 from itertools import product
 
 import numpy as np
@@ -11,9 +11,10 @@ from rokstad.codec.quantizer import MISSING, OVERWRITTEN
 from rokstad.protocol.beacon import Acknowledgement, Beacon, encode_beacon
 from rokstad.protocol.grants import Grant, GrantKind, Terms
 from rokstad.protocol.rates import Epoch, Session
-from rokstad.sensor.flash import DEFAULT_CAPACITY, count_sectors, create_memory_flash
+from rokstad.protocol.reports import Origin, decode_report
+from rokstad.sensor.flash import DEFAULT_CAPACITY, ForkPoint, count_sectors, create_memory_flash
 from rokstad.sensor.nor import SECTOR_BYTES, MemoryDevice
-from tests.support.firmware import CSensor, PythonSensor, compute_beacon_end
+from tests.support.firmware import SERIES_ID, CSensor, PythonSensor, compute_beacon_end
 from tests.support.protocol_vectors import OWN
 
 START = 1_798_761_600
@@ -89,3 +90,24 @@ def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(
     assert c_sensor.read_symbols(START + 99, START + 100) == [
         OVERWRITTEN if is_snapshot else MISSING
     ]
+
+
+@pytest.mark.parametrize(("size", "has_origin"), [(16, False), (20, True), (27, True)])
+def test_copy_reports_its_origin_if_that_fits(library, size, has_origin):
+    sensors = c_sensor, python_sensor = CSensor(library, OWN), PythonSensor(OWN)
+    for sensor, second in product(sensors, (START, START + 1, START + 1000)):
+        sensor.record_sample(second, 1.0)
+    library.set_fork(2, c_uint32(SERIES_ID ^ 6), 2)
+    python_sensor._flash.inherited_count = 2
+    python_sensor._flash._fork_point = ForkPoint(SERIES_ID ^ 6, 2)
+    session = Session(Epoch(1, 1), 0, OWN.address + 1)
+    grant = Grant(OWN.address, Terms(GrantKind.SERIES_REPORT, 32), size)
+    for second in (START + 1002, START + 1004, START + 1100):
+        beacon = Beacon(second, session, is_sync=True, grants=(grant,))
+        payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
+        for sensor in sensors:
+            sensor.receive_beacon(payload, compute_beacon_end(OWN, beacon, payload))
+    (answer,) = answers = c_sensor.get_answers(second)
+    assert answers == python_sensor.get_answers(second)
+    _, report = decode_report(answer.payload, second, grant.terms)
+    assert report.origin == (Origin(SERIES_ID ^ 6, START + 2) if has_origin else None)

@@ -412,6 +412,22 @@ int64_t find_own_start(const Flash *flash) {
     return second;
 }
 
+int64_t find_origin_end(const Flash *flash) {
+    uint32_t id_difference = flash->fork_point.series_id ^ flash->series_id;
+    int64_t end = NO_SECOND, oldest_index = (int64_t)flash->next_index - CAPACITY;
+    if (!id_difference || id_difference > UINT16_MAX) return end;
+    for (int32_t slot = -1; slot < (int32_t)count_slots(&flash->run_journal); slot++) {
+        Run run;
+        if (!read_run(flash, slot, &run)) continue;
+        int64_t count =
+            select_min(run.cell_count, (int64_t)flash->fork_point.cell_count - run.first_index);
+        if (count > 0 && run.first_index + count > oldest_index) {
+            end = select_max(end, run.start + count);
+        }
+    }
+    return end;
+}
+
 static bool covers_second(const Flash *flash, const Run *run, int64_t second) {
     return get_retained_start(flash, run) <= second && second < run->start + run->cell_count;
 }

@@ -19,11 +19,17 @@ typedef struct {
     uint32_t first_index, cell_count;
 } Run;
 
+/* The series id and the number of cells that a flash had when it was copied. */
+typedef struct {
+    uint32_t series_id, cell_count;
+} ForkPoint;
+
 typedef struct {
     Journal settings_journal, run_journal, head_journal;
     uint32_t series_id;
-    /* The cells from before the flash was copied. A platform that detects copies sets this. */
+    /* The cells from before the flash was copied. A platform that detects copies sets these. */
     uint32_t inherited_count;
+    ForkPoint fork_point;
     /* The fields of the head record. */
     uint32_t next_index, open_crc, first_index, abandoned_count;
     uint64_t clock_id;
@@ -74,6 +80,8 @@ int64_t get_next_second(const Flash *flash);
 int64_t find_oldest_second(const Flash *flash);
 /* The second of the first cell that is not inherited. */
 int64_t find_own_start(const Flash *flash);
+/* The second after the last sample that a copy holds of its former series, or NO_SECOND. */
+int64_t find_origin_end(const Flash *flash);
 int64_t read_symbol(const Block *block, int32_t index);
 
 #endif

@@ -4,7 +4,7 @@
 #include "lane.h"
 
 /* The size of the longest report body. */
-#define MAX_REPORT_BYTES 32
+#define MAX_REPORT_BYTES 40
 /* A body has a set bit within this many bytes of its end. */
 #define TAIL_BYTES 10
 
@@ -134,6 +134,20 @@ static void write_series(BitWriter *body, const Status *status, int64_t oldest_s
     write_unsigned(body, status->is_displaced, 1);
 }
 
+/* Appends the origin of a copy if the body then has at most `max_bits`. Returns whether it did. */
+static bool append_origin(BitWriter *body, const Flash *flash, int64_t max_bits) {
+    int64_t end = find_origin_end(flash);
+    if (end == NO_SECOND) return false;
+    int64_t gap_seconds = find_own_start(flash) - end;
+    uint8_t bytes[MAX_REPORT_BYTES] = {0};
+    BitWriter trial = {bytes, sizeof bytes, body->position + 16};
+    write_symbol_field(&trial, gap_seconds);
+    if (trial.position > max_bits) return false;
+    write_unsigned(body, flash->fork_point.series_id ^ flash->series_id, 16);
+    write_symbol_field(body, gap_seconds);
+    return true;
+}
+
 static void write_rate_digest(BitWriter *body, const Rate *rate) {
     uint8_t rate_bytes[RATE_BYTES] = {0};
     write_rate(&(BitWriter){rate_bytes, RATE_BYTES, 0}, rate);
@@ -164,9 +178,12 @@ int32_t encode_report(const Provisioning *own, const Status *status, const Terms
     uint8_t bytes[MAX_REPORT_BYTES] = {0};
     BitWriter body = {bytes, sizeof bytes, 0};
     write_report_body(&body, own, status, terms->kind);
+    bool is_series = body.position && terms->kind != GRANT_RATE && terms->kind != GRANT_NEWEST;
+    bool has_origin =
+        is_series && append_origin(&body, status->flash, 8 * packet.size - terms->tag_bits);
     int32_t size = (terms->tag_bits + body.position + 7) / 8, body_size = pad_writer(&body);
     Blake2s hash;
-    start_tag(&hash, own, status->flash, "report/3");
+    start_tag(&hash, own, status->flash, has_origin ? "report/4" : "report/3");
     hash_context(&hash, &status->beacon->session, status->beacon->second);
     hash_integer(&hash, terms->kind, 1);
     hash_bytes(&hash, bytes, (size_t)body_size);

@@ -3,6 +3,7 @@
 #include <err.h>
 #include <math.h>
 
+#include "hardware_mark.h"
 #include "nor_file.h"
 #include "provisioning_file.h"
 #include "sample_input.h"
@@ -138,7 +139,7 @@ static bool is_acknowledged(const Sensor *sensor) {
 }
 
 /* Gives up the series id and the admission of the original, which may still be running. */
-static void fork_copy(Flash *flash, Settings *settings) {
+static void fork_copy(Flash *flash, Settings *settings, ForkPoint point) {
     /* The samples of a displaced or never admitted series are stored only if it has taken over
        since the copy was made. The collector can tell that only by the unchanged series id. */
     bool is_unadmitted_fork = flash->inherited_count && !settings->rate.admission_id;
@@ -148,7 +149,9 @@ static void fork_copy(Flash *flash, Settings *settings) {
     settings->rate = INITIAL_RATE;
     settings->admission = ADMISSION_UNKNOWN;
     flash->inherited_count = flash->next_index;
+    flash->fork_point = point;
     write_inherited_count(flash->inherited_count);
+    write_fork_point(point);
     while (!flash->series_id || flash->series_id == original_id) {
         flash->series_id = ((original_id ^ (uint16_t)draw_random_bits()) & ~1u) | reassigned_bit;
     }
@@ -162,7 +165,7 @@ int main(int argument_count, char **arguments) {
     static Sensor sensor;
     if (argument_count != 5) errx(2, "arguments: SENSOR_FILE FLASH_FILE GATEWAY_HOST GATEWAY_PORT");
     read_provisioning(arguments[1], &own);
-    bool was_replaced = open_nor_file(arguments[2]);
+    bool was_replaced = open_nor_file(arguments[2]) || is_other_machine();
     open_radio(&own, arguments[3], arguments[4]);
     uint32_t new_series_id = (uint32_t)(draw_random_bits() % UINT32_MAX + 1);
     boot_sensor(&sensor, &own, new_series_id, (uint16_t)draw_random_bits());
@@ -173,14 +176,17 @@ int main(int argument_count, char **arguments) {
     uint64_t resumed_id = was_replaced ? draw_random_bits() | 1 : timer.clock_id;
     timer.offset_us = resume_clock_mark(&sensor.flash, resumed_id, timer.local_second);
     doubt_downtime(&sensor);
+    ForkPoint point = {sensor.flash.series_id, sensor.flash.next_index};
     /* A sample of a clock that never gets link time makes the surrounding gap OVERWRITTEN. */
     if (was_replaced && sensor.flash.next_index) {
         abandon_samples(&sensor.flash, get_open_end(&sensor.flash));
         append_symbol(&sensor.flash, resumed_id, 0, MISSING);
     }
     sensor.flash.inherited_count = read_inherited_count();
-    if (was_replaced) fork_copy(&sensor.flash, &sensor.settings);
+    sensor.flash.fork_point = read_fork_point();
+    if (was_replaced) fork_copy(&sensor.flash, &sensor.settings, point);
     start_write_marks();
+    write_hardware_mark();
     start_input();
     const RadioClock *clock = get_radio_clock();
     while (timer.has_input || !is_acknowledged(&sensor)) {

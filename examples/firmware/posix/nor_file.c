@@ -9,12 +9,12 @@
 #include <time.h>
 #include <unistd.h>
 
-#include "flash.h"
-
 /* The inode number and the system time of the last write end sector 0. */
 #define MARK_ADDRESS (SECTOR_BYTES - 16)
 /* The number of inherited cells and its checksum precede them. */
 #define FORK_MARK_ADDRESS (MARK_ADDRESS - 8)
+/* The fields of `ForkPoint`, and their checksum. */
+#define ORIGIN_MARK_ADDRESS 3868
 
 static int descriptor;
 static uint64_t inode;
@@ -78,6 +78,22 @@ void write_inherited_count(uint32_t inherited_count) {
     store_little_endian(mark, inherited_count, 4);
     store_little_endian(mark + 4, update_crc(0, mark, 4) & CHECKSUM_MASK, 4);
     overwrite_nor(FORK_MARK_ADDRESS, mark, sizeof mark);
+}
+
+ForkPoint read_fork_point(void) {
+    uint8_t mark[12];
+    read_nor(ORIGIN_MARK_ADDRESS, mark, sizeof mark);
+    ForkPoint point = {(uint32_t)load_little_endian(mark, 4),
+                       (uint32_t)load_little_endian(mark + 4, 4)};
+    bool is_valid = (update_crc(0, mark, 8) & CHECKSUM_MASK) == load_little_endian(mark + 8, 4);
+    return is_valid ? point : (ForkPoint){0, 0};
+}
+
+void write_fork_point(ForkPoint point) {
+    uint8_t mark[12];
+    store_little_endian(store_little_endian(mark, point.series_id, 4), point.cell_count, 4);
+    store_little_endian(mark + 8, update_crc(0, mark, 8) & CHECKSUM_MASK, 4);
+    overwrite_nor(ORIGIN_MARK_ADDRESS, mark, sizeof mark);
 }
 
 void overwrite_nor(uint32_t address, const uint8_t *bytes, size_t size) {

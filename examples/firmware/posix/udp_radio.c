@@ -9,9 +9,11 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-/* The magic and the version. */
-#define PREFIX "RK\2"
-/* The size of the prefix, the kind and the first 8-byte field. */
+#define MAGIC "RK"
+/* The version of a time report and of a reply with references, and that of other datagrams. */
+#define VERSION 3
+#define BASE_VERSION 2
+/* The size of the magic, the version, the kind and the first 8-byte field. */
 #define HEADER_BYTES 12
 /* The first two bytes of a nonce that requests clock references. */
 #define REFERENCES_NONCE_PREFIX UINT64_C(0xD24B)
@@ -94,11 +96,12 @@ static bool is_authentic(const uint8_t *data, size_t body_size) {
     for (size_t index = 0; index < MAC_BYTES; index++) {
         difference |= mac[index] ^ data[body_size + index];
     }
-    return !difference && !memcmp(data, PREFIX, 3);
+    return !difference && !memcmp(data, MAGIC, 2);
 }
 
 static void send_datagram(uint8_t kind, uint64_t field, const uint8_t *packet, size_t size) {
-    uint8_t data[HEADER_BYTES + MAX_PACKET_BYTES + MAC_BYTES] = PREFIX;
+    uint8_t data[HEADER_BYTES + MAX_PACKET_BYTES + MAC_BYTES] = MAGIC;
+    data[2] = kind == TIME_REPORT ? VERSION : BASE_VERSION;
     data[3] = kind;
     store_big_endian(data + 4, field, 8);
     if (size) memcpy(data + HEADER_BYTES, packet, size);
@@ -192,11 +195,12 @@ void poll_radio(int timeout_ms) {
     uint8_t data[HEADER_BYTES + MAX_PACKET_BYTES + MAC_BYTES], *content = data + HEADER_BYTES;
     ssize_t body_size = recv(radio.descriptor, data, sizeof data, MSG_DONTWAIT) - MAC_BYTES;
     if (body_size <= HEADER_BYTES || !is_authentic(data, (size_t)body_size)) return;
+    int32_t size = (int32_t)body_size - HEADER_BYTES;
+    bool has_references = data[3] == TIME_REPLY && size == 16 + REFERENCES_BYTES;
+    if (data[2] != (has_references ? VERSION : BASE_VERSION)) return;
     radio.clock.contact_us = read_monotonic_us();
     uint64_t field = load_big_endian(data + 4, 8);
-    int32_t size = (int32_t)body_size - HEADER_BYTES;
     if (data[3] == DOWNLINK) queue_beacon((int64_t)field, content, size);
-    bool has_references = size == 16 + REFERENCES_BYTES;
     if (data[3] == TIME_REPLY && (size == 16 || has_references) && field == radio.nonce) {
         receive_time(content, has_references);
     }

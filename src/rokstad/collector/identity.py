@@ -22,7 +22,7 @@ _OUTLIER_PERIOD_BLOCKS = 30
 _COPY_RETURNS = 2
 # This many changes of the boot id are remembered per address.
 _MAX_BOOT_IDS = 6
-# With a superseded series id, the key of the second from which its successor sampled.
+# With a superseded series id, the key of the result of `find_takeover_second`.
 _SUPERSEDED_KEY_PREFIX = "collector/superseded/1/"
 
 
@@ -37,6 +37,16 @@ def get_takeover_key(address: int) -> str:
     Unlike the rate record, it is not replaced by an owner that a rollback has left without it.
     """
     return f"collector/takeover/1/{address}"
+
+
+def find_takeover_second(report: SeriesReport, series: Series) -> int:
+    """Return the first second that the sender of `report` supplies instead of the bound device.
+
+    A copy also supplies the uncollected seconds before its own first sample, as lost ones.
+    """
+    if report.origin is None:
+        return report.first_second
+    return min(series.find_next_unknown(report.origin.end), report.first_second)
 
 
 class SupersededSeries:

@@ -23,6 +23,7 @@ from rokstad.collector.identity import (
     SupersededSeries,
     UnboundDevices,
     Verdict,
+    find_takeover_second,
     get_inheritance_key,
     get_takeover_key,
 )
@@ -441,7 +442,7 @@ class LinkCollector:
             self.rate_controller.revoke_admission(address)
         if verdict is Verdict.SUCCESSOR:
             if series_id not in (0, report.series_id):
-                second, revision = report.first_second, self._get_revision()
+                second, revision = find_takeover_second(report, series), self._get_revision()
                 self._records.append(self._superseded.record_takeover(series_id, second, revision))
             self._record_takeover(address, report.series_id)
         if verdict is Verdict.SUCCESSOR or (verdict is Verdict.BOUND and not series_id):

@@ -10,8 +10,10 @@ from rokstad.gateway.reference_clocks import REFERENCES_BYTES
 
 # The first bytes of a datagram.
 MAGIC = b"RK"
-# The version of the envelope.
-VERSION = 2
+# The version of the envelope. It adds `TimeReport` and the references of `TimeReply`.
+VERSION = 3
+# Any other datagram is sent in this version, which forwarders and sensors of release 0.2.0 read.
+_BASE_VERSION = 2
 # The limit of a UDP payload.
 MAX_DATAGRAM_BYTES = 65_507
 # A subscription that is not renewed ends after this long.
@@ -81,7 +83,7 @@ def derive_datagram_key(beacon_key: bytes) -> bytes:
 
 def encode_datagram(datagram: Datagram, key: bytes) -> bytes:
     """Return the authenticated bytes of `datagram`."""
-    body = _HEADER.pack(MAGIC, VERSION, _TYPES.index(type(datagram))) + b"".join(
+    body = _HEADER.pack(MAGIC, _get_version(datagram), _TYPES.index(type(datagram))) + b"".join(
         field if isinstance(field, bytes) else struct.pack(">q", field)
         for field in msgspec.structs.astuple(datagram)
     )
@@ -94,7 +96,7 @@ def decode_datagram(data: bytes, key: bytes) -> Datagram | None:
     if len(body) < _HEADER.size or not hmac.compare_digest(mac, _compute_mac(body, key)):
         return None
     magic, version, kind = _HEADER.unpack_from(body)
-    if (magic, version) != (MAGIC, VERSION) or kind >= len(_TYPES):
+    if magic != MAGIC or kind >= len(_TYPES):
         return None
     datagram_type, content = _TYPES[kind], body[_HEADER.size :]
     if datagram_type in (Uplink, Downlink):
@@ -103,7 +105,13 @@ def decode_datagram(data: bytes, key: bytes) -> Datagram | None:
         layout = struct.Struct(f">3q{REFERENCES_BYTES if len(content) > REFERENCES_BYTES else 0}s")
     else:
         layout = struct.Struct(">q")
-    return datagram_type(*layout.unpack(content)) if len(content) == layout.size else None
+    datagram = datagram_type(*layout.unpack(content)) if len(content) == layout.size else None
+    return datagram if datagram and version == _get_version(datagram) else None
+
+
+def _get_version(datagram: Datagram) -> int:
+    has_references = isinstance(datagram, TimeReply) and datagram.references
+    return VERSION if has_references or isinstance(datagram, TimeReport) else _BASE_VERSION
 
 
 def _compute_mac(body: bytes, key: bytes) -> bytes:

@@ -28,7 +28,7 @@ BOOT_ID_BITS = 16
 COPY_ID_BITS = 16
 # Of those bits, this one is set if the flash has inherited samples of another address.
 REASSIGNED_MASK = 1
-# A series report has its `Origin` only in a grant with room for a body of this many bits.
+# A grant for a series report with its `Origin` has room for a body of this many bits.
 ORIGIN_REPORT_BITS = 176
 # The width of a rate's digest.
 _DIGEST_BITS = 16
@@ -125,7 +125,9 @@ def compute_report_tag(
     """Return the tag of a report that answers the beacon of `second` and `session`."""
     body = _write_report(BitWriter(), report, second).to_bytes()
     message = pack_context(second, session) + bytes([terms.kind]) + body
-    return identity.compute_tag(b"report/3", message, terms.tag_bits)
+    # Only the origin is new in format 4, so a sensor of format 3 needs no other decoder.
+    has_origin = isinstance(report, SeriesReport) and report.origin is not None
+    return identity.compute_tag(b"report/4" if has_origin else b"report/3", message, terms.tag_bits)
 
 
 def encode_report(report: Report, second: int, tag: int, tag_bits: int) -> bytes:

@@ -98,9 +98,10 @@ class AnswerEncoder:
         terms = grant.terms
         if (report := self._create_report(terms.kind, second, settings)) is None:
             return None
-        has_room = 8 * grant.size >= terms.tag_bits + reports.ORIGIN_REPORT_BITS
-        if has_room and isinstance(report, reports.SeriesReport):
-            report = replace(report, origin=self._flash.find_origin())
+        if isinstance(report, reports.SeriesReport) and (origin := self._flash.find_origin()):
+            extended = replace(report, origin=origin)
+            if len(reports.encode_report(extended, second, 0, terms.tag_bits)) <= grant.size:
+                report = extended
         tag = reports.compute_report_tag(self.identity, second, settings.session, terms, report)
         payload = reports.encode_report(report, second, tag, terms.tag_bits)
         return payload if len(payload) <= grant.size else None

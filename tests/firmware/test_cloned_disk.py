@@ -1,0 +1,78 @@
+"""The flash file of either sensor keeps its write mark, and starts on another machine."""
+
+import random
+import socket
+import subprocess
+
+import pytest
+
+from rokstad.devices import hardware_mark
+from rokstad.devices.device_files import write_device_files
+from rokstad.devices.file_flash import FileDevice, Installation, open_flash
+from rokstad.protocol.reports import is_copy_id
+from rokstad.sensor.flash import Flash
+from tests.firmware.test_posix_host import CONFIG
+from tests.support.firmware import FIRMWARE, run_compiler
+
+UUID = "class/dmi/id/product_uuid"
+
+
+def describe_interface(name, address, assign_type=0):
+    files = {"device": "", "address": address, "addr_assign_type": assign_type}
+    return {f"class/net/{name}/{key}": value for key, value in files.items()}
+
+
+FIRST_INTERFACE = describe_interface("eth0", "00:11:22:33:44:55")
+SECOND_INTERFACE = describe_interface("eth1", "00:11:22:33:44:66")
+
+
+@pytest.fixture(scope="module")
+def build_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cloned")
+    sources = FIRMWARE.glob("posix/*.c")
+    run_compiler(directory, *sources, '-DSYSFS_DIRECTORY="."', "-lm", "-pthread", "-o", "sensor")
+    write_device_files(CONFIG, directory)
+    return directory
+
+
+@pytest.mark.parametrize("is_c_sensor", [False, True])
+@pytest.mark.parametrize(
+    ("first_files", "second_files", "is_clone"),
+    [
+        ({UUID: "a"}, {UUID: "b"}, True),
+        (FIRST_INTERFACE, SECOND_INTERFACE, True),
+        ({UUID: "a"} | FIRST_INTERFACE, {UUID: "a"} | SECOND_INTERFACE, False),
+        ({UUID: "a"} | FIRST_INTERFACE, FIRST_INTERFACE, False),
+        ({UUID: "a"}, {}, False),
+        ({}, {UUID: "a"}, False),
+        (FIRST_INTERFACE, describe_interface("eth0", "02:11:22:33:44:55"), False),
+        (FIRST_INTERFACE, describe_interface("eth0", "00:11:22:33:44:77", 3), False),
+    ],
+)
+def test_only_a_machine_without_a_common_id_takes_a_new_series_id(
+    build_directory, tmp_path, monkeypatch, is_c_sensor, first_files, second_files, is_clone
+):
+    def start_sensor(sysfs_directory, files):
+        """Return the series id after a start on a machine that has `files`."""
+        sysfs_directory.mkdir(exist_ok=True)
+        for name, value in files.items():
+            (sysfs_directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (sysfs_directory / name).write_text(f"{value}\n")
+        if not is_c_sensor:
+            monkeypatch.setattr(hardware_mark, "SYSFS_DIRECTORY", sysfs_directory)
+            with open_flash(path, Installation("a", "a"), rng) as flash:
+                return flash.series_id
+        with socket.socket(type=socket.SOCK_DGRAM) as gateway:
+            gateway.bind(("127.0.0.1", 0))
+            command = [build_directory / "sensor", build_directory / "sensor-0000.toml", path]
+            command += map(str, gateway.getsockname())
+            # The sensor refuses a piped recording after it has opened its flash.
+            subprocess.run(command, input=b"1\n2\n", cwd=sysfs_directory, timeout=30)
+        with path.open("rb") as file:
+            return Flash(FileDevice(file)).series_id
+
+    path, rng = tmp_path / "flash", random.Random(1)
+    original_id = start_sensor(tmp_path / "first", first_files)
+    series_id = start_sensor(tmp_path / "second", second_files)
+    assert is_copy_id(series_id, original_id) == is_clone
+    assert start_sensor(tmp_path / "second", second_files) == series_id
