@@ -103,6 +103,24 @@ def test_session_that_a_sign_out_could_not_reach_ends_when_it_moves(page, cluste
     expect(later_tab.locator("#updated")).to_contain_text("node-02")
 
 
+def test_refused_requests_open_the_sign_in_page_once(page, cluster, urls):
+    tab = open_tab(page, cluster, urls[0])
+    tab.evaluate("""() => {
+      globalThis.navigationCount = 0;
+      navigation.onnavigate = (event) => {
+        if (event.destination.sameDocument) return;
+        navigationCount += 1;
+        event.preventDefault();
+      };
+    }""")
+    page.context.clear_cookies(name="__Host-rokstad_token")
+    tab.evaluate("""async () => {
+      const { getResource } = await import("/dashboard/api.js");
+      await Promise.allSettled(["cluster", "alarms", "session"].map((name) => getResource(name)));
+    }""")
+    assert tab.evaluate("navigationCount") == 1
+
+
 def test_another_site_cannot_sign_out(cluster, urls):
     with create_http_client(cluster) as http:
         ticket = http.get("/api/v1/session").json()["ticket"]

@@ -167,6 +167,8 @@ async function checkSession() {
 
 function openSignIn() {
   if (isClosed || !hasSession()) return;
+  // Each refused request calls this, and a further navigation would cancel the pending one.
+  closePage();
   exportDraft();
   location.assign(`/sign-in${location.hash}`);
 }
