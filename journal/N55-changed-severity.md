@@ -11,10 +11,12 @@
 
 **Tests.** `test_change_to_critical_is_as_urgent_as_a_critical_raise` and `test_channel_that_got_an_alarm_gets_its_end_at_a_lower_severity` in `tests/alarms/test_severity.py`.
 
-## Open regression: a channel for critical alarms gets advisory occurrences
+## Regression: a channel for critical alarms gets advisory occurrences
 
 **Found by** a model that tested the fix. A critical alarm had cleared, unacknowledged. Its rule became advisory, and the channel got each later `raised` and `cleared`. 0.2.0 sends none.
 
 **Cause.** `_continue_alarm` in `alarms/table.py` passes `former_severity` to later occurrences.
 
-**Test.** `test_critical_channel_omits_an_occurrence_under_a_lowered_rule` is expected to fail.
+**Fix.** Only an active alarm passes it on. The channels have had the end of an inactive one.
+
+**Test.** `test_critical_channel_omits_an_occurrence_under_a_lowered_rule`.

@@ -18,9 +18,17 @@ Found by a model that tested the alarm fixes.
 
 **Fix.** The copy of a cleared alarm is reverted, because a silent alarm is worse than a superfluous notification. Test: `test_unshelving_the_original_id_after_a_move_restores_notifications`.
 
-**Open.** The shelf of a cleared alarm does not hold across a move (strict xfail `test_shelf_of_a_cleared_alarm_holds_on_the_new_link`). A fix must forward an unshelving to the new link's owner.
+## The new link follows the old link's shelves
 
-An alarm that is active at the move still has its shelf copied, so unshelving the original id leaves it silent. That was found by reading the code. `test_unshelving_the_original_id_of_an_active_alarm_restores_notifications` is expected to fail.
+**Symptoms.** The shelf of a cleared alarm did not hold across a move. That of an active one was copied once, so unshelving the original id left it silent.
+
+**Fix.** The new link polls the old link's shelves, from when it learns of the move until they have all ended. A copy waits for the condition's next alarm. It needs no listed alarm of its own, because the original is listed and its unshelving ends the copy. A request to shelve or unshelve makes the later links fetch at once, in the order of the moves. Polling alone would leave a crossing within 2 s of the answer silent. Forwarding alone races with a handover in flight, and misses the first reading after a scheduled move.
+
+**A failed first version.** A waiting copy caused no event, so it was not committed. On three nodes with two moves, the failover of the middle link lost it, and the last link unshelved. A change is now committed at once, and a link that is no longer final can report a shelf again.
+
+**Cost.** One request per 2 s and pair of links, while a move is scheduled or a moved shelf lasts. An unshelving of the old id answers 503 while the new link has no owner.
+
+**Tests.** `tests/alarms/test_moved_state.py` and `test_unshelving_an_alarm_ends_its_shelf_on_the_link_to_which_it_moved` in `tests/monitoring/test_moved_sensors.py`.
 
 ## The shelf of `link_unavailable`
 
