@@ -1,17 +1,20 @@
-# N79: `latest` of a retired sensor shows a reading that no query returns (open)
+# N79: `latest` of a retired sensor showed a reading that no query returned
 
 Found by a model that tested the fix of N74. A sensor returned from an outage while `retire-sensors` waited for etcd.
 `latest` kept second 179, a true sample, and queries ended at 174.
 
 ## Cause
 
-Since N74, `LinkSource.get_newest_reading` ignores `valid_until`, while `StoredSeries.newest` applies it.
+Since N74, `latest` keeps a newest reading that was stored before the owner learned of the end. Only a block extended
+the series beyond that end.
 
-## Status
+## Fix
 
-No fix has been attempted. Applying the end in `latest` restores N74. A fix must instead extend the installation's
-backlog to that reading, in the collector, queries and streams together.
+Applying the end in `latest` would restore N74. Instead, such a reading extends a retired series as a block does: the
+collector requests the seconds up to it, and queries and streams have them. A replaced or moved installation is not
+extended. Its successor provides those seconds and the next `latest`, and stored series of earlier releases would get
+a gap in place of the successor's rows.
 
 ## Test
 
-`test_query_has_a_row_for_the_latest_reading_of_a_retired_sensor` in `tests/delivery/test_newest_readings.py`, a strict xfail.
+`test_retired_sensor_is_collected_up_to_its_latest_reading` in `tests/delivery/test_newest_readings.py`.

@@ -1,11 +1,14 @@
 """A backlog is one gap per sensor, however many newest readings arrive ahead of it."""
 
+import numpy as np
 import pytest
 
+from rokstad.collector.coverage import Series
 from rokstad.delivery.cursor import LATEST, Cursor
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.stream import OrderedStream
+from rokstad.protocol.inventory import Change
 from rokstad.protocol.records import NewestReading, SeriesStart
 from tests.delivery.test_instruments import read_latest
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
@@ -60,15 +63,20 @@ def test_latest_keeps_a_reading_that_was_stored_before_an_earlier_end_was_commit
     assert (reading.age, reading.value) == (5, pytest.approx(30, abs=0.05))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N79: latest keeps a newest reading after valid_until, for which queries have no row",
-)
-def test_query_has_a_row_for_the_latest_reading_of_a_retired_sensor():
-    harness = create_backlog(valid_until=290)
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_retired_sensor_is_collected_up_to_its_latest_reading(is_repaired):
+    harness = create_backlog(valid_until=290, changes=(Change("retired", "kari", 0),))
     reading = read_latest(harness, LatestSamples(harness.sources["x"]), 305)
-    assert 305 - reading.age in [row[1] for row in harness.read_rows()]
+    assert harness.read_rows()[-1][1] == 305 - reading.age == 300
+    summary = harness.store.get_summary("x")
+    late = summary.newest.pop(0) if is_repaired else None
+    series = Series(harness.sources["x"].sensors[0], summary, ())
+    if late:
+        series.confirm_newest(late)
+    harness.commit_records("x", *series.record_symbols(0, 10, np.full(400, 300)))
+    rows = harness.drain_stream(OrderedStream(Cursor(Selection(), 0), harness.catalog))
+    assert rows == harness.read_rows()
+    assert [(row[1], row[3]) for row in rows] == [(second, "ok") for second in range(301)]
 
 
 def test_latest_omits_an_installation_that_was_emptied_before_it_began():

@@ -9,7 +9,7 @@ import numpy as np
 from rokstad.arrays import IntArray, allocation_free_kernel
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_retired
 from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import (
@@ -65,9 +65,9 @@ class Series:
     """
 
     __slots__ = (
-        "_horizon", "_is_end_fixed", "_known_count", "deferred", "deferred_end", "durable",
-        "held_end", "is_start_durable", "known", "newest", "prefix_end", "start", "valid_from",
-        "valid_until",
+        "_horizon", "_is_end_fixed", "_is_retired", "_known_count", "deferred", "deferred_end",
+        "durable", "held_end", "is_start_durable", "known", "newest", "prefix_end", "start",
+        "valid_from", "valid_until",
     )  # fmt: skip
 
     def __init__(
@@ -78,6 +78,7 @@ class Series:
         if sensor.is_abandoned:
             self.valid_until = -UNBOUNDED
         self._is_end_fixed = sensor.is_abandoned or sensor.is_end_redated
+        self._is_retired = is_retired(sensor)
         self._horizon = self.deferred_end = -UNBOUNDED
         self.held_end: int | None = None
         self.deferred: list[Range] = []
@@ -93,6 +94,8 @@ class Series:
         self._known_count = _count_seconds(self.known)
         if self.known:
             self._extend_end(self.known[-1][1])
+        if self.newest:
+            self.confirm_newest(self.newest)
         self._update_prefix_end()
 
     @property
@@ -212,6 +215,11 @@ class Series:
         self._extend_end(end)
         add_range(self.durable, start, end)
         self._add_known(start, end)
+
+    def confirm_newest(self, reading: NewestReading) -> None:
+        """Collect a retired sensor up to its stored `reading`, which stays its latest one."""
+        if self._is_retired:
+            self._extend_end(reading.end)
 
     def confirm_start(self, start: int) -> None:
         """Note that the series start `start` is on a majority of replicas."""

@@ -14,7 +14,7 @@ from rokstad.delivery.messages import GapReport
 from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
-from rokstad.protocol.inventory import SensorInfo, is_collectable
+from rokstad.protocol.inventory import SensorInfo, is_collectable, is_retired
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.storage.coverage import clip_ranges
@@ -61,10 +61,11 @@ class StoredSeries:
         if self.covered and self.covered[0][0] < (valid_from := get_installed_range(sensor)[0]):
             self.covered = clip_ranges(self.covered, valid_from, MAX_SECOND)
         self._lost = summary.lost.get(sensor.address, [])
-        # The newest reading of the installation, if it is ahead of the blocks.
+        # The newest reading of the installation, if it is ahead of the blocks. One after the end
+        # stays a retired sensor's latest reading, so it extends that series as a block does.
         self.newest = summary.newest.get(sensor.address)
         if self.newest and (
-            self.newest.second >= get_installed_range(sensor)[1]
+            (self.newest.second >= get_installed_range(sensor)[1] and not is_retired(sensor))
             or (self.covered and self.newest.second < self.covered[-1][1])
         ):
             self.newest = None

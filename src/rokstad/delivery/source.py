@@ -135,7 +135,7 @@ class LinkSource:
                 # An absent replica may have a final end that excludes the later readings.
                 ends[address] = end
                 continue
-            # Unlike a block, a newest reading after the end does not extend the series.
+            # Unlike a block, a newest reading after the end extends only a retired series.
             ends[address] = min(ends[address], max(end, series.get_stored_end()))
             if self.sensors[address].is_end_redated:
                 ends[address] = end

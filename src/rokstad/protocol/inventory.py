@@ -104,6 +104,12 @@ def is_in_service(sensor: SensorInfo, second: int) -> bool:
     return has_begun and (sensor.valid_until is None or second < sensor.valid_until)
 
 
+def is_retired(sensor: SensorInfo) -> bool:
+    """Return whether a retirement has ended an installation, so that no successor has to follow."""
+    is_open_ended = sensor.valid_until is None or sensor.is_end_redated
+    return not is_open_ended and any(change.action == "retired" for change in sensor.changes)
+
+
 def is_new_instrument(sensor: SensorInfo) -> bool:
     """Return whether an installation has another instrument than its predecessor."""
     return not any(change.action in ("reconfigured", "moved") for change in sensor.changes)
