@@ -12,7 +12,7 @@ from rokstad.alarms.channels import WebhookChannel
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.alarms.rules import LimitRule
-from rokstad.protocol.records import NewestReading
+from rokstad.protocol.records import Block, NewestReading
 from tests.support.alarm_owner import run_owners
 
 RULES = (LimitRule(name="high", high=10),)
@@ -436,4 +436,60 @@ def test_recurring_causes_get_new_ids_after_their_events_have_left_the_outbox(tm
                 await owner.take_over(epoch)
         assert len({event.id for event in owner.received}) == len(owner.received) > 90
 
+    run_owners(tmp_path, run_scenario)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_backlog_after_a_merge_does_not_count_a_newest_reading_again(tmp_path, seed):
+    rng = random.Random(seed)
+    values = [0, *(value for _ in range(12) for value in [rng.choice([0, 20])] * rng.randint(1, 4))]
+    end = len(values)
+    start = rng.randint(2, end // 3)
+
+    async def run_scenario(first, second):
+        await fork_owners(first, second)
+        await first.add_values(1, values[1:start])
+        if rng.random() < 0.5:
+            second.copy_records(first.records)
+        for each in sorted(rng.sample(range(start, end - 2), rng.randint(1, 5))):
+            await first.add_newest_reading(each, values[each])
+        await start_owner(second, 2)
+        if rng.random() < 0.5:
+            await second.add_values(end - 2, values[end - 2 :])
+        await merge_owners(first, second)
+        parts = list(pairwise(sorted({start, end, *rng.sample(range(start, end), 4)})))
+        for part_start, part_end in rng.sample(parts, len(parts)):
+            await second.add_values(part_start, values[part_start:part_end])
+        count = sum(alarm.occurrence_count for alarm in second.worker.committer.open_alarms)
+        assert count == sum(pair == (0, 20) for pair in pairwise(values))
+        await check_receiver(second)
+
+    run_owners(tmp_path, run_scenario)
+
+
+SHARED_EVENT = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="M15: the occurrences of one block share an event, which has only one reading",
+)
+
+
+@pytest.mark.parametrize("block_length", [2, pytest.param(6, marks=SHARED_EVENT)])
+def test_blocks_that_return_after_the_merge_are_not_counted_again(
+    tmp_path, monkeypatch, block_length
+):
+    async def run_scenario(first, second):
+        await fork_owners(first, second)
+        for start in range(1, 7, block_length):
+            await first.add_values(start, [20, 0] * (block_length // 2))
+        await start_owner(second, 2)
+        second.worker.owned.has_read_quorum = False
+        second.copy_records([each for each in first.records if type(each) is not Block])
+        await second.run_step()
+        second.copy_records(first.records)
+        await second.run_step()
+        assert sum(alarm.occurrence_count for alarm in second.worker.committer.open_alarms) == 3
+
+    for name in ("_ARRIVAL_TIMEOUT_SECONDS", "_READ_QUORUM_TIMEOUT_SECONDS"):
+        monkeypatch.setattr(f"rokstad.server.alarms.merger.{name}", 0)
     run_owners(tmp_path, run_scenario)

@@ -12,6 +12,7 @@ from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.arrays import FloatArray
 from rokstad.configuration.actions import OperatorAction
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import NewestReading
 
 Condition = Literal[
     "low_low",
@@ -229,6 +230,9 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     derived_id: str = ""
     # Whether it repeats another owner's event, only so that the channels get it.
     is_copy: bool = False
+    # The reading that caused it. An owner that merges this event evaluates that first, or it would
+    # count the occurrence again when the reading's block arrives.
+    reading: NewestReading | None = None
 
     @property
     def cause(self) -> tuple[object, ...]:

@@ -2,15 +2,18 @@
 
 import math
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from operator import attrgetter
+
+from msgspec.structs import replace
 
 from rokstad.alarms.findings import Finding, apply_findings
 from rokstad.alarms.handovers import SeriesHandovers
 from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory
-from rokstad.alarms.model import LINK_ADDRESS, Alarm, Condition
+from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.series import StoredRanges, has_ended
 from rokstad.alarms.triggers import compute_critical_indices
@@ -146,6 +149,7 @@ class LinkMonitor:
         abnormal_addresses = self._values.find_abnormal_addresses(blocks, values, offsets)
         progress, table = self._progress, self._state.table
         newest_readings: list[NewestReading] = []
+        sequence = self._state.log.next_sequence
         for block, offset in zip(blocks, offsets, strict=True):
             address, origin = block.address, block.start - offset
             self._health.observe_newest_end(block.end)
@@ -173,6 +177,7 @@ class LinkMonitor:
             history = BlockHistory([*history_blocks, *blocks], self._sensors)
             for address in sorted(rate_triggers.keys() & history.ranges.keys()):
                 self._values.evaluate_changes(address, history, now=now)
+        self._attach_readings(blocks, sequence)
         self._replace_newest_readings(newest_readings, blocks)
         self._update_service(max(blocks[-1].end, self._update.second), now)
 
@@ -219,6 +224,21 @@ class LinkMonitor:
             second = int(now) if is_dead else update.second
         return max(second, update.second)
 
+    def _attach_readings(self, blocks: Sequence[SymbolRecord], sequence: int) -> None:
+        """Give each event from `sequence` the reading of `blocks` that has caused it."""
+        log, series = self._state.log, self._update.series
+        if sequence == log.next_sequence:
+            return
+        by_series: dict[int, list[SymbolRecord]] = defaultdict(list)
+        for block in blocks:
+            by_series[series[block.address][-1].address].append(block)
+        for event in log.take_new_entries(sequence):
+            assert isinstance(event, AlarmEvent)
+            if event.sample and event.alarm.peak.value is not None:
+                candidates = by_series[series[event.alarm.address][-1].address]
+                event = replace(event, reading=_find_reading(candidates, event.sample.second))
+            log.append_event(event)
+
     def _replace_newest_readings(
         self, readings: Sequence[NewestReading], records: Sequence[SymbolRecord]
     ) -> None:
@@ -256,6 +276,14 @@ class LinkMonitor:
             self._progress.service_second = second
             update = RuleUpdate(self._state, self._sensors, self._update.rules)
             self.apply_update(update, series_starts=self._stored.series_starts, now=now)
+
+
+def _find_reading(blocks: Iterable[SymbolRecord], second: int) -> NewestReading | None:
+    for block in blocks:
+        if block.start <= second < block.end:
+            symbol = unpack_symbols([block.payload])[second - block.start]
+            return NewestReading(block.address, second, int(symbol))
+    return None
 
 
 def _add_new_ranges(ranges: list[Range], start: int, end: int) -> Iterator[Range]:

@@ -13,10 +13,11 @@ from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import LinkAlarmState
+from rokstad.delivery.selection import get_installed_range
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
-from rokstad.protocol.records import ChunkHeader
+from rokstad.protocol.records import ChunkHeader, NewestReading
 from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.log_reader import LogReader
 from rokstad.server.link_evaluation import ReadingFeed
@@ -74,6 +75,18 @@ class BranchMerger:
                 return
             await asyncio.sleep(_POLL_SECONDS)
         self._discard_branch()
+
+    def list_readings(self, sensors: Sequence[SensorInfo]) -> list[NewestReading]:
+        """Return the readings that have caused the loaded branch's events, and have no block."""
+        covered = self._owned.summary.covered
+        return [
+            reading
+            for event in self._branch.events.values()
+            if (reading := event.reading)
+            and reading.address < len(sensors)
+            and get_installed_range(sensors[reading.address])[0] <= reading.second
+            and find_gaps(covered.get(reading.address, ()), reading.start, reading.end)
+        ]
 
     @contextmanager
     def omit_repeats(self) -> Iterator[None]:

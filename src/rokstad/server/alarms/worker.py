@@ -188,6 +188,8 @@ class LinkWorker(LinkEvaluator):
         feed.is_behind |= is_deferred
         is_caught_up = not (has_more or is_deferred)
         records += stored
+        if is_caught_up:
+            records += self._merger.list_readings(self._get_sensors())
         history = await feed.read_blocks(monitor.find_history_ranges(records))
         if self._merger.has_new_branch():
             feed.add_records([])  # The next step reads these again, and knows the branch's events.
