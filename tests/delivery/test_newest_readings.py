@@ -43,6 +43,19 @@ def test_stream_delivers_a_newest_reading_only_with_its_block(position, first, w
     assert [row[1] for row in harness.drain_stream(stream)] == list(range(waiting, 310))
 
 
+def test_stream_lists_a_waiting_sensor_across_a_change_of_the_inventory():
+    harness = create_backlog()
+    previous = OrderedStream(Cursor(Selection(), 0), harness.catalog)
+    harness.drain_stream(previous)
+    stream = OrderedStream(previous.get_cursor(), harness.catalog)
+    stream.copy_waiting_sensors(previous)
+    assert stream.build_checkpoint() == previous.build_checkpoint()
+    assert stream.build_checkpoint().waiting_count == 1
+    harness.commit_records("x", create_block(0, 10, [30] * 300))
+    harness.drain_stream(stream)
+    assert stream.build_checkpoint().waiting_count == 0
+
+
 def test_newest_reading_does_not_extend_an_installation():
     harness = create_backlog(valid_until=10)
     stream = OrderedStream(Cursor(Selection(), 0), harness.catalog)

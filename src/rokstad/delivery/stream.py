@@ -44,6 +44,16 @@ class OrderedStream:
         """The links that have a selected sensor."""
         return self._positions.seconds.keys()
 
+    def copy_waiting_sensors(self, previous: "OrderedStream") -> None:
+        """Take the waits of `previous` at unchanged positions, until their owners answer again."""
+        for link in self._waiting.keys() & previous.links:
+            old, new = previous._positions.seconds[link], self._positions.seconds[link]
+            self._waiting[link] = {
+                address: second
+                for address, second in previous._waiting[link].items()
+                if address < new.size and old[address] == new[address] < MAX_SECOND
+            } | self._waiting[link]
+
     def count_positions(self) -> int:
         """Return the number of positions in the polls of all links."""
         return sum(seconds.size for seconds in self._positions.seconds.values())

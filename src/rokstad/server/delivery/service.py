@@ -125,6 +125,7 @@ class DeliveryService:
         LATEST. An idle stream has an empty batch per second.
         """
         unavailable_links: set[str] = set()
+        previous: OrderedStream | None = None
         request_time, is_new_request = time.monotonic(), cursor.request_second is None
         if cursor.request_second is None:
             cursor = replace(cursor, request_second=int(time.time()))
@@ -133,6 +134,9 @@ class DeliveryService:
         while True:
             catalog = await self.get_catalog()
             stream = await self.stream_workers.run_function(OrderedStream, cursor, catalog)
+            if previous:
+                stream.copy_waiting_sensors(previous)
+            previous = stream
             if is_new_request:
                 await resolve_latest_positions(self._context, stream)
             is_new_request, unresolved_links = False, stream.list_unresolved_links()
