@@ -49,11 +49,11 @@ class AlarmTable:
         link: str,
         alarms: Iterable[Alarm],
         log: EventLog,
-        moved_shelves: dict[int, SeriesShelves],
+        moved_shelves: dict[int, SeriesShelves] | None = None,
     ) -> None:
         self._link = link
         self._log = log
-        self._moved_shelves = moved_shelves
+        self._moved_shelves = {} if moved_shelves is None else moved_shelves
         # For each address of a series with several installations or an end: its newest address.
         self._newest_addresses: dict[int, int] = {}
         # For each dam: the end of its last installation on the link.
