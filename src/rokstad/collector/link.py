@@ -240,6 +240,8 @@ class LinkCollector:
             match record:
                 case Block() | LostRange():
                     self._series[record.address].confirm_range(record.start, record.end)
+                case NewestReading():
+                    self._series[record.address].confirm_newest(record)
                 case SeriesStart():
                     self._series[record.address].confirm_start(record.start)
                 case RateRecord():
