@@ -3,14 +3,18 @@
 import re
 import subprocess
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from rokstad.delivery.times import format_time, parse_time
-from rokstad.formats.scenario import ScenarioSettings, write_scenario
+from rokstad.errors import InvalidInputError
+from rokstad.formats.scenario import ScenarioSettings, load_scenario, write_scenario
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.admin.administrator import Administrator
+from rokstad.simulation.live.conflicts import validate_stored_readings
+from rokstad.storage.coverage import DAY_SECONDS
 from tests.support.cluster import run_command, start_cluster
 from tests.support.devices import DeviceLink, start_with_wrong_clock
 from tests.support.link import START
@@ -20,13 +24,14 @@ EARLY = SensorInfo("early", "dam", "real", "strain", valid_max=100)
 RECENT = SensorInfo("c", "dam", "recent", "strain")
 UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "abde"]
 SCHEDULED = [SensorInfo(name, "dam", "scheduled", "strain") for name in ("retired", "moved")]
+DAILY = SensorInfo("daily", "dam", "daily", "joint")
 BATCH = [SensorInfo(f"batch-{index}", "dam", "batch", "strain") for index in range(8)]
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("bounds") / "cluster"
-    sensors = [SLOW, EARLY, RECENT, *UNCONNECTED, *SCHEDULED, *BATCH]
+    sensors = [SLOW, DAILY, EARLY, RECENT, *UNCONNECTED, *SCHEDULED, *BATCH]
     with start_cluster(directory, sensors, max_age=6) as started:
         yield started
 
@@ -44,6 +49,22 @@ def test_field_refuses_stored_seconds_without_a_sample_and_an_earlier_start(clus
     assert "already has other readings" in run_field(200, 600, 600, expected_status=2)
     assert "already has other readings" in run_field(-100, 400, 100, expected_status=2)
     run_field(400, 500, 500, expected_status=0)
+
+
+def test_series_that_starts_at_midnight_counts_as_expired_only_after_the_retention(
+    cluster, tmp_path
+):
+    midnight = START // DAY_SECONDS * DAY_SECONDS
+    write_scenario(tmp_path, ScenarioSettings(), [DAILY], midnight, np.ones((1, 60)))
+    options = f"--cluster={cluster.directory}", f"--output={tmp_path}/field", "--speed=500"
+    run_command("field", tmp_path / "scenario.toml", "--links=daily", *options)
+    write_scenario(tmp_path, ScenarioSettings(), [DAILY], midnight - 30, np.ones((1, 90)))
+    arguments = load_scenario(tmp_path / "scenario.toml"), {"daily": Mock(sensors=[DAILY])}
+    for retention_days in (1, 36_500):
+        with pytest.raises(InvalidInputError, match="already has other readings"):
+            validate_stored_readings(
+                *arguments, cluster.directory, midnight - 30, retention_days=retention_days
+            )
 
 
 def test_samples_before_a_future_installation_are_stored_outside_the_series(cluster, tmp_path):

@@ -393,3 +393,53 @@ def test_unknown_states_do_not_split_a_series(import_series, cells):
 @pytest.mark.parametrize("cells", ["North South", pytest.param("Wet Dry", marks=STATE_OR_NAME)])
 def test_sensors_that_are_named_by_states_are_not_merged(import_series, cells):
     assert import_series(format_wide_table("Well", *cells.split())) == TWO_SERIES
+
+
+def test_integers_that_never_repeat_are_readings_beside_a_value_column(import_series):
+    rows = "".join(f"2024-03-13 0{hour}:00,8.5,12{hour}\n" for hour in range(3))
+    series = import_series(f"time,Reading,Gauge\n{rows}")
+    assert [list(each.values()) for each in series] == [[8.5] * 3, [120, 121, 122]]
+
+
+@pytest.mark.parametrize(
+    ("header", "cells"), [("Gauge,Value", ("1", "2")), ("Channel,Level", ("1.1", "1.2"))]
+)
+def test_numbers_are_ids_only_if_they_share_a_time(import_series, header, cells):
+    def format_table(time):
+        return f"time,{header}\n{FIRST},{cells[0]},1.5\n{time},{cells[1]},2.5\n"
+
+    name = header.partition(",")[0]
+    with pytest.raises(InvalidInputError, match=f"id or a reading; pass --sensor-column '{name}'"):
+        import_series(format_table(SECOND))
+    assert import_series(format_table(SECOND), sensor_column=name) == TWO_SERIES
+    assert import_series(format_table(FIRST)) == [{FIRST: 1.5}, {FIRST: 2.5}]
+
+
+@pytest.mark.parametrize(
+    ("header", "prefix"), [("Level,Unit", ""), ("Level,Enhet", ""), ("Sensor,Value,UOM", "A,")]
+)
+def test_a_column_of_units_separates_series(import_series, header, prefix):
+    text = f"time,{header}\n{FIRST},{prefix}1.5,m\n{SECOND},{prefix}2.5,cm\n"
+    assert import_series(text) == TWO_SERIES
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (f"time,a,b,Unit\n{FIRST},1,1,m\n{SECOND},2,2,cm\n", "line 3: .*changes the unit"),
+        (f"PZ-1\ntime,a\n{FIRST},1\n\nPZ-2\ntime,a\n{SECOND},2\n", "'PZ-2' may be another sensor"),
+        ("Date,HH,MM,a\n2024-03-13,10,30,1\n", "'HH'.*may be the clock time"),
+    ],
+)
+def test_a_unit_title_or_hour_is_not_ignored(import_series, text, message):
+    with pytest.raises(InvalidInputError, match=message):
+        import_series(text)
+
+
+def test_a_column_without_zones_is_not_reported_as_read(tmp_path):
+    (tmp_path / "a.csv").write_text(f"time,utc_offset,a\n{FIRST},2,1\n")
+    result = import_recordings(
+        [tmp_path / "a.csv"], tmp_path / "out", ImportOptions(timezone="UTC")
+    )
+    (note,) = (note for note in result.notes if "utc_offset" in note)
+    assert "ignored 'utc_offset'" in note

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name
-from rokstad.importer.label_names import IDENTIFIER_KEY_PATTERN, TAG_PATTERN
+from rokstad.importer.label_names import IDENTIFIER_KEY_PATTERN, TAG_PATTERN, TITLE_KEY
 from rokstad.importer.series import Series
 from rokstad.importer.table import format_names
 
@@ -32,9 +32,10 @@ def validate_properties(
         else:
             may_be_label = has_tags or bool(IDENTIFIER_KEY_PATTERN.search(key))
         if may_be_label and normalize_column_name(key) not in excluded:
+            remedy = "prefix 'Sensor:'" if key == TITLE_KEY else "rename its key to 'Sensor'"
             raise InvalidInputError(
                 f"{by_value[second].table.path}: the line {key!r}: {second[:60]!r} may be another "
-                f"sensor than {first[:60]!r}; rename its key to 'Sensor' if it is, or else pass "
+                f"sensor than {first[:60]!r}; {remedy} if it is, or else pass "
                 f"--exclude {key!r}"
             )
         notes.append(f"merged {sensor_id!r} although {key!r} differs: {format_names([*by_value])}")

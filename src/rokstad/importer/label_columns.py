@@ -79,6 +79,8 @@ class LabelColumns:
     sensor: Column | None
     station: Column | None
     subjects: dict[Column, str]
+    # The columns of numbers that could also be readings.
+    uncertain_columns: tuple[Column, ...] = ()
 
     def build_logger(self, logger: Logger, texts: list[str]) -> Logger:
         """Return the table's `logger` for the rows that have `texts` in `subjects`."""
@@ -93,6 +95,20 @@ class LabelColumns:
             else:
                 logger = replace(logger, labels=(*logger.labels, (subject, value)))
         return logger
+
+    def validate_numbers(self, table: Table, rows: IntArray, times: IntArray) -> None:
+        """Refuse an uncertain column that varies in `rows`, unless it does so at one of `times`."""
+        for column in self.uncertain_columns:
+            encoded = table.convert_to_text(column, rows).combine_chunks().dictionary_encode()
+            indices = encoded.indices.to_numpy()
+            pairs = np.unique(np.column_stack([times, indices]), axis=0)
+            if indices.any() and np.diff(pairs[:, 0]).all():
+                raise table.create_cell_error(
+                    column,
+                    rows[indices.argmax()],
+                    f"may be a sensor id or a reading; pass --sensor-column {column.name!r} if it "
+                    "is an id, or else rename the column",
+                )
 
     def validate_groups(self, table: Table, groups: Mapping[tuple[str, ...], IntArray]) -> None:
         """Refuse cells that stand for another. A key has the texts in `sensor` and `subjects`."""
@@ -121,7 +137,13 @@ def find_label_columns(
     )
     station = table.find_column(None, _STATION_COLUMNS)
     has_sensor_ids = sensor is not None and normalize_column_name(sensor.name) == "sensor_id"
-    subjects = {}
+    subjects, uncertain_columns = {}, []
+    if (
+        sensor
+        and not (options.sensor_column or value_column or has_sensor_ids)
+        and not _has_no_fraction(table, sensor)
+    ):
+        uncertain_columns.append(sensor)
     for column in table.columns:
         match = LABEL_NAME_PATTERN.fullmatch(normalize_column_name(column.name))
         if not match or column in (sensor, value_column):
@@ -132,14 +154,17 @@ def find_label_columns(
         is_label = match["suffix"] or match[0] in _STATION_COLUMNS + _SENSOR_COLUMNS
         if not is_label and any(map(_STATE_PATTERN.fullmatch, column.list_distinct_texts())):
             continue
-        if (
-            is_label
-            or _has_only_names(column)
-            or (value_column and _has_no_fraction(table, column))
-        ):
-            is_attribute = has_sensor_ids and _ATTRIBUTE_NAME_PATTERN.fullmatch(match[0])
-            subjects[column] = ATTRIBUTE_SUBJECT if is_attribute else get_subject(match)
-    return LabelColumns(sensor, station, subjects)
+        if not (is_label or has_only_names(column)):
+            if not (value_column and _has_no_fraction(table, column)):
+                continue
+            if not (sensor or options.value_column or match[0] in _NUMBERED_SUBJECTS):
+                # A label repeats.
+                if len(column.cells.unique()) == len(column.cells) > 2:
+                    continue
+                uncertain_columns.append(column)
+        is_attribute = has_sensor_ids and _ATTRIBUTE_NAME_PATTERN.fullmatch(match[0])
+        subjects[column] = ATTRIBUTE_SUBJECT if is_attribute else get_subject(match)
+    return LabelColumns(sensor, station, subjects, tuple(uncertain_columns))
 
 
 def is_counter(column: Column) -> bool:
@@ -178,7 +203,7 @@ def validate_other_column(
         may_be_label = False
     elif not is_named:
         may_be_label = has_tags
-    elif is_position or _has_only_names(column):
+    elif is_position or has_only_names(column):
         may_be_label = is_repetitive or has_tags or not _ROW_KEY_PATTERN.fullmatch(name)
     else:
         # The numbers in a Campbell table are the variables of the logger's program.
@@ -209,6 +234,7 @@ def _has_no_fraction(table: Table, column: Column) -> bool:
     ).as_py()
 
 
-def _has_only_names(column: Column) -> bool:
+def has_only_names(column: Column) -> bool:
+    """Return whether `column` has text, and no number."""
     texts = [text for text in column.list_distinct_texts() if text.lower() not in MISSING_MARKERS]
     return bool(texts) and not any(map(_NUMBER_PATTERN.fullmatch, texts))

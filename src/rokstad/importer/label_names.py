@@ -26,6 +26,8 @@ DEVICE_SUBJECTS = ("logger", "device")
 ATTRIBUTE_SUBJECT = "attribute"
 # An instrument's tag, such as "PZ-1".
 TAG_PATTERN = re.compile(r"[^\W\d_][\w/-]{0,20}[ .]?\d{1,4}[A-Za-z]?")
+# The key of a line that has only a tag.
+TITLE_KEY = "title"
 # The end of the key of a line that identifies something.
 IDENTIFIER_KEY_PATTERN = re.compile(r"(?<![a-z])(id|name|navn|no|nr|number|code)\.?$", re.I)
 # A word in the name of a column or line that describes a reading or a file, and never its sensor.

@@ -14,6 +14,7 @@ from rokstad.formats.delimited import normalize_column_name, unescape_cell
 from rokstad.importer.label_columns import (
     LabelColumns,
     find_label_columns,
+    has_only_names,
     is_counter,
     validate_other_column,
 )
@@ -25,6 +26,16 @@ from rokstad.importer.time_column import TimeColumn, extract_time_column
 
 # The names of a long table's column of readings.
 _VALUE_COLUMNS = ("value", "reading", "measurement")
+# The names of a column with each row's unit.
+_UNIT_COLUMNS = (
+    "unit",
+    "units",
+    "uom",
+    "unit_of_measure",
+    "unit_of_measurement",
+    "einheit",
+    "enhet",
+)
 # The names of columns that number the rows.
 _RECORD_COLUMNS = ("record", "recnbr", "record_number", "row", "index", "#", "__index_level_0__")
 # The unit at the end of a name such as "Level (m)".
@@ -50,13 +61,15 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     value_column = table.find_column(options.value_column, _VALUE_COLUMNS)
     labels = find_label_columns(table, value_column, options)
     sensor_column = labels.sensor
-    unit_column = (
-        table.find_column(None, ("unit", "units")) if sensor_column or value_column else None
-    )
+    unit_column = table.find_column(None, _UNIT_COLUMNS)
+    # In a wide table, a column of numbers is a sensor, whatever its name.
+    if unit_column and not (sensor_column or value_column or has_only_names(unit_column)):
+        unit_column = None
     label_columns = (sensor_column, unit_column, *labels.subjects)
     sensor_ids = _unescape_ids(table, sensor_column)
     time_column = extract_time_column(table, (value_column, *label_columns), options)
     valid_rows = time_column.get_valid_rows()
+    labels.validate_numbers(table, valid_rows, time_column.candidates[valid_rows, 0])
     if value_column:
         labels = _remove_attributes(table, labels, time_column, value_column)
     groups = _group_rows(table, [sensor_column, *labels.subjects], valid_rows)
@@ -81,6 +94,9 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
         columns = [value_column]
     values = _parse_columns(table, columns, valid_rows, options)
     names = _make_names_unique(table, list(values))
+    has_row_units = sensor_column is not None or len(values) == 1
+    if unit_column and not (has_row_units or value_column):
+        _validate_one_unit(table, unit_column, row_groups)
 
     series = []
     for (sensor_text, *label_texts), rows in groups.items():
@@ -94,7 +110,7 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
                 if group_name and len(values) > 1:
                     sensor_id = f"{group_name}/{name}"
                 samples = (unit_times, column_values[unit_rows], table, unit_rows)
-                row_unit = unit if sensor_column or column is value_column else ""
+                row_unit = unit if has_row_units or column is value_column else ""
                 series.append(Series(sensor_id, row_unit or _get_unit(column), logger, *samples))
     table.columns.clear()
     return series
@@ -208,6 +224,18 @@ def _parse_columns(
     for sentinel, count in sentinel_counts.items():
         table.notes.append(f"read {sentinel:.12g} as a missing value in {count:,} cells")
     return parsed
+
+
+def _validate_one_unit(table: Table, column: Column, groups: list[IntArray]) -> None:
+    """Refuse a unit that changes in one of `groups` of rows, which have several readings each."""
+    for rows in groups:
+        for unit_rows in list(_group_by_unit(table, column, rows).values())[1:2]:
+            raise table.create_cell_error(
+                column,
+                unit_rows[0],
+                "changes the unit, but does not say of which column; pass that as "
+                f"--value-column, or else --exclude {column.name!r}",
+            )
 
 
 def _group_by_unit(table: Table, column: Column | None, rows: IntArray) -> dict[str, IntArray]:

@@ -73,7 +73,6 @@ def assign_zones(
     assignments = []
     is_unassigned = is_local.copy()
     if zone_column:
-        table.notes.append(f"read time zones from the column {zone_column.name!r}")
         encoded = zone_column.cells.combine_chunks().dictionary_encode()
         zones = [parse_zone_value(text) for text in encoded.dictionary.to_pylist()]
         for zone in filter(None, set(zones)):
@@ -84,6 +83,10 @@ def assign_zones(
             raise table.create_cell_error(
                 zone_column, int(is_unassigned.argmax()), "is not one time zone; pass --timezone"
             )
+        if assignments:
+            table.notes.append(f"read time zones from the column {zone_column.name!r}")
+        if row_count := int(is_unassigned.sum()):
+            table.notes.append(f"ignored {zone_column.name!r} in {row_count:,} rows without a zone")
     if is_unassigned.any():
         zone = _select_table_zone(table, time_column, other_columns, options)
         assignments.append((zone, is_unassigned))

@@ -25,6 +25,7 @@ from rokstad.importer.label_names import (
     METADATA_NAME_PATTERN,
     SERIAL_SUBJECT,
     TAG_PATTERN,
+    TITLE_KEY,
     get_subject,
 )
 from rokstad.importer.options import ImportOptions
@@ -162,11 +163,13 @@ def parse_logger(lines: Sequence[str]) -> Logger:
         for match in chain.from_iterable(map(_PROPERTY_PATTERN.finditer, lines))
         if _may_identify_series(key := match["key"].strip(), match["value"])
     }
+    if titles := [line for line in lines if _is_tag(line)]:
+        properties.setdefault(TITLE_KEY, titles[-1])
     if all(subject in AREA_SUBJECTS for subject, _ in pairs):
         pairs += [
             (key.lower(), value)
             for key, value in properties.items()
-            if key.lower() in _GENERIC_KEYS and TAG_PATTERN.fullmatch(value) and " " not in value
+            if key.lower() in _GENERIC_KEYS and _is_tag(value)
         ]
     return Logger(
         next((value for subject, value in pairs if subject in _STATION_SUBJECTS), ""),
@@ -174,6 +177,10 @@ def parse_logger(lines: Sequence[str]) -> Logger:
         labels=tuple(pair for pair in pairs if pair[0] != SERIAL_SUBJECT),
         properties=tuple(properties.items()),
     )
+
+
+def _is_tag(text: str) -> bool:
+    return bool(TAG_PATTERN.fullmatch(text)) and " " not in text
 
 
 def _may_identify_series(key: str, value: str) -> bool:

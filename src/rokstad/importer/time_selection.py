@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection
+from itertools import pairwise
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -23,6 +24,8 @@ from rokstad.importer.zones import (
 _TIMESTAMP_NAMES = ("timestamp", "tmstamp", "datetime")
 # A word in the name of a column of clock times.
 _CLOCK_NAME_PATTERN = re.compile(r"time|clock|hour|hr|hhmm|tid|kl|zeit|heure|hora", re.IGNORECASE)
+# The names of two adjacent columns. Alone, "H" and "HH" are also a height and a limit.
+_HOUR_AND_MINUTE_PATTERN = re.compile(r"hh?,(mm?|nn|mi(n(ute?)?s?)?)", re.IGNORECASE)
 # A clock time that is also a number.
 _NUMERIC_CLOCK_PATTERN = re.compile(r"([01]?\d|2[0-4])\.?[0-5]\d")
 # The start of any other clock time, duration or period.
@@ -161,10 +164,15 @@ def _select_date_column(table: Table, columns: list[Column]) -> Column:
 
 def _list_named_clock_columns(columns: list[Column]) -> list[Column]:
     """Return the columns with a name such as "Time", or else the clock times under a zone."""
+    hour_columns = [
+        first
+        for first, second in pairwise(columns)
+        if _HOUR_AND_MINUTE_PATTERN.fullmatch(f"{first.name},{second.name}")
+    ]
     return [
         column
         for column in columns
-        if _CLOCK_NAME_PATTERN.search(column.name)
+        if (_CLOCK_NAME_PATTERN.search(column.name) or column in hour_columns)
         and names_reading_time(column.name)
         and not ZONE_LABEL_PATTERN.match(column.name)
         and (not column.is_text or column.list_distinct_texts())

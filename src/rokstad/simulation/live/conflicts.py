@@ -36,7 +36,7 @@ def validate_stored_readings(
     cluster_directory: Path,
     start: int,
     *,
-    has_retention: bool = False,
+    retention_days: int | None = None,
 ) -> None:
     """Raise `InvalidInputError` unless a run from second `start` repeats or continues each series.
 
@@ -44,7 +44,7 @@ def validate_stored_readings(
     """
     try:
         with Client.from_directory(cluster_directory, retry_seconds=_TIMEOUT_SECONDS) as client:
-            conflict = next(_find_conflicts(client, scenario, configs, start, has_retention), None)
+            conflict = next(_find_conflicts(client, scenario, configs, start, retention_days), None)
     except (InvalidInputError, UnavailableError) as error:
         raise type(error)(f"the stored readings cannot be compared: {error}") from error
     if conflict is not None:
@@ -60,20 +60,20 @@ def _find_conflicts(
     scenario: Scenario,
     configs: Mapping[str, LinkConfig],
     start: int,
-    has_retention: bool,
+    retention_days: int | None,
 ) -> Iterator[str]:
     """Yield each link that has conflicting rows. A `no_reading` row is as final as a value."""
     links, deadline = list(configs), time.monotonic() + _TIMEOUT_SECONDS
     for index in range(0, len(links), _LINKS_PER_REQUEST):
         batch = links[index : index + _LINKS_PER_REQUEST]
         series_starts = _fetch_series_starts(client, batch, deadline)
-        if has_retention:
-            # A series whose earlier days have expired starts at midnight.
-            series_starts = {key: each for key, each in series_starts.items() if each % DAY_SECONDS}
         for link in batch:
             config = configs[link]
             sensor_ids = sorted({sensor.sensor_id for sensor in config.sensors})
-            if _precedes_series(config, series_starts, start) or (
+            if any(
+                not _may_be_horizon(client, link, series_start, retention_days)
+                for series_start in _list_later_series_starts(config, series_starts, start)
+            ) or (
                 _has_rows(client, link, start)
                 and (
                     _has_rows(client, link, start + scenario.row_count)
@@ -98,13 +98,25 @@ def _fetch_series_starts(client: Client, links: Sequence[str], deadline: float) 
     }
 
 
-def _precedes_series(config: LinkConfig, series_starts: Mapping[str, int], start: int) -> bool:
-    """Return whether a device would sample before its series, where no stream returns."""
+def _list_later_series_starts(
+    config: LinkConfig, series_starts: Mapping[str, int], start: int
+) -> set[int]:
+    """Return the series starts before which a device would sample, where no stream returns."""
+    later_starts = set()
     for sensor in config.sensors:
         valid_from, valid_until = get_installed_range(sensor)
-        if max(start, valid_from) < series_starts.get(sensor.sensor_id, start) < valid_until:
-            return True
-    return False
+        series_start = series_starts.get(sensor.sensor_id, start)
+        if max(start, valid_from) < series_start < valid_until:
+            later_starts.add(series_start)
+    return later_starts
+
+
+def _may_be_horizon(client: Client, link: str, second: int, retention_days: int | None) -> bool:
+    """Return whether the readings of `link` before `second` may have expired."""
+    if not retention_days or second % DAY_SECONDS:
+        return False
+    expiry_second = second + retention_days * DAY_SECONDS
+    return expiry_second <= time.time() and _has_rows(client, link, expiry_second)
 
 
 def _has_rows(client: Client, link: str, start: int) -> bool:

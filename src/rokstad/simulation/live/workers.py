@@ -64,7 +64,7 @@ def run_field(
         configs,
         options.cluster_directory,
         start,
-        has_retention=bool(configuration.retention_days),
+        retention_days=configuration.retention_days,
     )
     return run_links(scenario, configs, options, report_progress)
 
