@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -78,6 +78,27 @@ def test_only_a_refusal_after_the_registration_revokes_a_lease(monkeypatch):
     refusal_times["B"] = etcd.now + 0.5
     etcd.poll_twice(after_seconds=1)
     assert etcd.context.live_nodes == {"A"}
+
+
+def test_silent_node_loses_its_lease_after_an_election_that_delays_no_read(monkeypatch):
+    etcd = ScriptedEtcd(monkeypatch)
+    for lease, name in enumerate("BC", 2):
+        etcd.register_node(name, lease)
+    etcd.poll_twice(after_seconds=0)
+    etcd.context.transport.gather_responses = AsyncMock(
+        return_value=dict.fromkeys("AB", membership.PING.encode_message(None))
+    )
+    etcd.during_read = lambda: setattr(etcd, "raft_term", 2)
+    etcd.poll_twice(after_seconds=1)
+
+    async def send_pings():
+        task = asyncio.create_task(etcd._membership._detect_silent_nodes())
+        await asyncio.sleep(0)
+        task.cancel()
+
+    asyncio.run(send_pings())
+    etcd.poll_twice(after_seconds=0.1)
+    assert etcd.context.live_nodes == {"A", "B"}
 
 
 def test_owners_keep_their_links_while_all_nodes_register_again(monkeypatch):
@@ -160,3 +181,13 @@ def test_changing_voters_are_no_fork():
     for index in range(20):
         stale_ids, own_ids = (0, index), (0, index + 1)
         assert not detector.record_check(own_ids, [own_ids, stale_ids, stale_ids], now=3 * index)
+
+
+def test_silence_across_an_election_revokes_a_lease_again_within_a_minute():
+    tracker = LeaseTracker()
+    for term, now in enumerate((0, 20, 40), start=1):
+        tracker.observe_leases({"B": term}, now=now)
+        tracker.observe_silence({"B"}, sent_at=now + 1, raft_term=term, now=now + 4)
+        assert tracker.find_failed_nodes({}, raft_term=term + 1, now=now + 4) == {"B"}
+        tracker.record_revocation("B", now=now + 4)
+        assert not tracker.find_failed_nodes({}, raft_term=term + 1, now=now + 5)

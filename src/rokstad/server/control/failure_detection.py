@@ -57,19 +57,22 @@ class LeaseTracker:
         A node listens for as long as it has a lease, so a later refusal proves a crash. Silence
         counts only across an etcd election, which extends the leases of dead nodes too.
         """
-        failures = list(refusal_times.items())
+        failures = [
+            (name, refusal_time)
+            for name, refusal_time in refusal_times.items()
+            if now > self._revocation_times.get(name, -math.inf) + _REVOCATION_INTERVAL_SECONDS
+        ]
         if raft_term != self._silence_term and now < self._silence_deadline:
             failures += self._silence_times.items()
         return {
             name
             for name, failure_time in failures
-            if name in self._leases
-            and failure_time > self.first_seen_times[self._leases[name]]
-            and now > self._revocation_times.get(name, -math.inf) + _REVOCATION_INTERVAL_SECONDS
+            if name in self._leases and failure_time > self.first_seen_times[self._leases[name]]
         }
 
     def record_revocation(self, name: str, *, now: float) -> None:
         self._revocation_times[name] = now
+        self._silence_times.pop(name, None)
 
 
 class StallDetector:

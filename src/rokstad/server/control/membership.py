@@ -61,6 +61,9 @@ class Membership:
         self._lease_deadline = self._fast_poll_deadline = self._resigned_deadline = 0.0
         self._rebalance_deadline = 0.0
         self._resignation_count = 0
+        self._is_pinging = False
+        # The etcd term before an election during which no ping was outstanding, or 0.
+        self._unprobed_term = 0
         self._transfers = OwnershipTransfers(context, self._request_election)
         self._refresh, self._slow_read = asyncio.Event(), asyncio.Event()
         PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
@@ -132,13 +135,16 @@ class Membership:
             )
 
     async def _detect_silent_nodes(self) -> None:
-        """Ping all nodes while etcd is slow, to find those that died with its leader."""
+        """Ping all nodes around an etcd election, to find those that died with its leader."""
         context = self._context
         while await self._slow_read.wait():
-            sent_at, term, nodes = time.monotonic(), self._etcd.raft_term, context.live_nodes
+            sent_at, nodes = time.monotonic(), context.live_nodes
+            term = self._unprobed_term or self._etcd.raft_term
+            self._is_pinging, self._unprobed_term = True, 0
             responses = await PING.gather_replies(
                 context.transport, nodes, None, _PING_TIMEOUT_SECONDS
             )
+            self._is_pinging = False
             if context.configuration.is_majority(responses):
                 self._leases.observe_silence(
                     nodes - responses.keys(), sent_at=sent_at, raft_term=term, now=time.monotonic()
@@ -155,13 +161,19 @@ class Membership:
             self._broadcast_refresh()
 
     async def _read_state(self) -> None:
-        context, started = self._context, time.monotonic()
+        context, started, term = self._context, time.monotonic(), self._etcd.raft_term
         timer = asyncio.get_running_loop().call_later(_FAST_POLL_SECONDS, self._slow_read.set)
         try:
             entries = await self._etcd.get_entries(STATE_PREFIX)
         finally:
             timer.cancel()
-        self._slow_read.clear()
+        # A short election delays no read, but extends the leases all the same.
+        if term != self._etcd.raft_term and not self._is_pinging:
+            self._unprobed_term = term
+        if self._unprobed_term:
+            self._slow_read.set()
+        else:
+            self._slow_read.clear()
         self.version_value = entries.get(VERSION_KEY, EtcdEntry(VERSION_KEY)).value
         keys = {name: NODE_PREFIX + name.encode() for name in context.configuration.nodes}
         self._nodes = {name: entries[key] for name, key in keys.items() if key in entries}
