@@ -8,8 +8,12 @@
 
 **Fix.** `remove-node` itself tells the node to exit, since the administrator may reach a node that its peers do not. The configuration lists the node with the names of its tokens, and their revocations stay incomplete, until its host refuses a connection to its API port, a live node has its address, or the administrator passes `--stopped`. A removed node that starts again reaches no majority, so one observed stop suffices.
 
-**Limits.** A node that neither its peers nor the administrator reach still accepts the token, as the incomplete revocation says. A firewall that rejects connections to the API port, instead of dropping them, looks like a stopped node.
+**Limits.** A node that neither its peers nor the administrator reach still accepts the token, as the incomplete revocation says.
 
 **Cost.** After the removal of a host that is switched off, revoking an older token needs one `remove-node --stopped` to complete.
 
 **Test.** `tests/control/test_node_removal.py`.
+
+**A rejecting firewall.** It gave the same `ECONNREFUSED` as a closed port. By default, `iptables` and `nft` reject with ICMP, while a closed port answers with a TCP reset. The probe now reads the socket's error queue, and counts only a reset. `test_node_behind_a_rejecting_firewall_does_not_count_as_stopped` shows it with `nft`.
+
+**Open.** A firewall that is set to send TCP resets produces the packet of a closed port, so no probe can tell them apart. The alternative is to require `--stopped` after the removal of every crashed node, which is the common case. `tests/control/test_known_issues.py` has the expected failure.

@@ -13,4 +13,4 @@ and had the alarm, and the fourth did not wait.
 **Fix.** The alarm names only the two remedies that ended the wait on real processes and cleared it: starting the node, and
 `replace-node --force`.
 
-**Test.** None, since only the message changed.
+**Test.** `test_remedy_of_the_replica_wait_alarm_is_accepted_with_as_many_nodes_as_replicas` in `tests/control/test_node_removal.py` applies each command that the message names. It fails with the earlier message.

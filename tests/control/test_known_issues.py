@@ -23,7 +23,7 @@ def test_nodes_do_not_answer_while_a_silent_node_may_hold_a_confirmed_change():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rejected connection looks like a stopped node"
+    strict=True, raises=AssertionError, reason="a TCP reset on the route looks like a stopped node"
 )
 def test_removed_node_counts_as_running_if_only_the_probed_route_rejects_connections():
     with socket.create_server(("127.0.0.1", 0)) as server:

@@ -1,7 +1,12 @@
 """Removals that wait for other nodes, and removed nodes that may still run."""
 
 import asyncio
+import re
+import shutil
 import socket
+import subprocess
+import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,7 +17,9 @@ from rokstad.configuration.node_changes import add_nodes, count_assignments, dra
 from rokstad.configuration.node_commands import ConfirmNodeStopped, DrainNode, RemoveNode
 from rokstad.configuration.revocations import confirm_revocations, list_unstopped_nodes
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
+from rokstad.errors import InvalidInputError
 from rokstad.server.admin.administrator import Administrator
+from rokstad.server.replica_waits import find_replica_waits
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration, build_nodes, converge_placement
 
@@ -58,6 +65,45 @@ def test_removed_node_is_told_to_exit_and_counts_as_running_until_its_port_close
             assert not list_unstopped_nodes(first.replica.copy.configuration)
 
     asyncio.run(run_nodes())
+
+
+FIREWALL_SCRIPT = """
+import asyncio, socket, subprocess
+from rokstad.configuration.model import NodeInfo
+from rokstad.server.control.removal import is_node_stopped
+
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+chain = "chain input { type filter hook input priority 0; tcp dport 7001 reject; }"
+subprocess.run(["nft", f"table inet test {{ {chain}; }}"], check=True)
+with socket.create_server(("127.0.0.1", 7001)):
+    for port in (7001, 7002):
+        print(asyncio.run(is_node_stopped(NodeInfo("node-00", "127.0.0.1", port))))
+"""
+
+
+def test_node_behind_a_rejecting_firewall_does_not_count_as_stopped():
+    unshare = ["unshare", "--map-root-user", "--net"]
+    if (
+        not all(map(shutil.which, ["unshare", "ip", "nft"]))
+        or subprocess.run([*unshare, "nft", "add", "table", "inet", "test"]).returncode
+    ):
+        pytest.skip("needs nft in a private network namespace")
+    output = subprocess.check_output([*unshare, sys.executable, "-c", FIREWALL_SCRIPT], text=True)
+    assert output.split() == ["False", "True"]
+
+
+def test_remedy_of_the_replica_wait_alarm_is_accepted_with_as_many_nodes_as_replicas():
+    [finding] = find_replica_waits(SimpleNamespace(second=100, blocked_since=0))
+    configuration = build_configuration(3, 1)
+    successors = build_nodes(range(3, 4), state="joining", predecessor="node-02")
+    bases = {"remove-node": configuration, "replace-node": add_nodes(configuration, successors)}
+    command = DrainNode("node-02", is_removal=True, abandons_disk=True)
+    with pytest.raises(InvalidInputError):
+        command.apply_to(bases["remove-node"])
+    names = re.findall(r"\b\w+-node\b", finding.message)
+    assert names
+    for name in names:
+        assert command.apply_to(bases[name]).abandoned_nodes == {"node-02"}
 
 
 def test_replaced_node_loses_its_etcd_member_while_another_dead_node_has_expired():

@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+from contextlib import suppress
+from typing import Literal
 
 from rokstad.configuration.model import NodeInfo
 from rokstad.net.calls import Call
@@ -11,6 +13,13 @@ from rokstad.net.transport import PeerKind
 NOTIFY_REMOVAL = Call("node.removed", type(None), type(None), senders=(PeerKind.ADMIN,))
 
 PROBE_TIMEOUT_SECONDS = 2.0
+# The levels and numbers of Linux's IP_RECVERR and IPV6_RECVERR, which Python 3.11 does not define.
+_RECEIVE_ERROR_OPTIONS: dict[int, tuple[int, int]] = {
+    socket.AF_INET: (socket.IPPROTO_IP, 11),
+    socket.AF_INET6: (socket.IPPROTO_IPV6, 25),
+}
+
+_PortState = Literal["open", "closed", "filtered", "unreachable"]
 
 
 async def is_node_stopped(node: NodeInfo) -> bool:
@@ -18,15 +27,41 @@ async def is_node_stopped(node: NodeInfo) -> bool:
 
     A removed node that starts again reaches no majority, so it accepts no token.
     """
-    return await asyncio.to_thread(_is_connection_refused, (node.host, node.api_port))
+    return await asyncio.to_thread(_is_port_closed, node)
 
 
-def _is_connection_refused(address: tuple[str, int]) -> bool:
+def _is_port_closed(node: NodeInfo) -> bool:
     try:
-        socket.create_connection(address, PROBE_TIMEOUT_SECONDS, all_errors=True).close()
-    except ExceptionGroup as errors:
-        # The host may also have an address of a family that this machine cannot reach.
-        return bool(errors.subgroup(ConnectionRefusedError)) and not errors.subgroup(TimeoutError)
+        addresses = socket.getaddrinfo(node.host, node.api_port, type=socket.SOCK_STREAM)
     except OSError:
-        pass
-    return False
+        return False
+    states = {_probe_port(family, address) for family, *_, address in addresses}
+    # The host may also have an address of a family that this machine cannot reach.
+    return states - {"unreachable"} == {"closed"}
+
+
+def _probe_port(family: int, address: tuple[object, ...]) -> _PortState:
+    try:
+        with socket.socket(family) as connection:
+            connection.settimeout(PROBE_TIMEOUT_SECONDS)
+            with suppress(OSError):
+                connection.setsockopt(*_RECEIVE_ERROR_OPTIONS[family], 1)
+            try:
+                connection.connect(address)
+            except ConnectionRefusedError:
+                return "filtered" if _has_icmp_error(connection) else "closed"
+    except TimeoutError:
+        return "filtered"
+    except OSError:
+        return "unreachable"
+    return "open"
+
+
+def _has_icmp_error(connection: socket.socket) -> bool:
+    """A closed port answers with a TCP reset. ICMP gives the same errno, but is from a firewall."""
+    connection.setblocking(False)
+    try:
+        connection.recvmsg(0, 0, socket.MSG_ERRQUEUE)
+    except OSError:
+        return False
+    return True
