@@ -29,3 +29,5 @@ The first two also refused a tab that moved. A host that refuses a ticket still 
 The cost is one generation per sign-out, and that an identical browser with the same token and address is signed out too. The visits remain, for sessions with another token or address, and for a cluster without a majority. `test_sign_out_ends_a_session_on_a_host_that_it_does_not_visit` shows it.
 
 The first attempt refused every session: the longer cookie needs one character of Base64 padding, and the decoder always appended two.
+
+**What remains.** Two sign-ins with different tokens or client addresses, on hosts that share no cookie, give the nodes the same requests as two browsers do. Ending both would sign out other users, so only a visit can link them. Without a majority, a node that the browser and the other nodes cannot reach gets no message at all, and would have to refuse every session while it is cut off ([N20](N20-removed-node-accepts-token.md)).

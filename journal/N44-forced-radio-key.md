@@ -12,4 +12,4 @@
 
 **Cost.** The running nodes must restart first. A skipped node that returns without the key still exits if it is given the link.
 
-**Test.** `tests/control/test_new_link_key.py`, which had asserted the faulty result.
+**Test.** `tests/control/test_new_link_key.py`, which had asserted the faulty result. It fails with the fix reverted.

@@ -6,4 +6,4 @@
 
 **Fix.** The node writes them to `data/sign-outs.bin`, and commits them after its next start. The response waits at most 1 s for the disk.
 
-**Test.** `test_sign_out_without_a_majority_survives_a_restart`.
+**Test.** `test_sign_out_without_a_majority_survives_a_restart`. It fails if the file is not written.

@@ -6,4 +6,4 @@
 
 **Fix.** The procedure now exports those readings and backs up the upgraded nodes first. The old release cannot serve them, and no change to this one can alter that.
 
-**Test.** None; only the document changed.
+**Test.** `tests/storage/test_going_back.py` performs the page's steps on a node's files, in their order. It fails with the earlier page.
