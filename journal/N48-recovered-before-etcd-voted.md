@@ -19,6 +19,8 @@ In all eight runs without the fix, the member was in no quorum at the kill. Two 
 
 **Rejected.** Resuming the log of an apparently intact disk would let an old one vote (N25). Delaying the replicas' own recovery would make collection depend on etcd.
 
-**Cost.** A node whose member cannot start stays under `Recovering`. The metric `node_recovering_links` still counts only replicas.
+**Cost.** A node whose member cannot start stays under `Recovering`.
+
+**Other signals.** The metric `node_recovering_links` at first counted only replicas, and now agrees with `status`. `/readyz` does not wait for the member, on purpose: clients call it before a change, and dashboards before they move to a node, and a node serves both through the other members. With a member that cannot start, they would refuse a working node.
 
 **Test.** `test_restarted_node_is_recovering_until_its_etcd_member_votes` in `tests/processes/test_etcd_recovery.py`.

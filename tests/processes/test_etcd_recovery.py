@@ -72,6 +72,8 @@ def test_restarted_node_is_recovering_until_its_etcd_member_votes(tmp_path):
                 lambda view: view.is_reachable and "replicas" not in view.failing_components
             )
             assert view.recovering_links == ["link"]
+            metrics = client.send_request("GET", "/metrics").text
+            assert "rokstad_node_recovering_links 1.0" in metrics
         wait_for_node(lambda view: view.is_reachable and not view.recovering_links)
         cluster.kill_nodes("node-01")
         # After a loss of the quorum, the nodes would start an etcd cluster with another id.

@@ -82,11 +82,12 @@ def create_metrics_router(
         report = await calls.NODE.send_request(
             context.transport, context.name, scope.dams, calls.SURVEY_TIMEOUT_SECONDS
         )
+        node_health = health.create_report()
         families = [
             *process.collect(),
-            *_collect_node(context, data_plane, report, keys.expiry_time.timestamp()),
+            *_collect_node(context, data_plane, report, node_health, keys.expiry_time.timestamp()),
             *data_plane.load.lag_histogram.collect(),
-            *_collect_health(health.create_report()),
+            *_collect_health(node_health),
             *_collect_links(report.links),
             *_collect_alarms(alarms, context.configuration.links, scope),
             *_collect_feeds(mqtt),
@@ -118,7 +119,11 @@ def _create_family(
 
 
 def _collect_node(
-    context: NodeContext, data_plane: DataPlaneService, report: NodeReport, expiry_time: float
+    context: NodeContext,
+    data_plane: DataPlaneService,
+    report: NodeReport,
+    health: NodeHealth,
+    expiry_time: float,
 ) -> Iterator[Metric]:
     configuration = context.configuration
     disk = shutil.disk_usage(context.settings.data_directory)
@@ -126,6 +131,11 @@ def _collect_node(
     damage_count = count_checksum_failures(context)
     revocation_count = len(configuration.incomplete_revocations)
     backup_time = read_backup_time(context.settings.data_directory)
+    recovering_count = (
+        sum(context.name in each.nodes for each in configuration.placements.values())
+        if health.is_joining
+        else len(report.recovering_links)
+    )
     for name, description, value in (
         ("cluster_nodes", "Configured nodes.", len(configuration.nodes)),
         ("cluster_live_nodes", "Nodes that hold an etcd lease.", len(context.live_nodes)),
@@ -134,7 +144,7 @@ def _collect_node(
         ("cluster_incomplete_revocations", "Revocations that a node may lack.", revocation_count),
         ("node_has_lease", "1 while this node reaches an etcd quorum.", context.has_lease()),
         ("node_served_links", "Owned links with a majority of replicas.", len(report.links)),
-        ("node_recovering_links", "Replicas that are recovering.", len(report.recovering_links)),
+        ("node_recovering_links", "Replicas that are recovering.", recovering_count),
         ("node_workers", "Worker processes.", len(data_plane.workers.workers)),
         ("node_worker_delay_seconds", "Wait for a worker.", data_plane.workers.get_delay()),
         ("node_disk_healthy", "1 if writes succeed in time.", data_plane.is_disk_healthy),
