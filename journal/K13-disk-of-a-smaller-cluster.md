@@ -14,3 +14,6 @@ expected failure for it.
 A review against "catches up before it votes or answers" found no further part to fix. The rolled-back directories have no
 address of a later node, and the later nodes send them the configuration while they can reach them. That review missed
 [N43](N43-outdated-coordinator.md): they did not send it to a live node.
+
+The comparison of forks ([N64](N64-restore-undid-a-revocation.md)) does not help either, since it needs an answer from a later node. A rolled-back
+majority that hears from none has the same files and messages as in a run where the cluster never grew, in which it must answer.

@@ -18,6 +18,8 @@
 
 **Cost.** After that first change, the late disk's configuration is given up for good. Two restores that have no record of each other are ordered by their clocks.
 
-**Open.** Since [N42](N42-restored-minority.md), a later set of nodes outranks the epoch. A late disk therefore still undoes the changes if a node joined or was removed after both the backup and the offline copy. The two configurations are the same as in N42, where the other must prevail, so no order of configurations solves both. The test file has an expected failure for it.
+**A later set of nodes.** Since [N42](N42-restored-minority.md), that outranks the epoch, so a late disk still undid the changes if a node had joined or been removed after both the backup and the offline copy. No order of configurations solves both bugs, but the nodes' answers do. The late node now discards its copy, as in [N64](N64-restore-undid-a-revocation.md), if the restored nodes outnumber its other answers and leave it no majority. If they outnumber them but a silent majority is possible, it waits, and sends its copy to none of them. `tests/control/test_forks.py` shows it.
+
+**Open.** The late disk prevails if at least as many of its nodes answer without the restored history as with it, and all are a majority, as after growth from one node to two. The messages are then those of N42, where the late nodes are the intact cluster and hold readings of their own. `test_outcome_of_a_fork` has an expected failure for it.
 
 **Test.** `tests/control/test_recovery_epochs.py`.

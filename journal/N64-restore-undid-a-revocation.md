@@ -8,10 +8,30 @@
 
 **Fix.** A configuration records the generation of the latest change by a user. If the backup does not descend from that generation and has other settings, the node keeps its configuration and `restore` exits 1. A backup with a later set of nodes still prevails, and that is reported. Comparing the newest generation was rejected, since nodes also commit generations of their own.
 
-**Limits.** The configurations are not merged. Any generation of an earlier release counts as a user's change. A fork is not detected if earlier releases wrote both sides. A node with an empty disk adopts the backup's configuration, and the other nodes then adopt it too.
+**Limits.** The configurations are not merged. Any generation of an earlier release counts as a user's change.
 
 **Tests.** `test_restore_keeps_a_change_of_the_node_with_a_lower_generation` and `test_restore_replaces_generations_without_a_change_by_a_user` in `tests/storage/test_diverged_settings.py`.
 
-**Open.** Only `restore` checks for a fork, and an empty node has no configuration of its own to compare. `test_diverged_backup_does_not_silently_replace_the_copy_of_a_peer` is expected to fail.
+## A node without the change
 
-A model that tested the fix showed the same on a node that was down during the revocation: the restores exited 1, 1 and 0, and the token was valid again.
+Only `restore` checked for a fork. A node with an empty disk adopted the backup's configuration, and the other nodes then adopted it too. A model that tested the fix showed the same on a node that was down during the revocation: the restores exited 1, 1 and 0, and the token was valid again.
+
+**Rejected.**
+
+| Idea | Problem |
+|---|---|
+| `restore` asks the running nodes | They may be stopped or unreachable at that moment, and a late disk is never restored. |
+| Order configurations by the time of the latest change | A backup of a trial restore can be later than the cluster's last change. |
+| The cluster commits a generation that outranks the other history | It needs a quorum, which the restored node may be part of, and a later set of nodes cannot be outranked. |
+
+**Fix.** Each message of the configuration protocol names the latest change by a user in its sender's copy. Until a node has recovered, a copy that lacks another node's change is neither sent to that node nor counted by it. The node first compares all the answers (`configuration/forks.py`). It discards its copy and its proposal if no recovered node shares them, and the other history is on a recovered node, is on a majority, or has the later change. That equals the loss of its disk, which the protocol tolerates. It keeps the discarded copy in `data/superseded/`, so `status` reports it.
+
+The first version let a node refuse the ballot of a copy that it had just beaten, so it never recovered. The result is now recorded before the fetch. It also trusted every recovered node, although one that had been paused during the revocation could adopt the backup's copy and then impose it. A copy from an unverified node is now unverified until a quorum has answered. If the backup's history had replaced a live node, the restored node made that node exit as removed, and did not count it. An unchecked node now only refuses such a node, and counts a majority of the other history's nodes.
+
+**Limits.** A backup with a later set of nodes can leave its node waiting for them, until the operator deletes its copy. That remedy first failed on real processes, because the node had rewritten the administrator's copy with the unchecked one. If every node with the change is unreachable until the restored node has recovered, the backup prevails. That takes more old disks than a change is promised to survive.
+
+**Tests.** `tests/control/test_forks.py`.
+
+## Both sides written by 0.2.0
+
+That release recorded no ancestors, but an ancestor is not later than its descendant. A lower generation with a later time now counts as a fork. A fast clock gives the same evidence, so it makes `restore` keep the node's configuration and exit 1, but discards a copy only in favour of a recovered node. A node whose last change is both lower and earlier than the backup's is still taken for an ancestor. The case `both` of the first test shows the fix.

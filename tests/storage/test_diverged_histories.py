@@ -158,18 +158,7 @@ def test_backup_after_an_older_restore_has_the_later_configuration(node, tmp_pat
     assert node.files.load_configuration().rebuild_after_seconds == 1
 
 
-@pytest.mark.parametrize(
-    "change_count",
-    [
-        1,
-        pytest.param(
-            6,
-            marks=pytest.mark.xfail(
-                strict=True, reason="N61: an erased node's higher generation prevails"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("change_count", [1, 3, 6])
 def test_backup_of_an_erased_and_changed_node_keeps_the_earlier_settings(
     node, tmp_path, change_count
 ):
@@ -187,6 +176,18 @@ def test_backup_of_an_erased_and_changed_node_keeps_the_earlier_settings(
     assert node.restore_backup(backup) == []
     assert node.files.load_configuration().rebuild_after_seconds == 1
     assert node.count_readings() == {"base": 20}
+
+
+def test_backup_reports_the_settings_that_an_erased_node_with_a_new_sensor_lacks(node, tmp_path):
+    node.collect_readings(0, 10)
+    node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=1))
+    node.create_backup(backup := tmp_path / "backup")
+    node.erase_disk()
+    node.add_sensors("weir")
+    node.collect_readings(10, 20)
+    [message] = node.create_backup(backup)
+    assert "superseded/" in message
+    assert node.create_backup(backup) == []
 
 
 def test_backup_of_an_erased_node_keeps_the_earlier_installations(node, tmp_path):

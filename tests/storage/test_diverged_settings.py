@@ -5,7 +5,6 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from rokstad.configuration.local_copy import ConfigurationCopy, CopyUpdate
 from rokstad.configuration.model import NodeInfo
 
 pytestmark = pytest.mark.parametrize("node", ["current"], indirect=True)
@@ -56,17 +55,7 @@ def set_retention(node, days, *, is_released=False):
         node.files.save_configuration(replace(node.files.load_configuration(), documents={}))
 
 
-@pytest.mark.parametrize(
-    "released_side",
-    [
-        None,
-        "backup",
-        "node",
-        pytest.param(
-            "both", marks=pytest.mark.xfail(strict=True, reason="N64: 0.2.0 recorded no ancestors")
-        ),
-    ],
-)
+@pytest.mark.parametrize("released_side", [None, "backup", "node", "both"])
 def test_restore_keeps_a_change_of_the_node_with_a_lower_generation(node, tmp_path, released_side):
     node.collect_readings(0, 10)
     for days in (1, 2, 3):
@@ -105,25 +94,3 @@ def test_backup_from_before_the_recorded_ancestors_is_not_reported(node, tmp_pat
     set_retention(node, 2, is_released=True)
     node.edit_configuration(lambda base: base.advance_recovery_epoch(1))
     assert node.restore_backup(tmp_path / "backup") == []
-
-
-EMPTY_NODE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N64: only the restored node detects a fork"
-)
-
-
-@pytest.mark.parametrize("is_empty", [False, pytest.param(True, marks=EMPTY_NODE)])
-def test_diverged_backup_does_not_silently_replace_the_copy_of_a_peer(node, tmp_path, is_empty):
-    node.collect_readings(0, 10)
-    ancestor = node.files.load_configuration()
-    for days in (1, 2, 3):
-        set_retention(node, days)
-    node.create_backup(backup := tmp_path / "backup")
-    node.files.save_configuration(ancestor)
-    set_retention(node, 9)
-    peer = ConfigurationCopy("node-01", node.files.load_configuration())
-    if is_empty:
-        node.erase_disk()
-    messages = node.restore_backup(backup)
-    peer.merge_update(CopyUpdate(configuration=node.files.load_configuration()))
-    assert messages or peer.configuration.retention_days == 9

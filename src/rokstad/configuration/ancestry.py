@@ -1,11 +1,24 @@
 """Records the ancestors of a configuration, since a restore or a lost disk forks its history."""
 
+import msgspec
 from msgspec.structs import replace
 
 from rokstad.configuration.model import ANCESTORS_KEY, USER_GENERATION_KEY, Configuration
 
 _ENTRY_BYTES = 8
 _MAX_ANCESTOR_COUNT = 1000
+
+
+class UserChange(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies the latest change by a user in a configuration."""
+
+    # 0 if no such change has been recorded.
+    user_generation: int
+    # `user_generation` or, if that is older, the oldest recorded ancestor.
+    generation: int
+    recovery_epoch: int
+    # The `updated_at_ns` of `generation`.
+    time_ns: int
 
 
 def advance_generation(
@@ -33,24 +46,42 @@ def may_descend_from(configuration: Configuration, other: Configuration) -> bool
         or configuration.recovery_epoch < other.recovery_epoch
     ):
         return False
-    history = _decode_history(configuration)
-    if other.generation in history:
-        return _is_same_time(history[other.generation], other.updated_at_ns)
-    is_truncated = len(history) > _MAX_ANCESTOR_COUNT
-    return not is_truncated or configuration.recovery_epoch == other.recovery_epoch
+    if other.generation in _list_generations(configuration):
+        return has_common_ancestor(configuration, other, other.generation)
+    return not _is_truncated(configuration) or configuration.recovery_epoch == other.recovery_epoch
 
 
-def may_lack_user_changes(configuration: Configuration, other: Configuration) -> bool:
-    """Return whether the latest change by a user in `other` is no ancestor of `configuration`.
+def has_common_ancestor(first: Configuration, second: Configuration, min_generation: int) -> bool:
+    """Return whether both record one ancestor whose generation is at least `min_generation`."""
+    ranges = _list_generations(first), _list_generations(second)
+    generation = max(min_generation, *(each.start for each in ranges))
+    return all(generation in each for each in ranges) and _is_same_time(
+        _get_time_ns(first, generation), _get_time_ns(second, generation)
+    )
 
-    Any generation that an earlier release has committed can be such a change.
+
+def get_user_change(configuration: Configuration) -> UserChange:
+    """Return the latest change by a user. Any generation of an earlier release can be one."""
+    user_generation = _get_user_generation(configuration)
+    generation = max(user_generation, _list_generations(configuration).start)
+    time_ns = _get_time_ns(configuration, generation)
+    return UserChange(user_generation, generation, configuration.recovery_epoch, time_ns)
+
+
+def may_lack_user_change(configuration: Configuration, change: UserChange) -> bool:
+    """Return whether `change` may be no ancestor of `configuration`.
+
+    Among the generations of an earlier release, the only evidence is that a lower one is later.
     """
-    if _get_user_generation(configuration) < _get_user_generation(other):
+    if _get_user_generation(configuration) < change.user_generation:
         return True
-    history, other_history = _decode_history(configuration), _decode_history(other)
-    generation = max(_get_user_generation(other), min(other_history))
-    return generation in history and not _is_same_time(
-        history[generation], other_history[generation]
+    generations = _list_generations(configuration)
+    if change.generation in generations:
+        return not _is_same_time(_get_time_ns(configuration, change.generation), change.time_ns)
+    return (
+        change.generation < generations.start
+        and not _is_truncated(configuration)
+        and change.time_ns > _get_time_ns(configuration, generations.start)
     )
 
 
@@ -63,14 +94,21 @@ def _is_same_time(first_ns: int, second_ns: int) -> bool:
     return abs(first_ns - second_ns) <= 1
 
 
-def _decode_history(configuration: Configuration) -> dict[int, int]:
-    """Return the `updated_at_ns` of `configuration` and its recorded ancestors, by generation."""
-    data = _encode_history(configuration)
-    entries = (data[offset : offset + _ENTRY_BYTES] for offset in range(0, len(data), _ENTRY_BYTES))
-    return {
-        configuration.generation - distance: int.from_bytes(entry, signed=True)
-        for distance, entry in enumerate(entries)
-    }
+def _is_truncated(configuration: Configuration) -> bool:
+    return len(_list_generations(configuration)) > _MAX_ANCESTOR_COUNT
+
+
+def _list_generations(configuration: Configuration) -> range:
+    """Return the generations of `configuration` and its recorded ancestors."""
+    ancestor_count = len(configuration.documents.get(ANCESTORS_KEY, b"")) // _ENTRY_BYTES
+    return range(configuration.generation - ancestor_count, configuration.generation + 1)
+
+
+def _get_time_ns(configuration: Configuration, generation: int) -> int:
+    """Return the `updated_at_ns` of `generation`, which must be in `_list_generations`."""
+    offset = (configuration.generation - generation) * _ENTRY_BYTES
+    entry = _encode_history(configuration)[offset : offset + _ENTRY_BYTES]
+    return int.from_bytes(entry, signed=True)
 
 
 def _encode_history(configuration: Configuration) -> bytes:

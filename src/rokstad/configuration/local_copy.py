@@ -1,13 +1,15 @@
 """A node's copy of the configuration and its Paxos acceptor state.
 
 Every field only grows, so one idempotent request, `CopyUpdate`, serves as prepare, accept, commit
-and repair. The sender decides from the `CopyReport` whether the node counts as a vote.
+and repair. The sender decides from the `CopyReport` whether the node counts as a vote. The only
+exception is a copy that loses a fork (`forks.py`), which is discarded as if its disk were lost.
 """
 
 from dataclasses import dataclass, field
 
 import msgspec
 
+from rokstad.configuration.ancestry import UserChange, get_user_change, may_lack_user_change
 from rokstad.configuration.model import (
     RECOVERY_EPOCH_SHIFT,
     Configuration,
@@ -45,12 +47,28 @@ class AcceptorState(msgspec.Struct, frozen=True):
         return self.proposal.membership_version if self.proposal else (0, 0)
 
 
+class CopyOrigin(msgspec.Struct, frozen=True, array_like=True):
+    """The state of the copy from which an update comes."""
+
+    version: ConfigurationVersion
+    user_change: UserChange
+    is_verified: bool
+    superseded_changes: frozenset[UserChange]
+
+    def may_supersede(self, change: UserChange) -> bool:
+        """Return whether the copy may replace one with `change`, even if it lacks that."""
+        return self.is_verified or change in self.superseded_changes
+
+
 class CopyUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
     """State to merge and sync. `configuration` must have been chosen by a quorum."""
 
     acceptor: AcceptorState | None = None
     configuration: Configuration | None = None
     returns_content: bool = False
+    origin: CopyOrigin | None = None
+    # A copy with this version has lost a fork, and is replaced although it ranks higher.
+    discarded_version: ConfigurationVersion | None = None
 
 
 class CopyReport(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -62,6 +80,8 @@ class CopyReport(msgspec.Struct, frozen=True, omit_defaults=True):
     proposal_membership: MembershipVersion
     freshness: Freshness
     is_synced: bool
+    user_change: UserChange
+    is_verified: bool
     content: CopyUpdate | None = None
 
 
@@ -75,6 +95,42 @@ class ConfigurationCopy:
     freshness: Freshness = Freshness.UNCHECKED
     # Whether the process started from the administrator's copy, because its own was lost or older.
     is_provisioned: bool = False
+    # The changes of other nodes against which this copy has won a fork.
+    superseded_changes: frozenset[UserChange] = frozenset()
+    # Whether the configuration is from an unverified copy, and no quorum has been asked since.
+    has_unverified_origin: bool = False
+    # Whether the last comparison with the other nodes left a fork undecided.
+    has_undecided_fork: bool = False
+
+    @property
+    def is_verified(self) -> bool:
+        """Whether the configuration is known to lack no change that a quorum has."""
+        return self.freshness is Freshness.RECOVERED and not self.has_unverified_origin
+
+    def create_origin(self) -> CopyOrigin:
+        change = get_user_change(self.configuration)
+        return CopyOrigin(
+            self.configuration.version, change, self.is_verified, self.superseded_changes
+        )
+
+    def has_unresolved_fork(self, update: CopyUpdate) -> bool:
+        """Return whether to refuse `update`, since one copy would undo a change of the other."""
+        own, other = self.create_origin(), update.origin
+        if other is None or update.discarded_version:
+            return False
+        if update.configuration and update.configuration.version > own.version:
+            configuration, origin, change = update.configuration, other, own.user_change
+        elif own.version > other.version:
+            configuration, origin, change = self.configuration, own, other.user_change
+        else:
+            return False
+        return not origin.may_supersede(change) and may_lack_user_change(configuration, change)
+
+    def is_replaced_by(self, update: CopyUpdate) -> bool:
+        version = self.configuration.version
+        if update.discarded_version:
+            return update.discarded_version == version and not self.is_verified
+        return update.configuration is not None and update.configuration.version > version
 
     def get_pending_proposal(self) -> Configuration | None:
         """Return the proposal for a later generation, which a quorum may have chosen."""
@@ -103,8 +159,12 @@ class ConfigurationCopy:
         self.merge_update(CopyUpdate(AcceptorState((epoch << RECOVERY_EPOCH_SHIFT, 0))))
 
     def merge_update(self, update: CopyUpdate) -> None:
-        if update.configuration and update.configuration.version > self.configuration.version:
+        if update.configuration and self.is_replaced_by(update):
             self.configuration = update.configuration
+            self.has_unverified_origin = not (update.origin is None or update.origin.is_verified)
+            if update.discarded_version:
+                self.acceptor = AcceptorState(self.acceptor.promised)
+                self.superseded_changes = frozenset()
         states = self.acceptor, update.acceptor or AcceptorState()
         newest = max(
             (state for state in states if not self.is_superseded(state.proposal_membership)),
@@ -115,6 +175,8 @@ class ConfigurationCopy:
         self.acceptor = msgspec.structs.replace(newest, promised=promised)
 
     def create_report(self, update: CopyUpdate, *, is_synced: bool) -> CopyReport:
+        origin = self.create_origin()
+        content = CopyUpdate(self.acceptor, self.configuration, origin=origin)
         return CopyReport(
             self.configuration.version,
             self.acceptor.promised,
@@ -122,5 +184,7 @@ class ConfigurationCopy:
             self.acceptor.proposal_membership,
             self.freshness,
             is_synced,
-            CopyUpdate(self.acceptor, self.configuration) if update.returns_content else None,
+            origin.user_change,
+            origin.is_verified,
+            content if update.returns_content else None,
         )

@@ -13,6 +13,9 @@ from collections.abc import Callable, Collection, Generator, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 
+from msgspec.structs import replace
+
+from rokstad.configuration.forks import ForkOutcome, find_rivals, resolve_fork
 from rokstad.configuration.local_copy import (
     AcceptorState,
     Ballot,
@@ -20,7 +23,7 @@ from rokstad.configuration.local_copy import (
     CopyReport,
     CopyUpdate,
 )
-from rokstad.configuration.model import Configuration, Freshness
+from rokstad.configuration.model import Configuration, ConfigurationVersion, Freshness
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.errors import UnavailableError
 
@@ -58,6 +61,8 @@ def synchronize_copy(
 
     def is_sufficient(reports: Reports) -> bool:
         """A node that has not caught up must not outvote one that merely replies later."""
+        if find_rivals(copy, reports):
+            return False
         checked = {
             name: each for name, each in reports.items() if each.freshness >= Freshness.CURRENT
         }
@@ -68,14 +73,24 @@ def synchronize_copy(
         reports = yield Round(
             copy.configuration.nodes, CopyUpdate(), is_sufficient, QUERY_TIMEOUT_SECONDS
         )
+        rivals, outcome = find_rivals(copy, reports), resolve_fork(copy, reports)
+        copy.has_undecided_fork = outcome is ForkOutcome.UNDECIDED
+        if outcome is ForkOutcome.DISCARD:
+            rival = max(rivals, key=lambda name: reports[name].version)
+            yield from _fetch_copy(copy, rival, copy.configuration.version)
+        if outcome is not ForkOutcome.KEEP:
+            return False
+        freshness = assess_freshness(reports)
+        if freshness >= Freshness.CURRENT:
+            copy.superseded_changes |= {each.user_change for each in rivals.values()}
+        else:
+            reports = {name: each for name, each in reports.items() if name not in rivals}
         source = next((name for name in reports if _is_ahead(reports[name], copy)), None)
         if source is None:
-            freshness = assess_freshness(reports)
             copy.freshness = max(copy.freshness, freshness)
+            copy.has_unverified_origin &= freshness < Freshness.RECOVERED
             return freshness >= required
-        fetched = yield Round([source], CopyUpdate(returns_content=True), timeout_seconds=5.0)
-        if source in fetched and (content := fetched[source].content):
-            yield Round([copy.name], content)
+        yield from _fetch_copy(copy, source)
         if _is_ahead(reports[source], copy):
             return False
 
@@ -153,6 +168,14 @@ def find_holders(
         )
         nodes = _list_holders(configuration, reports)
     return nodes
+
+
+def _fetch_copy(
+    copy: ConfigurationCopy, source: str, discarded_version: ConfigurationVersion | None = None
+) -> Operation[None]:
+    fetched = yield Round([source], CopyUpdate(returns_content=True), timeout_seconds=5.0)
+    if source in fetched and (content := fetched[source].content):
+        yield Round([copy.name], replace(content, discarded_version=discarded_version))
 
 
 def _collect_votes(base: Configuration, state: AcceptorState) -> Operation[Reports | None]:

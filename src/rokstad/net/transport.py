@@ -67,6 +67,8 @@ class Transport:
         self.refusal_times: dict[str, float] = {}
         # The names whose certificates are refused, also on open connections.
         self.removed_nodes: Collection[str] = ()
+        # Whether those nodes are told of their removal, which makes them exit.
+        self.is_removal_confirmed: Callable[[], bool] = lambda: True
         # Whether another node has refused this one as removed.
         self.is_removed = False
         self._credentials = credentials
@@ -277,7 +279,9 @@ class Transport:
 
     def _authorize_frame(self, peer: str, frame: Frame) -> None:
         if peer in self.removed_nodes:
-            raise NodeRemovedError(peer)
+            if self.is_removal_confirmed():
+                raise NodeRemovedError(peer)
+            raise UnavailableError(f"{peer} is not in the configuration of {self.name}")
         if (frame.kind, frame.channel) not in self._senders:
             raise UnavailableError(f"channel {frame.channel!r} has no handler")
         if get_peer_kind(peer) not in self._senders[frame.kind, frame.channel]:

@@ -8,7 +8,12 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from rokstad.configuration.ancestry import may_descend_from, may_lack_user_changes
+from rokstad.configuration.ancestry import (
+    get_user_change,
+    has_common_ancestor,
+    may_descend_from,
+    may_lack_user_change,
+)
 from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError
 from rokstad.server.backup_configuration import (
@@ -24,7 +29,11 @@ from rokstad.server.backup_secrets import (
     encrypt_secrets,
     lacks_secrets,
 )
-from rokstad.server.control.configuration_store import ConfigurationStore, NodeConfigurationStore
+from rokstad.server.control.configuration_store import (
+    ConfigurationStore,
+    NodeConfigurationStore,
+    create_superseded_backup,
+)
 from rokstad.server.settings import NodeSettings, load_settings, read_radio_key
 from rokstad.server.store_identities import find_highest_address
 from rokstad.storage.backup import MergeInventories, MergeReport, merge_store
@@ -36,7 +45,6 @@ from rokstad.storage.identities import (
     build_identity_map,
     derive_superseded_name,
 )
-from rokstad.storage.store import Store
 
 # All that a backup's directory may contain.
 _BACKUP_NAMES = {STORE_DIRECTORY, SUPERSEDED_DIRECTORY, *CONFIGURATION_DIRECTORIES, "lost+found"}
@@ -117,7 +125,7 @@ def restore_backup(
     has_own_changes = (
         configuration is not None
         and node_store.has_own_copy()
-        and may_lack_user_changes(configuration, current)
+        and may_lack_user_change(configuration, get_user_change(current))
         and not includes_settings(configuration, current, radio_key)
     )
     if configuration is None or configuration.version <= current.version:
@@ -214,7 +222,7 @@ def _copy_node(
         inventories=MergeInventories(
             build_identity_map(node_store.read_stored_inventory() or current.links),
             build_identity_map(backup.read_inventory() or node_store.read_provisioned_inventory()),
-            build_identity_map(_choose_configuration(current, previous, []).links),
+            build_identity_map(_choose_configuration(current, previous, node_store, []).links),
             find_highest_address,
         ),
         is_backup=True,
@@ -223,15 +231,13 @@ def _copy_node(
     )
     # It is read after the store, so that it has the sensors that were added meanwhile.
     current = read_node_configuration(settings, report.damage)
-    chosen = _choose_configuration(current, previous, report.damage)
+    chosen = _choose_configuration(current, previous, node_store, report.damage)
     if previous and not (
         chosen.version >= previous.version
         and may_descend_from(chosen, previous)
         and extends_inventory(chosen, previous)
     ):
-        name = f"generation-{previous.generation}_{previous.updated_at_ns}"
-        Store(backup_directory / SUPERSEDED_DIRECTORY / name / STORE_DIRECTORY).close()
-        save_configuration(backup_directory / SUPERSEDED_DIRECTORY / name, previous)
+        save_configuration(create_superseded_backup(backup_directory, previous), previous)
     save_configuration(backup_directory, chosen)
     return report
 
@@ -247,13 +253,29 @@ def _list_pending_transfers(store_directory: Path) -> set[str]:
 
 
 def _choose_configuration(
-    current: Configuration, previous: Configuration | None, damage: list[str]
+    current: Configuration,
+    previous: Configuration | None,
+    node_store: NodeConfigurationStore,
+    damage: list[str],
 ) -> Configuration:
     """Return the node's `current` one, unless the node has lost the backup's `previous` one."""
-    if previous is None or not extends_inventory(previous, current):
+    if previous is None:
+        return current
+    # The node has started again from the administrator's copy, and nothing has been restored since.
+    is_erased = (
+        current.recovery_epoch <= previous.recovery_epoch
+        and may_lack_user_change(current, get_user_change(previous))
+        and not has_common_ancestor(current, previous, node_store.read_provisioned_generation() + 1)
+    )
+    if not extends_inventory(previous, current):
+        if is_erased:
+            damage.append(
+                "the backup's earlier configuration, which the node has lost; it is now in "
+                f"{SUPERSEDED_DIRECTORY}/ of the backup"
+            )
         return current
     is_older = current.version < previous.version
-    if not is_older and extends_inventory(current, previous):
+    if not (is_older or is_erased) and extends_inventory(current, previous):
         return current
     if not is_older or current.updated_at_ns > previous.updated_at_ns:
         damage.append(

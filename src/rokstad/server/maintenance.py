@@ -90,8 +90,8 @@ class MaintenanceService:
             return "cannot maintain its archive; see maintenance_failed in its log"
         if list_superseded_backups(self._context.settings.data_directory):
             return (
-                "has records in data/superseded of installations that a restore has undone; "
-                "restore them, or move them elsewhere"
+                "has records or settings in data/superseded that a restore or a rollback has "
+                "undone; restore the records, repeat the changes, and move that directory elsewhere"
             )
         return None
 

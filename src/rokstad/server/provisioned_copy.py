@@ -34,9 +34,11 @@ class ProvisionedCopyUpdater:
         """Work until cancelled."""
         checked_nodes: set[str] = set()
         while True:
+            # An unchecked configuration may be of a history that the cluster has abandoned.
             configuration = self._context.configuration
+            is_current = self._context.is_configuration_current
             await asyncio.sleep(_UPDATE_DELAY_SECONDS)
-            if configuration.nodes.keys() != checked_nodes:
+            if is_current and configuration.nodes.keys() != checked_nodes:
                 checked_nodes = set(configuration.nodes)
                 await asyncio.to_thread(self._update_copy, configuration)
 

@@ -55,12 +55,16 @@ class ConfigurationReplica:
         self._sync_error = ""
         # The digest and the encoding of the last fetched inventory, which the disk may still lack.
         self._adopted_inventory = "", b""
+        # A configuration that has lost a fork, until the disk no longer has it.
+        self._discarded: Configuration | None = None
         self._sync_task: asyncio.Task[None] | None = None
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
         self.read_barrier = ReadBarrier(
             lambda: self.run_operation(synchronize_copy(copy, Freshness.CURRENT))
         )
         self._refuse_removed_nodes()
+        # An unchecked copy may be of a history that the cluster has abandoned.
+        transport.is_removal_confirmed = lambda: copy.freshness >= Freshness.CURRENT
         _UPDATE_COPY.register_peer_handler(transport, self._answer_update)
         _FORCE_RECOVERY.register_handler(transport, self._answer_force)
         NOTIFY_REMOVAL.register_handler(transport, self._answer_removal)
@@ -73,7 +77,13 @@ class ConfigurationReplica:
         return self.copy.freshness is Freshness.RECOVERED
 
     def check_files(self) -> str | None:
-        """Return the problem if the last write of the copy failed."""
+        """Return the problem if the copy has an undecided fork, or its last write failed."""
+        if self.copy.has_undecided_fork:
+            return (
+                "has a configuration with a later set of nodes that lacks the others' changes; "
+                "start those nodes, or to give it up, stop the node and delete its "
+                "data/configuration"
+            )
         return f"cannot store the configuration: {self._sync_error}" if self._sync_error else None
 
     async def run_operation(self, operation: Operation[_Result]) -> _Result:
@@ -108,15 +118,23 @@ class ConfigurationReplica:
         """Write nothing, so that a node with a full or stalled disk still follows changes."""
         async with self._lock:
             previous = self.copy.configuration
-            if update.configuration and update.configuration.version > previous.version:
+            self._refuse_unresolved_fork(update)
+            if update.configuration and self.copy.is_replaced_by(update):
                 configuration = await self._attach_inventory(update.configuration, source)
                 update = replace(update, configuration=configuration)
             self.copy.merge_update(update)
             if self.copy.configuration is not previous:
+                if update.discarded_version:
+                    _logger.warning("configuration_discarded", generation=previous.generation)
+                    self._discarded = previous
                 self._transport.set_nodes(self.copy.configuration.nodes)
                 self._refuse_removed_nodes()
                 _logger.info("configuration_changed", generation=self.copy.configuration.generation)
                 self._on_change()
+
+    def _refuse_unresolved_fork(self, update: CopyUpdate) -> None:
+        if self.copy.has_unresolved_fork(update):
+            raise UnavailableError("the configurations of the two nodes have changed separately")
 
     @property
     def _is_synced(self) -> bool:
@@ -142,10 +160,11 @@ class ConfigurationReplica:
         self._transport.removed_nodes = self.copy.configuration.removed_nodes - {self.copy.name}
 
     async def _perform_round(self, next_round: Round) -> Reports:
+        origin = next_round.update.origin or self.copy.create_origin()
         return await _UPDATE_COPY.gather_replies(
             self._transport,
             next_round.nodes,
-            remove_inventories(next_round.update),
+            remove_inventories(replace(next_round.update, origin=origin)),
             next_round.timeout_seconds,
             next_round.is_sufficient,
         )
@@ -167,6 +186,8 @@ class ConfigurationReplica:
 
     async def _sync_files(self, source: str) -> None:
         store, configuration, acceptor = self._store, self.copy.configuration, self.copy.acceptor
+        if discarded := self._discarded:
+            await asyncio.to_thread(store.save_superseded, discarded)
         if acceptor != self._synced.acceptor:
             await asyncio.to_thread(store.save_acceptor, acceptor)
             self._synced = replace(self._synced, acceptor=acceptor)
@@ -174,6 +195,9 @@ class ConfigurationReplica:
             if not await asyncio.to_thread(store.has_inventory, configuration.inventory_digest):
                 await self._save_inventory(await self._fetch_inventory(configuration, source))
             await asyncio.to_thread(store.save_configuration, configuration, acceptor.proposal)
+            if discarded:
+                await asyncio.to_thread(store.downgrade_provisioned_copy, configuration)
+                self._discarded = None
             self._synced = replace(self._synced, configuration=configuration)
 
     async def _save_inventory(self, data: bytes) -> None:
@@ -193,6 +217,7 @@ class ConfigurationReplica:
         if update.acceptor or update.configuration:
             await asyncio.shield(self._merge_update(update, peer))
             await asyncio.shield(self._start_sync(peer))
+        self._refuse_unresolved_fork(update)
         report = self.copy.create_report(update, is_synced=self._is_synced)
         if report.content:
             report = replace(report, content=remove_inventories(report.content))

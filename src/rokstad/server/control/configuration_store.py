@@ -21,7 +21,9 @@ from rokstad.configuration.model import Configuration, Inventory
 from rokstad.configuration.placement import place_new_links
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.server.settings import CONFIGURATION_DIRECTORY, NodeSettings
+from rokstad.storage.files import STORE_DIRECTORY, SUPERSEDED_DIRECTORY
 from rokstad.storage.private_files import write_private_file
+from rokstad.storage.store import Store
 
 # An inventory that nothing refers to may belong to a change that is still being committed.
 _UNUSED_INVENTORY_SECONDS = 3600
@@ -173,6 +175,29 @@ class NodeConfigurationStore(ConfigurationStore):
         copy.begin_recovery_epoch(time.time())
         self.save_acceptor(copy.acceptor)
 
+    def save_superseded(self, configuration: Configuration) -> None:
+        """Keep `configuration` as a backup within the data directory, if that is possible."""
+        try:
+            directory = create_superseded_backup(self._directory.parent, configuration)
+            store = ConfigurationStore(directory / CONFIGURATION_DIRECTORY)
+            store.copy_configuration(configuration, self)
+        except (OSError, RokstadError) as error:
+            _logger.error("superseded_configuration_not_saved", error=str(error))
+
+    def downgrade_provisioned_copy(self, configuration: Configuration) -> None:
+        """Replace the administrator's copy if the next start would prefer it to `configuration`."""
+        try:
+            if self._provisioned.read_configuration().version > configuration.version:
+                self._provisioned.copy_configuration(configuration, self)
+        except READ_ERRORS as error:
+            _logger.warning("provisioned_configuration_not_saved", error=str(error))
+
+    def read_provisioned_generation(self) -> int:
+        """Return the generation with which an empty disk starts, or 0 if that is unknown."""
+        with contextlib.suppress(*READ_ERRORS):
+            return self._provisioned.read_configuration().generation
+        return 0
+
     def save_acceptor(self, acceptor: AcceptorState) -> None:
         write_private_file(self._acceptor_path, encode_compressed(acceptor))
 
@@ -188,6 +213,14 @@ class NodeConfigurationStore(ConfigurationStore):
         with contextlib.suppress(*READ_ERRORS):
             return decode_compressed(self._acceptor_path.read_bytes(), AcceptorState)
         return AcceptorState()
+
+
+def create_superseded_backup(parent: Path, configuration: Configuration) -> Path:
+    """Create an empty backup for `configuration` in `superseded/` of `parent`, and return it."""
+    name = f"generation-{configuration.generation}_{configuration.updated_at_ns}"
+    directory = parent / SUPERSEDED_DIRECTORY / name
+    Store(directory / STORE_DIRECTORY).close()
+    return directory
 
 
 def load_node_configuration(settings: NodeSettings) -> Configuration:

@@ -108,7 +108,7 @@ class ControlPlane:
             change_time = change_time if versions == previous else time.monotonic()
             is_overdue = time.monotonic() > change_time + _VERSION_MISMATCH_SECONDS
             with contextlib.suppress(RokstadError):
-                if not (self._replica.is_recovered and membership.has_lease()):
+                if not (self._copy.is_verified and membership.has_lease()):
                     await self._replica.synchronize_copy()
                 elif versions[0] != versions[1] and is_overdue:
                     await self._replica.synchronize_copy()
