@@ -11,7 +11,7 @@
 | The node's lease had been revoked in the last minute. | That limit is meant for firewalls that refuse connections, and now applies only to refusals. Silence needs an election each time. |
 | The election was so short that no read of etcd was slow, so no ping was sent. | A new term starts a ping, unless one is outstanding. |
 
-With the first fix alone, 1 of 22 pauses took 6.5 s to the epoch and 10.6 s to the reading. That showed the second case.
+With the first fix alone, 1 of 22 pauses took 6.5 s to the epoch and 10.6 s to the reading. That showed the second case. With both, 22 pauses took at most 5.0 s to the epoch and 9.5 s to the reading, under less load.
 
 **Cost.** A node that is silent for 3 s just after a short election loses its links, also twice in a minute.
 

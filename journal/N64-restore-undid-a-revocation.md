@@ -34,4 +34,6 @@ The first version let a node refuse the ballot of a copy that it had just beaten
 
 ## Both sides written by 0.2.0
 
-That release recorded no ancestors, but an ancestor is not later than its descendant. A lower generation with a later time now counts as a fork. A fast clock gives the same evidence, so it makes `restore` keep the node's configuration and exit 1, but discards a copy only in favour of a recovered node. A node whose last change is both lower and earlier than the backup's is still taken for an ancestor. The case `both` of the first test shows the fix.
+That release recorded no ancestors, but an ancestor is not later than its descendant. A lower generation with a later time now counts as a fork. A fast clock gives the same evidence, so it makes `restore` keep the node's configuration and exit 1, but discards a copy only in favour of a recovered node. So does an entry of the token log that the other side lacks, which covers revocations with any clock. The case `both` of the first test shows the fix.
+
+**Open.** If the node's side changed no token, and its last change is both lower and earlier than the backup's, its stored fields are those of an ancestor. `test_restore_reports_a_fork_of_the_old_release_whose_backup_changed_last` has the expected failure.

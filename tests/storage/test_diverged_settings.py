@@ -5,7 +5,8 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from rokstad.configuration.model import NodeInfo
+from rokstad.configuration.model import NodeInfo, Role, Token
+from rokstad.configuration.token_commands import CreateToken
 
 pytestmark = pytest.mark.parametrize("node", ["current"], indirect=True)
 
@@ -85,6 +86,32 @@ def test_restore_replaces_generations_without_a_change_by_a_user(node, tmp_path,
         node.edit_configuration(lambda base: base)
         assert node.restore_backup(tmp_path / str(days)) == []
         assert node.files.load_configuration().retention_days == days
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        CreateToken("hash", Token("kari", Role.VIEWER)).apply_to,
+        pytest.param(
+            lambda base: replace(base, retention_days=9),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="N64: 0.2.0 recorded no ancestors"
+            ),
+        ),
+    ],
+    ids=["token", "setting"],
+)
+def test_restore_reports_a_fork_of_the_old_release_whose_backup_changed_last(node, tmp_path, edit):
+    node.collect_readings(0, 10)
+    ancestor = node.files.load_configuration()
+    node.edit_configuration(edit)
+    own = replace(node.files.load_configuration(), documents={})
+    node.files.save_configuration(ancestor)
+    for days in (1, 2, 3):
+        set_retention(node, days, is_released=True)
+    node.create_backup(backup := tmp_path / "backup")
+    node.files.save_configuration(own)
+    assert "changed separately" in "".join(node.restore_backup(backup))
 
 
 def test_backup_from_before_the_recorded_ancestors_is_not_reported(node, tmp_path):

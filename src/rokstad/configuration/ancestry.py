@@ -3,7 +3,13 @@
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.configuration.model import ANCESTORS_KEY, USER_GENERATION_KEY, Configuration
+from rokstad.configuration.model import (
+    ANCESTORS_KEY,
+    USER_GENERATION_KEY,
+    Configuration,
+    TokenEvent,
+)
+from rokstad.configuration.token_commands import MAX_TOKEN_EVENT_COUNT
 
 _ENTRY_BYTES = 8
 _MAX_ANCESTOR_COUNT = 1000
@@ -19,6 +25,8 @@ class UserChange(msgspec.Struct, frozen=True, array_like=True):
     recovery_epoch: int
     # The `updated_at_ns` of `generation`.
     time_ns: int
+    # The newest entry of the token log.
+    token_event: TokenEvent | None
 
 
 def advance_generation(
@@ -65,15 +73,20 @@ def get_user_change(configuration: Configuration) -> UserChange:
     user_generation = _get_user_generation(configuration)
     generation = max(user_generation, _list_generations(configuration).start)
     time_ns = _get_time_ns(configuration, generation)
-    return UserChange(user_generation, generation, configuration.recovery_epoch, time_ns)
+    event = configuration.token_events[-1] if configuration.token_events else None
+    return UserChange(user_generation, generation, configuration.recovery_epoch, time_ns, event)
 
 
 def may_lack_user_change(configuration: Configuration, change: UserChange) -> bool:
     """Return whether `change` may be no ancestor of `configuration`.
 
-    Among the generations of an earlier release, the only evidence is that a lower one is later.
+    Among the generations of an earlier release, the evidence is an entry of the token log that
+    `configuration` lacks, or a lower generation with a later time.
     """
     if _get_user_generation(configuration) < change.user_generation:
+        return True
+    events = configuration.token_events
+    if change.token_event not in (None, *events) and len(events) < MAX_TOKEN_EVENT_COUNT:
         return True
     generations = _list_generations(configuration)
     if change.generation in generations:
