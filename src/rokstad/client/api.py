@@ -56,6 +56,9 @@ _Body = TypeVar("_Body")
 
 # A stream sends a checkpoint every second, so a longer silence means a paused or partitioned node.
 _STREAM_TIMEOUT_SECONDS = 4.0
+# The most that a consumer's time for one batch counts toward that timeout while a link has no
+# owner. A slow consumer so gets several batches from each node, of which the first is empty.
+_MAX_CONSUMER_SECONDS = 1.0
 # Longer than a node waits for the failover of a link.
 _QUERY_TIMEOUT_SECONDS = 20.0
 _STATUS_TIMEOUT_SECONDS = 8.0
@@ -226,7 +229,9 @@ class Client:
                 for name in ("start", *Selectors.__annotations__):
                     body.pop(name, None)
                 body["cursor"] = checkpoint.cursor
+                yielded_at = time.monotonic()
                 yield StreamBatch(decode_dictionaries(pa.Table.from_batches([batch])), checkpoint)
+                available_at += max(time.monotonic() - yielded_at - _MAX_CONSUMER_SECONDS, 0)
                 if not checkpoint.unavailable_links or self._node_count == 1:
                     available_at = time.monotonic()
                 elif time.monotonic() - available_at > _STREAM_TIMEOUT_SECONDS:
