@@ -1,6 +1,7 @@
 """A message that a real SMTP or HTTP server refuses neither blocks nor reorders the others."""
 
 import asyncio
+import itertools
 import json
 import re
 from unittest.mock import Mock
@@ -382,3 +383,10 @@ def test_transient_refusal_after_a_content_refusal_loses_no_event(tmp_path):
 
     requests = []
     assert post_alarms(tmp_path, 4, get_status)[0] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("backend_count", range(2, 8))
+def test_round_robin_balancer_with_one_working_backend_refuses_no_event(tmp_path, backend_count):
+    # The second request is the first probe.
+    statuses = itertools.cycle([502, 200, *[502] * (backend_count - 2)])
+    assert post_alarms(tmp_path, 1, lambda _: next(statuses)) == ([0], [])

@@ -29,7 +29,10 @@ MAX_BATCH_BYTES = 60 << 10
 _REFUSAL_REPEAT_COUNT = 3
 # The same for other errors, which an unreliable receiver also returns at random.
 _FAILURE_REPEAT_COUNT = 12
-# The delay between those repetitions grows to that of this many failures, 4 s.
+# The most attempts of an event after one probe. One of them passes a round-robin balancer that has
+# this many backends, of which one works.
+_MAX_CONSECUTIVE_ATTEMPT_COUNT = 16
+# The delay between the repetitions grows to that of this many failures, 4 s.
 _MAX_BACKOFF_COUNT = 4
 # A receiver that has failed this many probes and accepted none may accept no empty request.
 _MAX_FAILED_PROBE_COUNT = 6
@@ -64,6 +67,8 @@ class WebhookPoster:
         # The ids of the events that were refused alone, and are not set aside yet.
         self.refused_ids: set[str] = set()
         self._deferral_count = 0
+        # The attempts after the first probe of the next series of repetitions.
+        self._consecutive_attempt_count, self._was_last_probe_accepted = 2, False
         self._has_accepted_probe, self._failed_probe_count = False, 0
         # The message of the error that the repetitions have attributed to an event's content.
         self._content_error = ""
@@ -114,7 +119,7 @@ class WebhookPoster:
                 self._batch_bytes = min(2 * max(size, self._batch_bytes), MAX_BATCH_BYTES)
                 count = self._confirm_prefix(events[: len(views)])
             self.refused_ids.clear()
-            self._deferral_count = 0
+            self._deferral_count, self._consecutive_attempt_count = 0, 2
             if not self._refused_events:
                 self._failed_probe_count = 0
             return count
@@ -162,19 +167,26 @@ class WebhookPoster:
     async def _repeat_event(
         self, event: AlarmEvent, sensors: Sequence[SensorInfo], error: NotificationError
     ) -> bool:
-        """Return whether a repetition is accepted. Raise `error` if the receiver fails a probe."""
+        """Return whether a repetition is accepted. Raise `error` if the receiver fails a probe.
+
+        The sequence of requests must not be periodic, or the probes could take every turn of the
+        working backends behind a round-robin balancer. So the first probe is followed by several
+        attempts, and by one more each time that a probe fails after an accepted one.
+        """
         is_known = str(error) == self._content_error or any(
             has_same_subject(each.event, event) for each in self._refused_events
         )
-        for delay in [0.0] * _REFUSAL_REPEAT_COUNT if is_known else _list_repeat_delays(error):
+        delays = [0.0] * _REFUSAL_REPEAT_COUNT if is_known else _list_repeat_delays(error)
+        for index, delay in enumerate(delays):
             needs_probe = str(error) != self._content_error
             if needs_probe and not await self._probe_receiver(isinstance(error, RefusalError)):
                 raise error
             if (is_known or self._refused_events) and self._has_more_urgent_successor(event):
                 break
-            await asyncio.sleep(delay)
-            if await self._post_event(event, sensors, error) is None:
-                return True
+            for _ in range(self._consecutive_attempt_count if needs_probe and index == 0 else 1):
+                await asyncio.sleep(delay)
+                if await self._post_event(event, sensors, error) is None:
+                    return True
         return False
 
     async def _set_aside_events(
@@ -212,9 +224,13 @@ class WebhookPoster:
         except DeferralError:
             return False
         except NotificationError:
+            if self._consecutive_attempt_count < _MAX_CONSECUTIVE_ATTEMPT_COUNT:
+                self._consecutive_attempt_count += self._was_last_probe_accepted
+            self._was_last_probe_accepted = False
             self._failed_probe_count += is_refusal and not self._has_accepted_probe
             return is_refusal and self._failed_probe_count > _MAX_FAILED_PROBE_COUNT
         self._has_accepted_probe, self._failed_probe_count = True, 0
+        self._was_last_probe_accepted = True
         return True
 
     async def _post_event(
