@@ -48,7 +48,8 @@ the successor again after the recovery. The replaced device is a duplicate, and 
 
 **What remains.** With an old snapshot, a lagging and an absent replica, a restarted gateway, and the successor and the three
 sensors silent, the owner's inputs equal those of a power cut. A replaced device that returns then replaces the successor's readings.
-No owner can both wait there and collect after a power cut. Also, live readings of a replaced device stay stored, so a successor that
+No owner can both wait there and collect after a power cut. A later look at evidence of the kind that N77 added changes nothing: every
+holder of it has restarted, is silent or is dead in this case, and the two histories leave the others in the same state. Also, live readings of a replaced device stay stored, so a successor that
 sampled unheard throughout the rollback is acknowledged those seconds.
 `test_unheard_successor_is_not_acknowledged_seconds_of_another_device` shows that in the simulated cluster, as an expected failure.
 

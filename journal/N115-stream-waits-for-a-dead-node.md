@@ -12,16 +12,22 @@ absent, everything that the others hold is on a majority, and N1's check of the 
 rollback. A gateway that is silent for 10 s is not waited for. A final end from such an owner has the lowest rank. Otherwise
 it would replace the absent replica's record, and bring N77 back.
 
-**Cost.** After such a restart, a stream waits at an unrecorded end until the sensors have reported their rates, or for 10 s
-without a gateway.
+**Cost.** After such a restart, a stream waits at an unrecorded end until the sensors have reported their rates or none has for a
+block length, or for 10 s without a gateway.
+
+**On real processes.** Streams now pass a replacement, a move and an abandonment after the upgrade, with and without gateways. They
+also pass changes that are made while one replica is dead and another has restarted. That run first looked like a new fault: the
+link sent no beacon for about 100 s, and again after the changes. The code before the fix did the same. It is K2's wait for the
+previous lease, which every collector without a recovered majority makes, and which is longest on a link of few sensors.
 
 **What remains.** Both are from the code, and were not run.
 
 - If a rollback that nothing shows hides readings but not the configuration, an end or a `lost` gap is decided without those
-  readings. The owner's inputs are then those of an ordinary restart, as in N1.
+  readings. The owner's inputs are then those of an ordinary restart, as in N1. During K2's wait no sensor can report, and the
+  check does not outwait it.
 - A cluster that cannot change its configuration cannot fix a provisional start. If a device was replaced with
   `--abandon-backlog`, and its successor first reports in that state, the stream waits at the abandoned gap.
 
 **Tests.** `tests/delivery/test_end_finalizer.py` runs `EndFinalizer` on real data planes, with three and with two nodes. The
-other delivery tests write final ends themselves, and passed with a finalizer that wrote none.
+other delivery tests write final ends themselves, and never run it.
 `test_stream_passes_a_final_end_without_a_read_quorum` covers a recorded end.
