@@ -3,12 +3,13 @@
 import asyncio
 import socket
 import struct
-from typing import Any
+from typing import Any, cast
 
 import h11
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from rokstad.server.api import limits
+from rokstad.server.api.draining_transport import DrainingTransport
 
 # The TLS layer pauses a response above this size. A stalled consumer fills its default of 512 KiB.
 _TLS_WRITE_BUFFER_BYTES = 64 << 10
@@ -19,35 +20,48 @@ class HttpProtocol(H11Protocol):
 
     _receive_stage: object = None
     _receive_timer: asyncio.TimerHandle | None = None
-    _send_timer: asyncio.TimerHandle | None = None
+    _draining_transport: DrainingTransport
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        super().connection_made(transport)
+        self._draining_transport = DrainingTransport(transport)
+        super().connection_made(cast(asyncio.Transport, self._draining_transport))
         transport.set_write_buffer_limits(_TLS_WRITE_BUFFER_BYTES)
         self.app = self._run_application
         self._update_receive_timer()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._draining_transport.handle_disconnection()
         super().connection_lost(exc)
-        for timer in filter(None, (self._receive_timer, self._send_timer)):
-            timer.cancel()
+        if self._receive_timer:
+            self._receive_timer.cancel()
 
     def data_received(self, data: bytes) -> None:
+        if self.transport.is_closing():
+            return
         super().data_received(data)
         self._update_receive_timer()
 
     def on_response_complete(self) -> None:
+        self._draining_transport.monitor_progress()
         super().on_response_complete()
         self._update_receive_timer()
 
     def pause_writing(self) -> None:
         super().pause_writing()
-        self._send_timer = self.loop.call_later(limits.SEND_TIMEOUT_SECONDS, self.transport.abort)
+        self._draining_transport.set_paused(is_paused=True)
 
     def resume_writing(self) -> None:
         super().resume_writing()
-        if self._send_timer:
-            self._send_timer.cancel()
+        self._draining_transport.set_paused(is_paused=False)
+
+    def timeout_keep_alive_handler(self) -> None:
+        """A connection is not idle while the client is receiving the last response."""
+        if self._draining_transport.is_sending:
+            self.timeout_keep_alive_task = self.loop.call_later(
+                self.timeout_keep_alive, self.timeout_keep_alive_handler
+            )
+        else:
+            super().timeout_keep_alive_handler()
 
     def _update_receive_timer(self) -> None:
         """Restart the timer when the stage changes. Further bytes of a stage do not extend it."""
@@ -65,11 +79,14 @@ class HttpProtocol(H11Protocol):
             self._receive_timer = self.loop.call_later(seconds, self._drop_connection)
 
     def _drop_connection(self) -> None:
-        if self.cycle is not None and self.cycle.response_complete:
-            # The client may still be reading that response. The TLS layer limits the shutdown.
-            self.transport.close()
-        else:
+        if self.cycle is None or not self.cycle.response_complete:
             self.transport.abort()
+        elif self._draining_transport.is_sending and self.conn.their_state is h11.IDLE:
+            self._receive_timer = self.loop.call_later(
+                limits.HEADER_TIMEOUT_SECONDS, self._drop_connection
+            )
+        else:
+            self.transport.close()
 
     async def _run_application(self, scope: Any, receive: Any, send: Any) -> None:
         """An HTTP/1.0 body can end with its connection, so only a reset shows its failure."""

@@ -8,11 +8,10 @@ from contextlib import aclosing
 import msgspec
 import structlog
 from fastapi.responses import Response, StreamingResponse
-from starlette.types import Message, Receive, Scope, Send
+from starlette.types import Receive, Scope, Send
 
 from rokstad.delivery.formats import Chunk
 from rokstad.errors import UnavailableError
-from rokstad.server.api import limits
 from rokstad.server.delivery.calls import discard_tasks
 
 # The HTTP and TLS layers each copy what they are given, and a stalled consumer pins the copies.
@@ -43,13 +42,9 @@ class ChunkedResponse(StreamingResponse):
         self._chunks = chunks
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        async def send_with_timeout(message: Message) -> None:
-            async with asyncio.timeout(limits.SEND_TIMEOUT_SECONDS):
-                await send(message)
-
         try:
             async with aclosing(self._chunks):
-                await super().__call__(scope, receive, send_with_timeout)
+                await super().__call__(scope, receive, send)
         except (UnavailableError, TimeoutError) as error:
             _logger.warning("response_aborted", path=scope["path"], reason=repr(error))
 
