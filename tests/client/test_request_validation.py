@@ -3,6 +3,7 @@
 import re
 import socket
 import ssl
+import time
 
 import httpx
 import pytest
@@ -14,7 +15,7 @@ from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.times import format_time
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import SeriesStart
-from tests.support.cluster import run_command
+from tests.support.cluster import run_command, wait_until
 from tests.support.delivery import create_block, create_sensor, parse_document
 from tests.support.preloaded import START, create_http_client, start_cluster_with_records
 
@@ -179,3 +180,44 @@ def test_report_expects_no_samples_of_sensors_that_were_added_later(admin):
 
     assert count_samples(START, START + 200) == "0 of 400"
     assert count_samples(ADDITION - 10, ADDITION + 10) == "60 of 60"
+
+
+def get_report_section(client, name, dam, start, end, **options):
+    parameters = {"dam": dam, "start": format_time(start), "end": format_time(end)}
+    text = client.get("report", params=parameters, **options).raise_for_status().text
+    return re.search(rf'<section id="{name}">(.*?)</section>', text, re.S)[1]
+
+
+def test_later_rule_of_a_moved_sensor_is_hidden_from_its_former_dam(admin, operators):
+    headers, rule = operators["dam-x"], {"type": "limit", "sensor": "weir", "low_low": 7.25}
+    arguments = admin, "limits", "dam-x", START, MOVE
+    expected = get_report_section(*arguments)
+    admin.post("alarms/rules", json=rule | {"name": "foreign"}).raise_for_status()
+    try:
+        assert get_report_section(*arguments, headers=headers) == expected
+        own_rule = rule | {"name": "own", "dam": "dam-x"}
+        refusal = admin.post("alarms/rules", json=own_rule, headers=headers)
+        assert "precedence" in refusal.text and "foreign" not in refusal.text
+    finally:
+        admin.delete("alarms/rules/foreign").raise_for_status()
+
+
+def test_report_has_the_responses_from_before_its_period(admin):
+    def list_alarm_ids():
+        alarms = admin.get("alarms", params={"sensor": "b"}).json()["alarms"]
+        return [each["id"] for each in alarms if each["rule"] == "old"]
+
+    rule = {"type": "limit", "name": "old", "sensor": "b", "high": 5}
+    admin.post("alarms/rules", json=rule).raise_for_status()
+    ids = wait_until(list_alarm_ids)
+    for resource, body in (
+        ("shelves", {"duration_seconds": 600, "comment": "first shelf"}),
+        ("acknowledgements", {"comment": "first comment"}),
+        ("acknowledgements", {"comment": "second comment"}),
+        ("shelves", {"duration_seconds": 900, "comment": "second shelf"}),
+    ):
+        admin.post(f"alarms/{resource}", json={"ids": ids, **body}).raise_for_status()
+    start = max(int(time.time()), START) + 30 * 86_400
+    text = get_report_section(admin, "alarms", "dam-y", start, start + 60)
+    expected = ["first comment", "first shelf", "second comment", "second shelf"]
+    assert sorted(re.findall("|".join(expected), text)) == expected

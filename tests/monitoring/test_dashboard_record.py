@@ -210,7 +210,7 @@ def test_report_of_the_button_and_of_the_command_accounts_for_every_second(page,
     # Summer time begins in March, which therefore has 743 hours.
     assert [sum(row) for row in seconds] == [743 * HOUR] * 3
     assert seconds[0][0] + seconds[1][0] == 743
-    assert seconds[2] == [718, 1, 719 * (HOUR - 1), 0, DAY, 0, 0, 0, 0]
+    assert seconds[2] == [718, 1, 719 * (HOUR - 1), 0, DAY, 0, 0, 0, 0, 0]
 
 
 def test_report_of_an_unfinished_period_does_not_count_the_future_as_missing(cluster):

@@ -31,7 +31,10 @@ _SequenceNumber = Annotated[int, msgspec.Meta(ge=-1, lt=1 << 62)]
 
 
 class LogQuery(msgspec.Struct, frozen=True, tag=1):
-    """The `limit` newest entries before `before` whose `clock` time is in `[start, end)`."""
+    """The `limit` newest entries before `before` whose `clock` time is in `[start, end)`.
+
+    With `response_alarm_ids`, only the operators' responses to those alarms match.
+    """
 
     selection: Selection
     limit: int = 5000
@@ -39,6 +42,7 @@ class LogQuery(msgspec.Struct, frozen=True, tag=1):
     end: int = MAX_SECOND
     clock: Clock = "recorded"
     before: Position | None = None
+    response_alarm_ids: frozenset[str] = frozenset()
 
 
 class LogPart(msgspec.Struct):
@@ -70,6 +74,13 @@ class LogScan:
         """Consider `entries` of the link whose `sensors` are indexed by address."""
         query, selected = self._query, list(filter(self._query.selection.matches_sensor, sensors))
         addresses = {sensor.address for sensor in selected}
+        if query.response_alarm_ids:
+            entries = [
+                entry
+                for entry in entries
+                if not isinstance(entry, ActionEvent) and entry.alarm.id in query.response_alarm_ids
+                if entry.response or entry.type == "acknowledged"
+            ]
         actions = [entry.action for entry in entries if isinstance(entry, ActionEvent)]
         scopes = find_matched_scopes(
             [scope for each in actions for scope in _list_scopes(each)], selected

@@ -98,6 +98,8 @@ class SensorReport(_Message):
     drift_score: float | None = None
     is_weak: bool = False
     link_second: int | None = None
+    # The retention has deleted the link's seconds before this one.
+    horizon: int = MIN_SECOND
 
 
 class LatestReport(_Message):

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from operator import attrgetter
 
-from rokstad.alarms.views import ActionView, AlarmView, EventList
+from rokstad.alarms.views import ActionView, AlarmView, EventList, EventView
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.ranges import Range
 
@@ -51,15 +51,18 @@ class AlarmHistory:
             # gave an earlier event a later time or sequence number.
             time = event.recorded_at.timestamp()
             self._add_alarm((False, _is_closed(event.alarm), time, event.sequence), event.alarm)
-            if event.user is not None and event.type != "acknowledged":
-                response = AlarmResponse(
-                    event.recorded_at,
-                    event.type,
-                    event.user,
-                    event.comment,
-                    event.shelf_seconds or 0,
-                )
-                self._responses[event.alarm.id].add(response)
+            self.add_response(event)
+
+    def add_response(self, event: EventView) -> None:
+        """Add the operator's response that caused `event`, if any, but not its alarm's state."""
+        if event.user is None:
+            return
+        if event.type == "acknowledged":
+            return self._add_acknowledgement(event.alarm)
+        response = AlarmResponse(
+            event.recorded_at, event.type, event.user, event.comment, event.shelf_seconds or 0
+        )
+        self._responses[event.alarm.id].add(response)
 
     def list_alarms(self) -> list[AlarmView]:
         """Return the alarms in the order of their start."""
@@ -85,16 +88,19 @@ class AlarmHistory:
     def _add_alarm(self, position: _Position, alarm: AlarmView) -> None:
         if alarm.id not in self._alarms or self._alarms[alarm.id][0] < position:
             self._alarms[alarm.id] = position, alarm
+        self._add_acknowledgement(alarm)
+        if len(self._alarms) > MAX_ALARM_COUNT:
+            raise InvalidInputError(
+                f"a report lists at most {MAX_ALARM_COUNT} alarms, and the period from start to "
+                "end has more; choose a shorter one"
+            )
+
+    def _add_acknowledgement(self, alarm: AlarmView) -> None:
         if alarm.acknowledged_at is not None and alarm.acknowledged_by is not None:
             self._responses[alarm.id].add(
                 AlarmResponse(
                     alarm.acknowledged_at, "acknowledged", alarm.acknowledged_by, alarm.comment
                 )
-            )
-        if len(self._alarms) > MAX_ALARM_COUNT:
-            raise InvalidInputError(
-                f"a report lists at most {MAX_ALARM_COUNT} alarms, and the period from start to "
-                "end has more; choose a shorter one"
             )
 
 

@@ -8,6 +8,7 @@ from itertools import groupby
 import msgspec
 
 from rokstad.alarms.rules import LimitName
+from rokstad.delivery.times import MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.report.limit_history import LimitSpan
@@ -19,6 +20,7 @@ SECOND_STATES = {
     "no_reading": "No sample",
     "undecoded": "Undecoded",
     "lost": "Lost",
+    "expired": "Expired",
     "before_series": "Before first reading",
     "not_received": "Not received",
     "not_due": "Not yet due",
@@ -41,11 +43,15 @@ class Aggregate(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class SpanReadings:
-    """The `aggregate` of a `span`. `extent` is the range of the installation's whole series."""
+    """The `aggregate` of a `span`. `extent` is the range of the installation's whole series.
+
+    The retention has deleted the seconds before `horizon`.
+    """
 
     span: LimitSpan
     aggregate: Aggregate
     extent: Range
+    horizon: int = MIN_SECOND
 
     def list_reached_limits(self) -> list[LimitName]:
         """Return the limits that a valid reading reached, by the criterion of the alarms."""
@@ -67,8 +73,11 @@ class SpanReadings:
             lost=aggregate.lost_count,
         )
         outside_count = self.span.end - self.span.start - counts.total()
+        counts["expired"] = min(max(self.horizon - self.span.start, 0), outside_count)
+        outside_count -= counts["expired"]
         if first < last:
-            counts["before_series"] = min(max(first - self.span.start, 0), outside_count)
+            retained_start = self.span.start + counts["expired"]
+            counts["before_series"] = min(max(first - retained_start, 0), outside_count)
         later_count = outside_count - counts["before_series"]
         counts["not_due"] = min(max(self.span.end - due_end, 0), later_count)
         counts["not_received"] = later_count - counts["not_due"]
@@ -85,9 +94,10 @@ class Completeness:
 
     @property
     def expected_count(self) -> int:
-        """The number of samples that the installation's interval has called for so far."""
+        """The number of samples that the installation's interval has called for, unless expired."""
         start, end = self.installed
-        return (end - start - self.seconds["not_due"]) // self.sensor.interval_seconds
+        excluded_count = self.seconds["not_due"] + self.seconds["expired"]
+        return (end - start - excluded_count) // self.sensor.interval_seconds
 
     @property
     def missing_count(self) -> int:

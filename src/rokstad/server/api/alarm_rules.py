@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 import structlog
 from fastapi import APIRouter, Query, Request, Response, status
+from msgspec.structs import replace
 
 from rokstad.alarms.exemptions import list_exemptions
 from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
@@ -23,7 +24,7 @@ from rokstad.server.api.authentication import Operator
 from rokstad.server.api.bodies import JsonBody
 from rokstad.server.api.dam_scope import CallerScope, DamScope, OutOfScopeError
 from rokstad.server.api.responses import encode_json_response
-from rokstad.server.api.scoped_alarms import ScopedAlarms
+from rokstad.server.api.scoped_alarms import WITHHELD_RULE, ScopedAlarms
 from rokstad.server.context import NodeContext
 from rokstad.server.delivery.service import DeliveryService
 
@@ -157,4 +158,10 @@ def _authorize_edit(scope: DamScope, edit: RuleEdit, old_rules: Sequence[Rule]) 
         sensors, kinds, links, dams = (() if name is None else (name,) for name in rule.scope)
         scope.restrict_selection(Selection(sensors, links, dams, kinds=kinds))
     if scope.dams:
-        edit.validate_added_dams(old_rules)
+        known_names = names.union(rule.name for rule in scope.filter_rules(old_rules))
+        edit.validate_added_dams(
+            [
+                rule if rule.name in known_names else replace(rule, name=WITHHELD_RULE)
+                for rule in old_rules
+            ]
+        )

@@ -12,6 +12,7 @@ from fastapi.responses import HTMLResponse
 from pydantic import BaseModel, ConfigDict, Field
 
 from rokstad.alarms.log_query import LogQuery
+from rokstad.alarms.views import ActionView
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.messages import SurveyRequest
 from rokstad.delivery.selection import Selection, group_addresses
@@ -43,6 +44,9 @@ from rokstad.storage.coverage import DAY_SECONDS
 MAX_CONCURRENT_REPORTS = 2
 # The longest period: a leap year, and a margin for a change of the UTC offset.
 MAX_PERIOD_DAYS = 367
+# The log before the period is scanned in ranges, so that no call to an owner exceeds its timeout.
+_MIN_SCAN_SECONDS = 7 * DAY_SECONDS
+_MAX_SCAN_COUNT = 200
 
 
 class ReportParameters(BaseModel):
@@ -87,8 +91,7 @@ def create_report_router(
             # Read before the log, so that the log has every change that led to them.
             rules = settings.get_rules()
             alarms = ScopedAlarms(context, settings, scope)
-            history = await _read_history(alarms, selection, sensors, period)
-            actions = history.list_actions()
+            history, actions = await _read_history(context, alarms, selection, sensors, period)
             installations = await _date_additions(context, sensors, period)
             spans = await run_function(list_limit_spans, installations, period, rules, actions)
             annotations = delivery.get_annotations().log
@@ -110,20 +113,47 @@ def create_report_router(
 
 
 async def _read_history(
-    directory: AlarmDirectory, selection: Selection, sensors: Sequence[SensorInfo], period: Range
-) -> AlarmHistory:
+    context: NodeContext,
+    alarms: ScopedAlarms,
+    selection: Selection,
+    sensors: Sequence[SensorInfo],
+    period: Range,
+) -> tuple[AlarmHistory, list[ActionView]]:
+    """Return what the token may see, and the unredacted actions, which lead back to the limits."""
     history, links = AlarmHistory(period), {sensor.link for sensor in sensors}
     listing = ListAlarms(selection, MAX_ALARM_COUNT + 1)
-    history.add_open_alarms((await directory.list_alarms(links, listing, is_partial=False)).alarms)
+    history.add_open_alarms((await alarms.list_alarms(links, listing, is_partial=False)).alarms)
+    actions: dict[str, ActionView] = {}
     # Later entries end the period's alarms and lead back to its rules. Both clocks are needed,
     # since a link's time can be behind the wall clock or ahead of it.
     for query in (
         LogQuery(selection, start=period[0], clock="recorded"),
         LogQuery(selection, start=period[0], clock="sampled"),
     ):
-        async for page in directory.iterate_events(links, query):
-            history.add_page(page)
-    return history
+        async for page in AlarmDirectory(context).iterate_events(links, query):
+            actions |= {action.id: action for action in page.actions}
+            history.add_page(await alarms.redact_page(page))
+    await _read_earlier_responses(alarms, selection, history, period[0])
+    return history, [actions[action_id] for action_id in sorted(actions)]
+
+
+async def _read_earlier_responses(
+    directory: AlarmDirectory, selection: Selection, history: AlarmHistory, end: int
+) -> None:
+    """Add the responses to those alarms of `history` that started before `end`.
+
+    A response has the sample time of its alarm's last raise, so none precedes the alarm's start.
+    """
+    alarms = history.list_alarms()
+    first_second = int(alarms[0].started_at.timestamp()) if alarms else end
+    scan_seconds = max(_MIN_SCAN_SECONDS, (end - first_second) // _MAX_SCAN_COUNT)
+    while alarms := [alarm for alarm in alarms if alarm.started_at.timestamp() < end]:
+        start, ids = max(end - scan_seconds, first_second), frozenset(each.id for each in alarms)
+        query = LogQuery(selection, start=start, end=end, clock="sampled", response_alarm_ids=ids)
+        async for page in directory.iterate_events({alarm.link for alarm in alarms}, query):
+            for event in page.events:
+                history.add_response(event)
+        end = start
 
 
 async def _date_additions(
@@ -164,11 +194,14 @@ async def _read_spans(
             async for batch in batches:
                 for row in batch.to_pylist():
                     aggregates[row["sensor_id"], start] = msgspec.convert(row, Aggregate)
+    # Read last, so that it covers an expiry during the queries.
+    reports = await calls.survey_owners(context, calls.SENSORS, request)
     return [
         SpanReadings(
             span,
             aggregates[span.sensor.sensor_id, span.start],
             extents[span.sensor.link][span.sensor.address],
+            reports[span.sensor.link][span.sensor.address].horizon,
         )
         for span in spans
     ]

@@ -6,6 +6,7 @@ channels of a shared link, and the change that moved a rule from one dam to anot
 
 import asyncio
 from collections.abc import Collection, Iterable
+from dataclasses import replace
 from typing import Any
 
 from rokstad.alarms.log_query import LogQuery
@@ -19,8 +20,8 @@ from rokstad.server.alarms.settings import AlarmSettingsHandle
 from rokstad.server.api.dam_scope import DamScope
 from rokstad.server.context import NodeContext
 
-# The `rule` of a shared link's alarm, if the token cannot list that rule.
-_WITHHELD_RULE = "(withheld)"
+# Replaces the name of a rule that the token cannot list.
+WITHHELD_RULE = "(withheld)"
 # Their messages describe only the shared link. Others can name a channel or count sensors.
 _SHARED_CONDITIONS: set[Condition] = {
     "dead_link",
@@ -59,7 +60,12 @@ class ScopedAlarms(AlarmDirectory):
     async def list_events(
         self, links: Collection[str], query: LogQuery, *, is_partial: bool
     ) -> EventList:
-        page = await super().list_events(links, query, is_partial=is_partial)
+        return await self.redact_page(
+            await super().list_events(links, query, is_partial=is_partial)
+        )
+
+    async def redact_page(self, page: EventList) -> EventList:
+        """Redact `page` in place and return it. Its `ActionView` objects are not modified."""
         if self._scope.dams:
             await self._redact_alarms(event.alarm for event in page.events)
             for event in page.events:
@@ -76,7 +82,7 @@ class ScopedAlarms(AlarmDirectory):
         for alarm in shared:
             alarm.dams = list(filter(scope.includes_dam, alarm.dams))
             if alarm.rule not in rule_names:
-                alarm.rule = _WITHHELD_RULE
+                alarm.rule = WITHHELD_RULE
             if alarm.condition not in _SHARED_CONDITIONS:
                 label = alarm.condition.replace("_", " ").capitalize()
                 alarm.message = f"{label}; the details need a token for all dams of the link"
@@ -92,18 +98,18 @@ def _redact_actions(scope: DamScope, actions: list[ActionView]) -> list[ActionVi
     visible = scope.filter_selectors(
         {get_key(each, rule) for each in changes for rule in (each.old, each.new) if rule}
     )
-    withheld_ids = set()
+    replacements: dict[str, ActionView | None] = {}
     for action in changes:
         old, new = (
             rule if rule and get_key(action, rule) in visible else None
             for rule in (action.old, action.new)
         )
         if not (rule := old or new):
-            withheld_ids.add(action.id)
+            replacements[action.id] = None
         elif (old, new) != (action.old, action.new):
-            action.old, action.new = old, new
-            action.message = (
+            message = (
                 f"Rule {rule['name']} moved {'to' if old else 'from'} another dam: "
                 f"{describe_difference(old, new)}"
             )
-    return [action for action in actions if action.id not in withheld_ids]
+            replacements[action.id] = replace(action, old=old, new=new, message=message)
+    return list(filter(None, (replacements.get(action.id, action) for action in actions)))

@@ -26,6 +26,7 @@ from rokstad.server.delivery import calls
 from rokstad.server.delivery.final_ends import EndFinalizer
 from rokstad.server.delivery.owned import ServedLink, ServedLinks
 from rokstad.server.delivery.workers import WorkerPool
+from rokstad.storage.summary import get_horizon
 
 _BARRIER_TIMEOUT_SECONDS = calls.SURVEY_TIMEOUT_SECONDS / 2
 # A survey lets replication run at this interval. On a busy node each pause lasts a whole round.
@@ -195,6 +196,7 @@ def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, Senso
     owned, now, reports = served.owned, served.estimate_second(), {}
     statuses = owned.collector.get_sensor_statuses() if owned.collector else []
     weak_addresses = find_weak_sensors(owned.sensors, statuses, now)
+    horizon = get_horizon(owned.summary)
     for address in addresses:
         reports[address] = SensorReport(
             statuses[address] if address < len(statuses) else None,
@@ -203,6 +205,7 @@ def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, Senso
             is_drifting=address in served.drift.drifting_since if served.drift else None,
             drift_score=served.drift.get_score(address) if served.drift else None,
             is_weak=address in weak_addresses,
+            horizon=horizon,
             link_second=now,
         )
     return reports
