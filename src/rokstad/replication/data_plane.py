@@ -40,6 +40,7 @@ class DataPlane:
         self._radio_key = radio_key
         self._incarnation = runtime.rng.getrandbits(63)
         self._shards: dict[str, Shard] = {}
+        self._placements = configuration.placements
         # The configured identities of the links whose stored addresses denote other installations.
         self._conflicts: IdentityMap = {}
         self._locked_links: set[str] = set()
@@ -83,6 +84,9 @@ class DataPlane:
     ) -> None:
         """Follow `configuration` and the elected owner of each link."""
         runtime = self._runtime
+        # Only a recovered configuration shows that a link did not exist before.
+        was_recovered = runtime.configuration_freshness is Freshness.RECOVERED
+        known_links = self._placements if was_recovered else configuration.placements
         runtime.configuration_freshness = freshness
         runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
         self._placements = configuration.placements
@@ -102,7 +106,9 @@ class DataPlane:
                 self._suspend_link(link, identities, is_owner=owners.get(link) == runtime.name)
                 continue
             if link not in self._shards:
-                context = LinkContext(runtime, link, replica_set)
+                is_unknown = link not in known_links and link not in stored_links
+                is_new = is_unknown and replica_set.version == 1
+                context = LinkContext(runtime, link, replica_set, is_new_link=is_new)
                 self._shards[link] = Shard(context, self._transfers, self._side_information)
             context = self._shards[link].context
             context.set_identities(identities)

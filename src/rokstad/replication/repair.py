@@ -7,6 +7,7 @@ A replica has recovered once it has merged from recovered peers that intersect e
 from all peers. It then holds every record and epoch that its earlier votes helped to commit.
 Its configuration must have recovered too: otherwise these may be the peers of a former replica set.
 A silent peer that the administrator is removing by force counts as one with an empty disk.
+So does any silent peer of a link that was created while this node ran: it has no earlier votes.
 
 After a restore, a former member can hold records that no member has. So a replica without a
 recovered peer also asks all other nodes, and none counts as recovered while it copies from one.
@@ -44,6 +45,8 @@ _SMALL_REPAIR_READINGS = 20_000
 _NON_MEMBER_TIMEOUT_SECONDS = 2.0
 # A peer that has sent no summary to a recovering replica for this long is silent.
 _SILENCE_SECONDS = 15.0
+# The same for a new link, whose peers hold records only if a restore has undone its first creation.
+_NEW_LINK_SILENCE_SECONDS = 2.0
 
 
 @dataclass(eq=False)
@@ -76,7 +79,8 @@ class Repairer:
         self._anti_entropy_time = math.inf
         self._schedule_anti_entropy(_MIN_ANTI_ENTROPY_SECONDS)
         self.missing_readings = 0
-        self.restart_recovery()
+        self._has_merged_peers = False
+        self.restart_merges()
 
     @property
     def is_recovered(self) -> bool:
@@ -84,7 +88,9 @@ class Repairer:
 
     def list_awaited_peers(self) -> tuple[str, ...]:
         """Return the peers that have been silent during a recovery in progress."""
-        oldest_time = self._clock.now - _SILENCE_SECONDS
+        is_new_link = self._context.is_new_link
+        timeout_seconds = _NEW_LINK_SILENCE_SECONDS if is_new_link else _SILENCE_SECONDS
+        oldest_time = self._clock.now - timeout_seconds
         return tuple(
             peer
             for peer in (() if self._has_merged_peers else self._context.list_peers())
@@ -94,7 +100,7 @@ class Repairer:
         )
 
     def restart_recovery(self) -> None:
-        self._has_merged_peers = False
+        self._has_merged_peers = self._context.is_new_link = False
         self.restart_merges()
 
     def restart_merges(self) -> None:
@@ -276,7 +282,9 @@ class Repairer:
         if runtime.configuration_freshness < Freshness.RECOVERED:
             return
         recovered = [peer for peer, is_recovered in self._merged_peers.items() if is_recovered]
-        removed = runtime.abandoned_nodes.intersection(self.list_awaited_peers())
+        removed = set(self.list_awaited_peers())
+        if not self._context.is_new_link:
+            removed &= runtime.abandoned_nodes
         merged = {runtime.name, *self._merged_peers}
         has_all_peers = replica_set.is_quorum(merged) and (merged | removed).issuperset(
             replica_set.nodes
@@ -288,4 +296,5 @@ class Repairer:
                 self.request_summary(*unanswered)
             if self._clock.now < self._non_member_deadline:
                 return
-        self._has_merged_peers = has_all_peers or replica_set.intersects_every_majority(recovered)
+        if has_all_peers or replica_set.intersects_every_majority(recovered):
+            self._has_merged_peers, self._context.is_new_link = True, False

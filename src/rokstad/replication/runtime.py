@@ -66,6 +66,8 @@ class LinkContext:
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
     # Whether this node, which is no member, may soon become one.
     may_join: bool = False
+    # Whether the link was created while this node ran, and its first recovery is in progress.
+    is_new_link: bool = False
     _identities_hash: int = field(default=0, init=False)
 
     @property
