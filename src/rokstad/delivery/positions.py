@@ -113,6 +113,15 @@ class StreamPositions:
         else:
             self._seconds[self._get_index(sensor)] = MIN_SECOND
 
+    def locate_resolved_position(self, sensor: SensorInfo) -> None:
+        """Pass the second to which LATEST was resolved in `sensor` to the installation that has it.
+
+        A cursor must not count that installation as complete, since that indicates a restore.
+        """
+        if chain := self._chains.get(sensor.sensor_id):
+            second = self._get_second(sensor)
+            self.select_installation(_find_installation(chain, chain.index(sensor), second), second)
+
     def skip_scheduled_installations(self, link: str, second: int) -> None:
         """Pass LATEST to the predecessor of each installation on `link` that starts later."""
         for chain in self._chains.values():
@@ -194,9 +203,14 @@ class StreamPositions:
             is_new = cursor.generation is None or cursor.address_seconds
             return chain[-1 if is_new else index], second
         # A change that is repeated after a restore ends a completed installation later.
-        while index and second < get_installed_range(chain[index - 1])[1]:
-            index -= 1
-        return chain[index], second
+        return _find_installation(chain, index, second), second
+
+
+def _find_installation(chain: Sequence[SensorInfo], index: int, second: int) -> SensorInfo:
+    """Return `chain[index]`, or the predecessor that had not yet ended at `second`."""
+    while index and second < get_installed_range(chain[index - 1])[1]:
+        index -= 1
+    return chain[index]
 
 
 def _select_addresses(cursor: Cursor, catalog: Catalog) -> dict[str, list[int]]:

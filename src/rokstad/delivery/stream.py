@@ -82,6 +82,8 @@ class OrderedStream:
             for address in self._latest_addresses.pop(link, ()):
                 if seconds[address] == LATEST:
                     self._positions.skip_empty_installation(sensors[address])
+                elif seconds[address] < MAX_SECOND:
+                    self._positions.locate_resolved_position(sensors[address])
         return build_reading_batch(runs, unpack_symbols(payloads), options)
 
     def list_unresolved_links(self) -> list[str]:
