@@ -133,7 +133,11 @@ def remove_other_etcd_members(cluster: ProcessCluster, name: str) -> None:
             process.terminate()
 
 
-def test_two_quorums_of_one_etcd_cluster_merge(tmp_path):
+@pytest.mark.parametrize("is_third_node_late", [False, True])
+def test_two_quorums_of_one_etcd_cluster_merge(tmp_path, is_third_node_late):
+    def is_logged(text):
+        return any(text in cluster.get_log_path(name).read_text() for name in NODES)
+
     def list_voters(name):
         members = cluster.call_etcd(EtcdClient.list_members, name)
         return {member.member_id for member in members if not member.is_learner}
@@ -146,7 +150,10 @@ def test_two_quorums_of_one_etcd_cluster_merge(tmp_path):
             cluster.wait_until(lambda name=name: len(list_voters(name)) == 1)
             cluster.signal_nodes(signal.SIGSTOP, name)
         cluster.signal_nodes(signal.SIGCONT, B, C)
+        if is_third_node_late:
+            cluster.wait_until(lambda: is_logged("another quorum"))
         cluster.start_nodes(A)
         cluster.wait_until(lambda: len(list_voters(B)) == 3 and list_voters(B) == list_voters(C))
         cluster.wait_until_healthy()
-        assert any("another quorum" in cluster.get_log_path(name).read_text() for name in (B, C))
+        # A's state can differ from that of the member that it joins, which can be detected first.
+        assert is_logged("another quorum") or is_logged("its state differs")
