@@ -49,7 +49,7 @@ def list_requests(configuration):
     return [
         ("delivery/2/poll", messages.PollRequest({"link": link_poll}, 100, 1.0)),
         ("delivery/2/read", messages.ReadRequest("link", [(0, 1, 2)], CalendarGrid("day", "UTC"))),
-        ("delivery/2/gaps", messages.SurveyRequest({"link": [0]})),
+        ("delivery/3/gaps", messages.SurveyRequest({"link": [0]})),
         *((directory.CHANNEL, directory.Request(["link"], each)) for each in operations),
         ("alarms.email", {"channel": channel, "digest": digest, "version": 3}),
         *((EXECUTE_COMMAND.channel, CommandRequest(b"id", 1, each)) for each in commands),

@@ -13,6 +13,7 @@ from rokstad.delivery.overview import build_gap_list
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.schemas import STATES
 from rokstad.delivery.selection import Catalog, Selection
+from rokstad.delivery.series import report_gaps
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time, parse_time_range
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import group_by_link
@@ -126,7 +127,7 @@ def test_query_fails_while_it_depends_on_an_unknown_series_start():
         with pytest.raises(UnavailableError, match=r"sensor 'a' .* before 1970-01-01T00:00:10"):
             harness.plan_query(start, end)
     assert harness.plan_query(10).count_rows() == 10
-    reports = {"x": harness.get_series(SENSORS[0]).list_gaps(MIN_SECOND, MAX_SECOND)}
+    reports = {"x": report_gaps([harness.get_series(SENSORS[0])], MIN_SECOND, MAX_SECOND, 0)}
     [gap] = build_gap_list(SENSORS, reports).gaps
     assert (gap.start, gap.end.timestamp(), gap.state) == (None, 10, "undecoded")
 
@@ -198,3 +199,49 @@ def test_aggregates_over_many_gaps_take_one_read_and_omit_uncommitted_blocks():
         rows = list_rows(harness.execute_query(harness.plan_query(1, 90, step=30)))
     assert [row[2:] for row in rows] == [(0, 0, 0, count, 10, 10, 0, 0) for count in (9, 10, 10)]
     assert read_ranges.call_count == 1
+
+
+@pytest.mark.parametrize("stored_end", [10, 15, 20, 25])
+@pytest.mark.parametrize("is_redated", [False, True])
+def test_gaps_omit_the_seconds_that_a_predecessor_provides(stored_end, is_redated):
+    sensors = [
+        create_sensor("a", "y", 0, valid_until=10, is_end_redated=is_redated),
+        create_sensor("a", "x", 0, valid_from=10, valid_until=20, is_abandoned=True),
+        create_sensor("a", "x", 1, valid_from=20),
+    ]
+    harness = DeliveryHarness(sensors)
+    harness.commit_records("y", SeriesStart(0, 0), create_block(0, 0, [1] * stored_end))
+    harness.commit_records("x", SeriesStart(1, 20), create_block(1, 30, [2] * 5))
+    reports = {
+        link: report_gaps(list(map(harness.get_series, installations)), 0, MAX_SECOND, now=40)
+        for link, installations in harness.catalog.links.items()
+    }
+    assert [
+        (second, gap.state)
+        for gap in build_gap_list(sensors, reports).gaps
+        for second in range(int(gap.start.timestamp()), int(gap.end.timestamp()))
+    ] == [(row[1], row[3]) for row in harness.read_rows() if row[3] != "ok"]
+
+
+@pytest.mark.parametrize("is_redated", [False, True])
+def test_range_across_a_change_of_device_is_fully_covered_once_the_end_is_fixed(is_redated):
+    sensors = [
+        create_sensor("a", "x", 0, valid_until=10, is_end_redated=is_redated),
+        create_sensor("a", "x", 1, valid_from=10),
+    ]
+    harness = DeliveryHarness(sensors)
+    for address, start in enumerate((0, 10)):
+        harness.commit_records(
+            "x", SeriesStart(address, start), create_block(address, start, [1] * 10)
+        )
+
+    def is_covered(start, end):
+        return all(harness.get_series(each).is_fully_covered(start, end) for each in sensors)
+
+    if not is_redated:
+        assert not is_covered(12, 15)
+        harness.commit_records("x", harness.get_series(sensors[0]).build_final_end(1))
+    assert is_covered(12, 15)
+    assert is_covered(0, 20)
+    assert not is_covered(12, 21)
+    assert not harness.get_series(sensors[0]).is_fully_covered(12, 15, is_device_query=True)

@@ -7,10 +7,11 @@ those seconds, and only a query of this installation alone returns them, as it d
 `valid_from`. The seconds from `valid_from` to the first sample have no reading.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from rokstad.collector.identity import get_inheritance_key
-from rokstad.delivery.messages import GapReport
+from rokstad.delivery.messages import GapReport, LinkGaps
 from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
@@ -198,11 +199,25 @@ class StoredSeries:
             last = max(last, get_installed_range(self.sensor)[1])
         return first, last if is_device_query else min(last, self.final_end)
 
-    def is_fully_covered(self, start: int, end: int) -> bool:
-        """Return whether the answer for `[start, end)` is independent of any further record."""
-        if self.first_sample is not None:
+    def is_fully_covered(self, start: int, end: int, *, is_device_query: bool = False) -> bool:
+        """Return whether the answer for `[start, end)` is independent of any further record.
+
+        Without `is_device_query`, the seconds that other installations provide need no block.
+        """
+        if not is_device_query:
+            start, valid_until = self.clamp_to_start(start), get_installed_range(self.sensor)[1]
+            end = min(end, valid_until if self.sensor.is_end_redated else self.final_end)
+        elif self.first_sample is not None:
             start = max(start, self.first_sample)
         return not find_gaps(self._device_covered, start, end)
+
+    def find_end(self, now: int) -> int:
+        """Return the end of the seconds that the installation provides at link time `now`."""
+        valid_until = get_installed_range(self.sensor)[1]
+        if self.sensor.is_end_redated:
+            return valid_until
+        has_ended = valid_until <= now or self.sensor.is_abandoned
+        return max(self.get_stored_end(), valid_until if has_ended else MIN_SECOND)
 
     def list_gaps(self, start: int, end: int, now: int = MIN_SECOND) -> list[GapReport]:
         """Return the undecoded and lost ranges of the series within `[start, end)`, in order.
@@ -210,12 +225,7 @@ class StoredSeries:
         They reach the newest reading, or the end of an installation that has ended by the link
         time `now`. While the first second is unknown, the first gap begins at `start`.
         """
-        first, last = self.get_start(), self.get_stored_end()
-        valid_until = get_installed_range(self.sensor)[1]
-        if self.sensor.is_end_redated:
-            last = valid_until
-        elif valid_until <= now or self.sensor.is_abandoned:
-            last = max(last, valid_until)
+        first, last = self.get_start(), self.find_end(now)
         start, end = max(start, self._horizon if first is None else first), min(end, last)
         if start >= end:
             return []
@@ -249,3 +259,15 @@ class StoredSeries:
     def _estimate_start(self) -> int:
         """Return the second that stands for a prefix of unknown length."""
         return max(self._find_known_start() - 1, self._horizon)
+
+
+def report_gaps(installations: Sequence[StoredSeries], start: int, end: int, now: int) -> LinkGaps:
+    """Return the gaps of one link's `installations` within `[start, end)` at link time `now`."""
+    return LinkGaps(
+        [gap for series in installations for gap in series.list_gaps(start, end, now)],
+        {
+            series.sensor.address: series.find_end(now)
+            for series in installations
+            if series.sensor.valid_until is not None
+        },
+    )

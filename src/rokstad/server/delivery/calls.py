@@ -30,7 +30,7 @@ _RETRY_DELAY_SECONDS = 0.25
 POLL = Call("delivery/2/poll", messages.PollRequest, dict[str, messages.LinkDelta])
 READ = Call("delivery/2/read", messages.ReadRequest, bytes)
 EXTENTS = Call("delivery/2/extents", messages.SurveyRequest, dict[str, dict[int, Range]])
-GAPS = Call("delivery/2/gaps", messages.SurveyRequest, dict[str, list[messages.GapReport]])
+GAPS = Call("delivery/3/gaps", messages.SurveyRequest, dict[str, messages.LinkGaps])
 LATEST = Call(
     "delivery/2/latest", messages.SurveyRequest, dict[str, dict[int, messages.LatestReport]]
 )

@@ -6,8 +6,8 @@ from collections.abc import AsyncIterator, Iterable
 
 from rokstad.delivery import reader
 from rokstad.delivery.messages import (
-    GapReport,
     LatestReport,
+    LinkGaps,
     LinkReport,
     NodeReport,
     SensorReport,
@@ -16,6 +16,7 @@ from rokstad.delivery.messages import (
 from rokstad.delivery.overview import compute_delay
 from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
 from rokstad.delivery.selection import get_installed_range
+from rokstad.delivery.series import report_gaps
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import is_in_service
 from rokstad.protocol.ranges import Range
@@ -79,13 +80,14 @@ class SurveyHandlers:
             }
         return extents
 
-    async def _answer_gaps(self, request: SurveyRequest) -> dict[str, list[GapReport]]:
+    async def _answer_gaps(self, request: SurveyRequest) -> dict[str, LinkGaps]:
         return {
-            link: [
-                gap
-                for series in map(served.source.get_series, request.addresses[link])
-                for gap in series.list_gaps(request.start, request.end, served.estimate_second())
-            ]
+            link: report_gaps(
+                list(map(served.source.get_series, request.addresses[link])),
+                request.start,
+                request.end,
+                served.estimate_second(),
+            )
             async for link, served in self._iterate_answerable(request)
         }
 
@@ -134,7 +136,9 @@ class SurveyHandlers:
         ):
             return None
         if request.is_partial or all(
-            series.is_fully_covered(request.start, request.end)
+            series.is_fully_covered(
+                request.start, request.end, is_device_query=request.is_device_query
+            )
             for series in map(served.source.get_series, addresses)
         ):
             return served
