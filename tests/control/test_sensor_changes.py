@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.register import Author, SensorFields
@@ -57,6 +58,31 @@ def test_failed_device_ends_before_its_scheduled_change(scheduled_action, action
     assert (old.valid_until, old.is_abandoned, old.is_end_redated) == (400, True, False)
     assert all(each.valid_from == each.valid_until == 400 for each in unused)
     assert (new.valid_from, new.valid_until, new.is_start_provisional) == (400, None, True)
+
+
+def retire_as_earlier_release(changes):
+    first, *others = BASE.links["link-0"]
+    retired = replace(first, valid_until=1000, changes=changes)
+    return replace(BASE, links=BASE.links | {"link-0": (retired, *others)})
+
+
+@pytest.mark.parametrize("changes", [(), (Change("retired", "kari", 5),)], ids=["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("action", ["retired", "replaced"])
+def test_retirement_that_an_earlier_release_scheduled_can_be_advanced(changes, action):
+    scheduled = retire_as_earlier_release(changes)
+    ended = EndInstallations(action, ("0/0",), 400, AUTHOR, is_provisional=True).apply_to(scheduled)
+    assert list_installations(ended)[0].valid_until == 400
+    with pytest.raises(InvalidInputError, match="already retired"):
+        EndInstallations(action, ("0/0",), 1001, AUTHOR).apply_to(scheduled)
+
+
+@pytest.mark.parametrize(("recorded_at", "is_provisional"), [(5, False), (990, True)])
+def test_start_after_a_retirement_of_an_earlier_release_is_fixed_if_that_was_scheduled(
+    recorded_at, is_provisional
+):
+    retired = retire_as_earlier_release((Change("retired", "kari", recorded_at),))
+    added = sensor_changes.add_sensors(retired, [SensorInfo("0/0", "dam", "new", "strain")])
+    assert added.links["new"][0].is_start_provisional == is_provisional
 
 
 def test_invalid_changes_name_the_value():

@@ -11,6 +11,7 @@ from rokstad.configuration.register import Author, SensorFields, compare_fields,
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import (
     MAX_LINK_ADDRESSES,
+    Change,
     ChangeAction,
     FieldChange,
     SensorInfo,
@@ -21,6 +22,9 @@ from rokstad.protocol.inventory import (
 )
 from rokstad.protocol.spellings import validate_spellings
 from rokstad.storage.coverage import MAX_SECOND
+
+# Without `--at`, earlier releases logged a retirement at most this long before its end.
+_MAX_COMMAND_SECONDS = 60
 
 
 def add_sensors(
@@ -65,6 +69,9 @@ def retire_sensors(
     if is_explicit:
         end = datetime.fromtimestamp(second, UTC)
         fields = (FieldChange("valid_until", None, f"{end:%Y-%m-%dT%H:%M:%SZ}"),)
+    elif author:
+        # The time of an administrator's slow clock would make the end appear scheduled.
+        author = replace(author, recorded_at=max(author.recorded_at, second - _MAX_COMMAND_SECONDS))
     retired = [
         log_change(sensor, "retired", author, fields)
         for sensor in _end_installations(configuration, sensor_ids, second)
@@ -73,8 +80,15 @@ def retire_sensors(
 
 
 def _has_explicit_end(sensor: SensorInfo) -> bool:
-    retirements = [change for change in sensor.changes if change.action == "retired"]
-    return bool(retirements and retirements[-1].fields)
+    """Releases up to 0.2.0 logged no field, so only an end long after the entry shows `--at`."""
+    if (retirement := _find_retirement(sensor)) is None or sensor.valid_until is None:
+        return False
+    lead_seconds = sensor.valid_until - retirement.recorded_at
+    return bool(retirement.fields) or lead_seconds > _MAX_COMMAND_SECONDS
+
+
+def _find_retirement(sensor: SensorInfo) -> Change | None:
+    return next((each for each in reversed(sensor.changes) if each.action == "retired"), None)
 
 
 def find_scheduled_retirements(
@@ -89,7 +103,9 @@ def find_scheduled_retirements(
 
 
 def _is_retirement_scheduled(sensor: SensorInfo, second: int) -> bool:
-    return (sensor.valid_until or 0) > second and _has_explicit_end(sensor)
+    # Release 0.1.0 logged no retirement, so any future end of that release counts.
+    is_explicit = _has_explicit_end(sensor) or _find_retirement(sensor) is None
+    return is_explicit and sensor.valid_until is not None and sensor.valid_until > second
 
 
 def find_installed_from(
