@@ -150,12 +150,10 @@ def replace_node(
     force: ForceOption = False,
 ) -> None:
     """Add a node in the same zone, wait until it runs, and remove the old one."""
-    from rokstad.configuration.node_commands import ChangeSettings
     from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        administrator.execute_command(ChangeSettings(), is_forced=force)
-        added = administrator.add_successor(name, host, base_port)
+        added = administrator.add_successor(name, host, base_port, is_forced=force)
         print_start_commands(directory, [added])
         for _ in _monitor_progress(administrator, name, administrator.poll_join(added.name)):
             typer.echo(f"Waiting for {added.name} to start", err=True)

@@ -13,7 +13,13 @@ from msgspec.structs import replace
 from rokstad.configuration import node_changes
 from rokstad.configuration.drain_delays import describe_drain_delay
 from rokstad.configuration.model import Configuration, NodeInfo
-from rokstad.configuration.node_commands import AddNodes, ConfirmNodeStopped, DrainNode, RemoveNode
+from rokstad.configuration.node_commands import (
+    AddNodes,
+    ChangeSettings,
+    ConfirmNodeStopped,
+    DrainNode,
+    RemoveNode,
+)
 from rokstad.configuration.requests import AnyCommand
 from rokstad.configuration.revocations import list_unstopped_nodes
 from rokstad.configuration.sensor_commands import AddSensors, RotateLinkKey
@@ -75,6 +81,8 @@ class Administrator:
         zones: Sequence[str] = (),
         base_port: int | None = None,
         predecessor: str = "",
+        *,
+        is_forced: bool = False,
     ) -> list[NodeInfo]:
         """Register nodes and write their directories. They get replicas once they run.
 
@@ -94,7 +102,7 @@ class Administrator:
                 (host, predecessor) for host in all_hosts
             ]:
                 configuration, nodes = self._register_nodes(
-                    all_hosts, zones, base_port, predecessor
+                    all_hosts, zones, base_port, predecessor, is_forced=is_forced
                 )
             self._write_nodes(configuration, [node.name for node in nodes], is_local=not hosts)
         return nodes
@@ -105,6 +113,8 @@ class Administrator:
         zones: Sequence[str],
         base_port: int | None,
         predecessor: str,
+        *,
+        is_forced: bool,
     ) -> tuple[Configuration, list[NodeInfo]]:
         while True:
             base = self.fetch_configuration()
@@ -116,13 +126,15 @@ class Administrator:
                 )
             )
             try:
-                return self.execute_command(AddNodes(nodes)), list(nodes)
+                return self.execute_command(AddNodes(nodes), is_forced=is_forced), list(nodes)
             except InvalidInputError:
                 # Plan again only if a concurrent command has taken the names.
                 if self.fetch_configuration().next_node_index == base.next_node_index:
                     raise
 
-    def add_successor(self, name: str, host: str, base_port: int | None) -> NodeInfo:
+    def add_successor(
+        self, name: str, host: str, base_port: int | None, *, is_forced: bool = False
+    ) -> NodeInfo:
         """Return the node that replaces `name`. It is added unless an earlier call has done so."""
         configuration = self.fetch_configuration()
         successors = (
@@ -134,12 +146,15 @@ class Administrator:
         if (successor := next(successors, None)) is None:
             zone = node_changes.get_node(configuration, name).zone
             hosts, zones = [host] if host else [], [zone] if zone else []
-            return self.add_nodes(None if host else 1, hosts, zones, base_port, name)[0]
+            node_count = None if host else 1
+            return self.add_nodes(node_count, hosts, zones, base_port, name, is_forced=is_forced)[0]
         if successor.host != (host or LOOPBACK_HOST):
             raise InvalidInputError(
                 f"{successor.name} on {successor.host} already replaces {name}; pass that --host, "
                 f"or first remove {successor.name}"
             )
+        # The successor can join only once the configuration has recovered.
+        self.execute_command(ChangeSettings(), is_forced=is_forced)
         if successor.state == "joining":
             with self._directory.hold_lock():
                 self._write_nodes(self.fetch_configuration(), [successor.name], is_local=not host)

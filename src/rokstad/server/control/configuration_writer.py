@@ -162,7 +162,7 @@ class ConfigurationWriter:
 
     async def _answer_request(self, request: CommandRequest) -> Configuration:
         if request.is_forced:
-            await self._replica.force_recovery()
+            await self._force_recovery(request)
         committed = await self.update_configuration(request)
         outcome = request.find_outcome(committed)
         if outcome is None:
@@ -170,6 +170,13 @@ class ConfigurationWriter:
         if outcome.refusal is not None:
             raise InvalidInputError(outcome.refusal)
         return replace(committed, links={})
+
+    async def _force_recovery(self, request: CommandRequest) -> None:
+        """Force a recovery unless `request` is refused, since a refusal must change nothing."""
+        await self._replica.synchronize_copy()
+        edited = await asyncio.to_thread(_apply_request, request, self._replica.copy.configuration)
+        if (outcome := request.find_outcome(edited)) and outcome.refusal is None:
+            await self._replica.force_recovery()
 
 
 def _apply_edit(edit: ConfigurationEdit, base: Configuration) -> Configuration:
