@@ -1,0 +1,18 @@
+# N152: a retirement that an earlier release scheduled could not be advanced
+
+Found by a model that tested upgrades. After `retire-sensors --at` under 0.2.0 and an upgrade, `replace-sensors` and
+`retire-sensors` exited with "unknown or already retired" until that time.
+
+## Cause
+
+A retirement counted as scheduled only if its log entry had the field `valid_until` (N73), which 0.2.0 did not write.
+
+## Fix
+
+An end that is over 60 s after its log entry counts as chosen too, so an id that is added again also keeps that start.
+A new entry without `--at` is dated at most 60 s before its end, so that an administrator's slow clock does not imitate
+`--at`. Release 0.1.0 wrote no entry, and any future end of that release can be advanced.
+
+## Tests
+
+`test_retirement_that_an_earlier_release_scheduled_can_be_advanced` and the next one, in `tests/control/test_sensor_changes.py`.
