@@ -3,6 +3,7 @@
 import pytest
 
 from rokstad.storage.summary import RESTORE_RECORD
+from tests.delivery.test_register_commands import LINKS, Register, get_values
 from tests.delivery.test_restore import apply_changes, collect_readings, redate_installations
 from tests.support.delivery import create_block
 
@@ -32,3 +33,25 @@ def test_seconds_without_a_reading_keep_their_state_across_a_restore():
     # The old device had kept sampling, and the restored cluster has collected that.
     restored.commit_records("link-0", create_block(0, 10, [1, 1]))
     assert read_states(restored) == read_states(original)
+
+
+@pytest.mark.parametrize(
+    "has_original_time",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="the --at of a command that a restore undoes is in no backup"
+            ),
+        ),
+    ],
+)
+def test_repeated_scheduled_replacement_omits_the_bench_samples(has_original_time):
+    register = Register()
+    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    register.end_installation(30 if has_original_time else 50, is_provisional=not has_original_time)
+    register.collect_samples(register.chain[0], 0, 0, 35)
+    register.collect_samples(register.chain[1], 10, 10, 60, 20)
+    register.redate_installations()
+    assert list(get_values(register.read_query()).values()) == [1] * 30 + [2] * 30
