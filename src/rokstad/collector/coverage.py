@@ -5,11 +5,12 @@ from collections.abc import Mapping, Sequence
 from itertools import groupby
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.arrays import IntArray, allocation_free_kernel
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
-from rokstad.protocol.inventory import SensorInfo, is_retired
+from rokstad.protocol.inventory import SensorInfo, get_preempted_start, is_retired
 from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import (
@@ -53,6 +54,25 @@ def _count_seconds(ranges: Sequence[Range]) -> int:
     return sum(end - start for start, end in ranges)
 
 
+def resolve_preemption(
+    sensor: SensorInfo, summary: LinkSummary, final_end: int = UNBOUNDED
+) -> SensorInfo:
+    """Return `sensor`, with an ordinary end if it was collected beyond a preempted start.
+
+    Those readings were in the series before the owner learned of the change, so they stay there.
+    Seconds from `final_end` on do not count.
+    """
+    if (start := get_preempted_start(sensor)) is None:
+        return sensor
+    begun, address = replace(sensor, is_end_redated=False), sensor.address
+    ends = [
+        each[-1][1] for each in (summary.covered.get(address), summary.lost.get(address)) if each
+    ]
+    if is_retired(begun) and (newest := summary.newest.get(address)):
+        ends.append(newest.end)
+    return begun if min(max(ends, default=start), final_end) > start else sensor
+
+
 class Series:
     """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
 
@@ -73,6 +93,7 @@ class Series:
     def __init__(
         self, sensor: SensorInfo, summary: LinkSummary, repairing: Sequence[Range]
     ) -> None:
+        sensor = resolve_preemption(sensor, summary)
         self.valid_from = -UNBOUNDED if sensor.valid_from is None else sensor.valid_from
         self.valid_until = UNBOUNDED if sensor.valid_until is None else sensor.valid_until
         if sensor.is_abandoned:

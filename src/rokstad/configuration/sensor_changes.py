@@ -16,6 +16,7 @@ from rokstad.protocol.inventory import (
     FieldChange,
     SensorInfo,
     assign_addresses,
+    get_preempted_start,
     group_by_link,
     is_collectable,
     is_new_instrument,
@@ -67,8 +68,7 @@ def retire_sensors(
     """
     fields: tuple[FieldChange, ...] = ()
     if is_explicit:
-        end = datetime.fromtimestamp(second, UTC)
-        fields = (FieldChange("valid_until", None, f"{end:%Y-%m-%dT%H:%M:%SZ}"),)
+        fields = (FieldChange("valid_until", None, _format_second(second)),)
     elif author:
         # The time of an administrator's slow clock would make the end appear scheduled.
         author = replace(author, recorded_at=max(author.recorded_at, second - _MAX_COMMAND_SECONDS))
@@ -77,6 +77,10 @@ def retire_sensors(
         for sensor in _end_installations(configuration, sensor_ids, second)
     ]
     return _clear_provisional_ends(_update_installations(configuration, retired), retired)
+
+
+def _format_second(second: int) -> str:
+    return f"{datetime.fromtimestamp(second, UTC):%Y-%m-%dT%H:%M:%SZ}"
 
 
 def _has_explicit_end(sensor: SensorInfo) -> bool:
@@ -133,20 +137,24 @@ def advance_scheduled_changes(
 ) -> Configuration:
     """Move the changes scheduled after `second` to it, and cancel a scheduled retirement.
 
-    `installed` is the result of `find_installed_from` for `second`.
+    `installed` is the result of `find_installed_from` for `second`. The log keeps each scheduled
+    start, since an owner can collect beyond it before it learns of this change.
     """
     updated = []
     visited_ids = set()
     for sensor in installed:
         new = replace(sensor, valid_until=second if sensor.sensor_id in visited_ids else None)
         visited_ids.add(sensor.sensor_id)
+        fields: tuple[FieldChange, ...] = ()
         if sensor.is_start_provisional:
             validate_end(sensor, second)
         elif sensor.valid_from is not None and sensor.valid_from > second:
             # The samples of a device that was started early stay outside the series.
             new = replace(new, valid_from=second, is_end_redated=True)
+            scheduled_start = _format_second(get_preempted_start(sensor) or sensor.valid_from)
+            fields = (FieldChange("valid_from", scheduled_start, _format_second(second)),)
         if new != sensor:
-            updated.append(log_change(new, "redated", author))
+            updated.append(log_change(new, "redated", author, fields))
     return _update_installations(configuration, updated)
 
 

@@ -16,6 +16,7 @@ from rokstad.delivery.messages import LatestReport
 from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
+from rokstad.protocol.inventory import get_preempted_start
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
@@ -52,9 +53,10 @@ class LatestSamples:
         found, plans, second_count = [], [], 0
         for series in map(self._source.get_series, addresses):
             sensor = series.sensor
-            if sensor.is_end_redated and sensor.valid_from == sensor.valid_until:
+            newest = self._source.get_newest_reading(sensor.address)
+            has_begun = newest and newest.end > (get_preempted_start(sensor) or newest.end)
+            if sensor.is_end_redated and sensor.valid_from == sensor.valid_until and not has_begun:
                 continue
-            newest = self._source.get_newest_reading(series.sensor.address)
             if not (newest or series.covered):
                 continue
             # Later blocks of a slow sensor may have no sample.

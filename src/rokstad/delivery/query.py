@@ -32,7 +32,7 @@ from rokstad.delivery.selection import Catalog, SelectedDevice, get_installed_ra
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, get_preempted_start
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.storage.rollups import ROLLUP_SECONDS
 
@@ -254,7 +254,8 @@ def _join_extents(
         )
         position = MIN_SECOND
         for index, (sensor, start, end) in enumerate(chain):
-            if sensor.is_end_redated and not isinstance(sensor, SelectedDevice):
+            has_begun = end > (get_preempted_start(sensor) or end)
+            if sensor.is_end_redated and not (has_begun or isinstance(sensor, SelectedDevice)):
                 end = min(end, get_installed_range(sensor)[1])
             if index < newest:
                 end = max(end, get_installed_range(sensor)[1])

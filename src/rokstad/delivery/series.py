@@ -10,12 +10,13 @@ those seconds, and only a query of this installation alone returns them, as it d
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from rokstad.collector.coverage import resolve_preemption
 from rokstad.collector.identity import get_inheritance_key
 from rokstad.delivery.messages import GapReport, LinkGaps
 from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
-from rokstad.protocol.inventory import SensorInfo, is_collectable, is_retired
+from rokstad.protocol.inventory import SensorInfo, get_preempted_start, is_collectable, is_retired
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.storage.coverage import clip_ranges
@@ -58,6 +59,8 @@ class StoredSeries:
     def __init__(self, sensor: SensorInfo, summary: LinkSummary) -> None:
         self.sensor = sensor
         self._summary = summary
+        if sensor.is_end_redated:
+            self.sensor = sensor = resolve_preemption(sensor, summary, self.final_end)
         self.covered = self._device_covered = summary.covered.get(sensor.address, [])
         if self.covered and self.covered[0][0] < (valid_from := get_installed_range(sensor)[0]):
             self.covered = clip_ranges(self.covered, valid_from, MAX_SECOND)
@@ -96,7 +99,8 @@ class StoredSeries:
     @property
     def is_extensible(self) -> bool:
         """Whether a further block after `valid_until` would extend the series."""
-        return not self.sensor.is_end_redated and self.final_end >= MAX_SECOND
+        is_end_fixed = self.sensor.is_end_redated and get_preempted_start(self.sensor) is None
+        return not is_end_fixed and self.final_end >= MAX_SECOND
 
     def build_final_end(self, epoch_number: int, *, has_read_quorum: bool = True) -> StateRecord:
         """Return the record that sets `final_end` to the present end of an ended installation."""

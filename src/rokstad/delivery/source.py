@@ -137,7 +137,7 @@ class LinkSource:
                 continue
             # Unlike a block, a newest reading after the end extends only a retired series.
             ends[address] = min(ends[address], max(end, series.get_stored_end()))
-            if self.sensors[address].is_end_redated:
+            if series.sensor.is_end_redated:
                 ends[address] = end
             elif address in poll.superseded or self.sensors[address].is_abandoned:
                 ends[address] = max(end, ends[address])

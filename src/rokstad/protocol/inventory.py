@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -108,6 +109,15 @@ def is_retired(sensor: SensorInfo) -> bool:
     """Return whether a retirement has ended an installation, so that no successor has to follow."""
     is_open_ended = sensor.valid_until is None or sensor.is_end_redated
     return not is_open_ended and any(change.action == "retired" for change in sensor.changes)
+
+
+def get_preempted_start(sensor: SensorInfo) -> int | None:
+    """Return the scheduled start of an installation that an earlier change has made empty."""
+    if not sensor.is_end_redated:
+        return None
+    redatings = (change for change in reversed(sensor.changes) if change.action == "redated")
+    fields = next((change.fields for change in redatings), ())
+    return int(datetime.fromisoformat(str(fields[0].old)).timestamp()) if fields else None
 
 
 def is_new_instrument(sensor: SensorInfo) -> bool:
