@@ -56,7 +56,15 @@ def test_suspend_during_a_slew_is_included(machine, suspend_us):
 
 @pytest.mark.parametrize(
     ("rate_error", "suspend_us", "expected_us"),
-    [(-0.1, 0, 0), (0.1, 0, 0), (0.1, 2e6, 2e6), (0, 2e6, 2e6), (150e-6, 0, 4500)],
+    [
+        (-0.1, 0, 0),
+        (0.1, 0, 0),
+        (0.1, 2e6, 2e6),
+        (-0.1, 2e6, 2e6),
+        (-0.1, 3600e6, 3600e6),
+        (0, 2e6, 2e6),
+        (150e-6, 0, 4500),
+    ],
 )
 def test_slew_between_two_processes_is_excluded(machine, rate_error, suspend_us, expected_us):
     device, clock = MemoryDevice(), LocalClock()

@@ -95,8 +95,8 @@ int64_t read_system_us(void) { return read_clock_us(CLOCK_REALTIME); }
 static int64_t compute_slew(ClockState earlier, ClockState later) {
     int64_t elapsed_us = later.clocks.raw_us - earlier.clocks.raw_us;
     int64_t gain_us = later.clocks.monotonic_us - earlier.clocks.monotonic_us - elapsed_us;
-    /* Some systems' raw clock counts a suspend too. */
-    gain_us -= select_max(0, select_min(later.suspended_us - earlier.suspended_us, gain_us));
+    /* The raw clock stops in a suspend on Linux. On macOS it continues, and suspended_us is 0. */
+    gain_us -= select_max(0, later.suspended_us - earlier.suspended_us);
     return is_slew(gain_us, elapsed_us) ? gain_us : 0;
 }
 

@@ -51,8 +51,8 @@ def compute_slew(earlier: ClockState, later: ClockState) -> int:
     """Return the slew between two states, over which a suspend is not evident from the rate."""
     elapsed_us = later.raw_us - earlier.raw_us
     gain_us = later.monotonic_us - earlier.monotonic_us - elapsed_us
-    # Some systems' raw clock counts a suspend too.
-    gain_us -= max(0, min(later.suspended_us - earlier.suspended_us, gain_us))
+    # The raw clock stops in a suspend on Linux. On macOS it continues, and `suspended_us` is 0.
+    gain_us -= max(0, later.suspended_us - earlier.suspended_us)
     return gain_us if _is_slew(gain_us, elapsed_us) else 0
 
 
