@@ -92,17 +92,32 @@ def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(
     ]
 
 
-@pytest.mark.parametrize(("size", "has_origin"), [(16, False), (20, True), (27, True)])
-def test_copy_reports_its_origin_if_that_fits(library, size, has_origin):
+NO_ROOM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K4: the origin of an old flash exceeds 20 bytes"
+)
+
+
+@pytest.mark.parametrize(
+    ("size", "age_seconds", "has_origin"),
+    [
+        (16, 1000, False),
+        (20, 1000, True),
+        (27, 1000, True),
+        (22, 250_000, True),
+        pytest.param(20, 250_000, True, marks=NO_ROOM),
+    ],
+)
+def test_copy_reports_its_origin_if_that_fits(library, size, age_seconds, has_origin):
+    copy_start = START + age_seconds
     sensors = c_sensor, python_sensor = CSensor(library, OWN), PythonSensor(OWN)
-    for sensor, second in product(sensors, (START, START + 1, START + 1000)):
+    for sensor, second in product(sensors, (START, START + 1, copy_start)):
         sensor.record_sample(second, 1.0)
     library.set_fork(2, c_uint32(SERIES_ID ^ 6), 2)
     python_sensor._flash.inherited_count = 2
     python_sensor._flash._fork_point = ForkPoint(SERIES_ID ^ 6, 2)
     session = Session(Epoch(1, 1), 0, OWN.address + 1)
     grant = Grant(OWN.address, Terms(GrantKind.SERIES_REPORT, 32), size)
-    for second in (START + 1002, START + 1004, START + 1100):
+    for second in (copy_start + 2, copy_start + 4, copy_start + 100):
         beacon = Beacon(second, session, is_sync=True, grants=(grant,))
         payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
         for sensor in sensors:
