@@ -74,7 +74,7 @@ A model that tested the fix found that it has no effect with packets of 22 or 24
 
 **Cost.** After an older backup has taken over, a newer backup of the same flash is a duplicate if it has such samples, and needs a new flash file.
 
-**Still open.** A sensor of 0.2.0 reports no origin, and a copy that ran under it took no new id. In 20 or 21 bytes, the origin of a nearly full flash may not fit.
+**Still open.** A sensor of 0.2.0 reports no origin, and a copy that ran under it took no new id. In 20 or 21 bytes, the origin of a nearly full flash may not fit: with samples that are 250,000 s old, it fits 22 bytes but not 20. That case of `test_copy_reports_its_origin_if_that_fits` is expected to fail.
 
 **Tests.** The 20-byte cases of `test_copy_of_a_superseded_original_is_not_acknowledged`, `test_copy_reports_its_origin_if_that_fits` and `test_original_is_not_acknowledged_samples_that_its_copy_reported_as_lost`.
 

@@ -10,7 +10,7 @@
 
 **While no process runs.** Over a long interval, these two clocks cannot tell a slew from a suspend. `CLOCK_MONOTONIC` is slewed but counts no suspend, so it separates them. The slew mark now has all three, and the next process subtracts the slew since. The mark is rewritten once a minute: an older one would allow so much drift that a slew passes for it.
 
-A suspend counts only as far as the monotonic clock has gained on the raw one, since on some systems the raw clock counts it too. So a backward slew and a suspend in the same downtime still look like a pause.
+A backward slew and a suspend in the same downtime still looked like a pause, until [N163](N163-backward-slew-and-suspend.md).
 
 **Cost.** Nine clock reads instead of one, and up to one more synced write a second during a slew. An oscillator that is over 200 ppm off no longer gets the daemon's correction.
 
