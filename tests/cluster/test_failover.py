@@ -2,6 +2,7 @@
 
 from itertools import product
 
+import numpy as np
 import pytest
 
 from rokstad.collector.link import LinkCollector
@@ -237,3 +238,27 @@ def test_successor_avoids_a_lease_whose_record_was_not_yet_durable(monkeypatch):
         cluster.kill_nodes("A")
         cluster.run_for(20)
         assert not cluster.site.fields[LINK].radio.counters["collisions"]
+
+
+OUTLASTS_NO_GRANT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N145: no collector outlasts a single grant"
+)
+
+
+@pytest.mark.parametrize(
+    ("restart_seconds", "is_persistent"),
+    [(6, False), (4, True), pytest.param(2, False, marks=OUTLASTS_NO_GRANT)],
+)
+def test_mispredicted_block_is_collected_although_no_collector_outlasts_its_retries(
+    restart_seconds, is_persistent
+):
+    rng = np.random.default_rng(0)
+    samples = rng.normal(size=(400, 1)).cumsum(axis=0) + 0.04 * rng.normal(size=(1, 400, 6))
+    samples[0, 323 : None if is_persistent else 325, 0] += 50
+    options = {"node_count": 3, "replica_count": 3, "sample_count": 400, "max_age": 8}
+    with run_cluster(samples=samples, **options) as cluster:
+        cluster.run_for(296.5)
+        for _ in range(84 // restart_seconds):
+            cluster.nodes["A"].get_owner(LINK).driver._is_outdated = True
+            cluster.run_for(restart_seconds)
+        assert cluster.get_owned_link().summary.covered[0][0][1] > START_SECOND + 325

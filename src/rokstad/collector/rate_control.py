@@ -1,6 +1,7 @@
 """The rate controller: it learns what blocks cost, and decides how each one is coded."""
 
 from collections.abc import Sequence
+from statistics import median_high
 
 import numpy as np
 
@@ -20,7 +21,7 @@ from rokstad.collector.risk import RiskBudget
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.protocol.beacon import BIAS_UNIT_BITS, Announcement, Bias
-from rokstad.protocol.grants import Grant, GrantKind
+from rokstad.protocol.grants import MAX_SPAN, Grant, GrantKind
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.rates import NO_LIMITS, Limits, Mode, StandingGrant
 from rokstad.protocol.records import RateRecord
@@ -72,6 +73,7 @@ class RateController:
         # By address, the latest start of a message with a wrong tag. The symbol before such a
         # message may be overwritten, so no block up to that start is requested as a continuation.
         self._refused_starts: dict[int, int] = {}
+        self._stalled_starts = _find_stalled_starts(series, self._grid.block_length)
         self._reserve_alert_cells()
 
     def drain_records(self) -> list[RateRecord]:
@@ -198,6 +200,8 @@ class RateController:
         is_searchable = is_bound and start is not None and start <= block.start
         is_searchable &= not (is_urgent or self._costs[address].has_raw_symbols)
         is_searchable &= block.end - block.start >= _MIN_SYNDROME_SECONDS
+        # Its syndromes may have failed, and this collector may end before another series of them.
+        is_searchable &= block.start != self._stalled_starts.get(address)
         if is_searchable and (grant := self._planner.plan_grant(block, progress, context)):
             return grant
         kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION
@@ -321,3 +325,19 @@ class RateController:
             self._reviewer.record_outcome(address, transfer.retry_count, transfer.retry_bits)
         elif not transfer.is_truncated:
             self._planner.record_outcome(address, has_failed=has_failed)
+
+
+def _find_stalled_starts(series: Sequence[Series], block_length: int) -> dict[int, int]:
+    """Return by address the first undecoded second, if earlier collectors have gone beyond it.
+
+    They have if the sensor has a later block, or most sensors are ahead by more than a long block.
+    """
+    ends = {key: each.prefix_end for key, each in enumerate(series) if each.prefix_end is not None}
+    if not ends:
+        return {}
+    threshold = median_high(ends.values()) - MAX_SPAN * block_length
+    return {
+        address: end
+        for address, end in ends.items()
+        if end < max(threshold, series[address].known[-1][0])
+    }
