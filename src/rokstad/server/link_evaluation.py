@@ -14,7 +14,7 @@ from rokstad.errors import UnavailableError
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.processes import wait_for_event
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block, Record, SymbolRecord
+from rokstad.protocol.records import Block, NewestReading, Record, SymbolRecord
 from rokstad.replication.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
 from rokstad.server.context import NodeContext
 from rokstad.server.data_plane_service import DataPlaneService
@@ -25,6 +25,7 @@ from rokstad.server.link_tasks import (
     wait_for_current_state,
 )
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange, clip_ranges
+from rokstad.storage.summary import get_final_end
 
 # The period of a worker's steps, unless its queue or a request asks for one earlier.
 _TICK_SECONDS = 2.0
@@ -43,7 +44,8 @@ _logger = structlog.get_logger()
 class ReadingFeed:
     """The committed readings of a link: from a queue, or from the store if that missed any.
 
-    It omits a device's readings from before its installation, which are not part of any series.
+    It omits a device's readings from before its installation, and those after a redated or final
+    end, which are not part of any series.
     """
 
     def __init__(self, context: NodeContext, owned: OwnedLink) -> None:
@@ -57,6 +59,21 @@ class ReadingFeed:
     def _installation_starts(self) -> dict[int, int]:
         sensors = self._owned.sensors
         return {each.address: each.valid_from for each in sensors if each.valid_from is not None}
+
+    def get_series_end(self, address: int) -> int:
+        """Return the second from which a successor supersedes `address`, or MAX_SECOND."""
+        # Like the rules, this inventory can be newer than that of the epoch.
+        sensors = self._context.configuration.links[self._owned.link]
+        if address >= len(sensors) or (valid_until := sensors[address].valid_until) is None:
+            return MAX_SECOND
+        if sensors[address].is_end_redated:
+            return valid_until
+        return get_final_end(self._owned.summary, address, valid_until)
+
+    def list_newest_readings(self) -> list[NewestReading]:
+        """Return the stored readings that have arrived ahead of their blocks."""
+        readings = self._owned.summary.newest.values()
+        return [each for each in readings if each.end <= self.get_series_end(each.address)]
 
     def add_records(self, records: Sequence[Record]) -> None:
         """Queue the `records` of a `RecordsCommitted`."""
@@ -74,8 +91,14 @@ class ReadingFeed:
 
     def take_records(self) -> list[SymbolRecord]:
         """Empty the queue. If it may have missed any, the newest readings are included."""
-        records, self._records = self._records, []
-        return [*records, *self._owned.summary.newest.values()] if self.is_behind else records
+        queued, self._records = self._records, []
+        records: list[SymbolRecord] = []
+        for record in queued:
+            if record.end <= (end := self.get_series_end(record.address)):
+                records.append(record)
+            elif record.start < end:
+                self.is_behind = True  # The store supplies the part before `end`.
+        return [*records, *self.list_newest_readings()] if self.is_behind else records
 
     async def read_missed_blocks(
         self, find_missing: Callable[[Coverage], Iterable[SensorRange]]
@@ -85,9 +108,11 @@ class ReadingFeed:
             return [], False
         self.is_behind = False
         covered = self._owned.summary.covered.copy()
-        for address in covered.keys() & self._installation_starts.keys():
-            start = self._installation_starts[address]
-            if installed := clip_ranges(covered.pop(address), start, MAX_SECOND):
+        for address in list(covered):
+            start = self._installation_starts.get(address, MIN_SECOND)
+            if (bounds := (start, self.get_series_end(address))) == (MIN_SECOND, MAX_SECOND):
+                continue
+            if installed := clip_ranges(covered.pop(address), *bounds):
                 covered[address] = installed
         ranges = list(islice(find_missing(covered), _MAX_CATCH_UP_RANGES))
         blocks = await self.read_blocks(ranges, _MAX_CATCH_UP_READINGS)
@@ -102,7 +127,12 @@ class ReadingFeed:
         self, ranges: Iterable[SensorRange], max_readings: int | None = None
     ) -> list[Block]:
         """Return the stored part of `ranges`, or at most `max_readings` of it."""
-        if not (ranges := list(ranges)):
+        ranges = [
+            (address, start, clipped_end)
+            for address, start, end in ranges
+            if start < (clipped_end := min(end, self.get_series_end(address)))
+        ]
+        if not ranges:
             return []
         read_blocks, count = (
             self._context.store.read_blocks,

@@ -85,6 +85,7 @@ class BranchMerger:
             if (reading := event.reading)
             and reading.address < len(sensors)
             and get_installed_range(sensors[reading.address])[0] <= reading.second
+            and reading.second < self._feed.get_series_end(reading.address)
             and find_gaps(covered.get(reading.address, ()), reading.start, reading.end)
         ]
 
@@ -175,7 +176,7 @@ class BranchMerger:
                 reading
                 for sensor in update.series[alarm.address]
                 if (reading := self._owned.summary.newest.get(sensor.address))
-                and first <= reading.second < last
+                and first <= reading.second < min(last, self._feed.get_series_end(sensor.address))
                 and not find_gaps(evaluated.get(sensor.address, ()), reading.start, reading.end)
             ]
             history = await self._feed.read_blocks(monitor.find_history_ranges(newest))

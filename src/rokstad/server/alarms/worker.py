@@ -86,7 +86,7 @@ class LinkWorker(LinkEvaluator):
         # A damaged block must not keep new rules from taking effect.
         with suppress(UnavailableError):
             blocks = await self.feed.read_blocks(update.find_newest_ranges())
-            update.set_newest_blocks([*blocks, *self.owned.summary.newest.values()])
+            update.set_newest_blocks([*blocks, *self.feed.list_newest_readings()])
         return update
 
     async def find_ending_alarms(
