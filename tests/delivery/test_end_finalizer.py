@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
 
 import pytest
 
 from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sensors
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
+from rokstad.errors import UnavailableError
 from rokstad.protocol.records import ALL_BACKLOGS, DEFERRED_BACKLOGS_KEY, SeriesStart
 from rokstad.replication import collector_driver
 from rokstad.replication.events import OwnershipStarted
@@ -16,12 +18,12 @@ from tests.server.test_data_plane_service import LINK, run_services, wait_until
 from tests.support.delivery import create_block, list_rows
 
 
-def replace_sensor(configuration):
-    return reinstall_sensors(configuration, ["sensor"], 10)
+def replace_sensor(configuration, **options):
+    return reinstall_sensors(configuration, ["sensor"], 10, **options)
 
 
-def replace_and_abandon_sensor(configuration):
-    configuration = replace_sensor(configuration)
+def replace_and_abandon_sensor(configuration, **options):
+    configuration = replace_sensor(configuration, **options)
     return abandon_backlogs(configuration, configuration.links[LINK][:1], None)
 
 
@@ -43,11 +45,11 @@ async def write_readings(data_plane, old_end):
     await data_plane.write_records(LINK, [SeriesStart(0, 0), old, SeriesStart(1, 10), new])
 
 
-async def read_values(service, row_count):
+async def read_values(service, row_count, timeout_seconds=30):
     """Return the rounded value, or else the state, of the first rows of a new stream."""
     rows = []
     async with (
-        asyncio.timeout(30),
+        asyncio.timeout(timeout_seconds),
         contextlib.aclosing(service.follow_stream(Cursor(Selection()))) as stream,
     ):
         while len(rows) < row_count:
@@ -81,6 +83,27 @@ def test_stream_passes_an_abandoned_backlog_while_a_replica_is_absent(tmp_path):
             await write_readings(data_plane, 7)
             async with run_delivery(context, data_plane) as service:
                 assert await read_values(service, 20) == [1] * 7 + ["lost"] * 3 + [2] * 10
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="N164: a provisional end needs a configuration change"
+)
+def test_stream_passes_an_abandoned_backlog_while_changes_are_refused(tmp_path):
+    async def refuse_change(*_arguments, **_options):
+        raise UnavailableError("a node is absent")
+
+    async def run_test():
+        edit_configuration = functools.partial(replace_and_abandon_sensor, is_provisional=True)
+        async with run_services(tmp_path / "cluster", edit_configuration, 2) as nodes:
+            context, data_plane = nodes[0][0], nodes[1][0]
+            context.update_configuration = refuse_change
+            await write_readings(data_plane, 7)
+            await wait_until(lambda: data_plane.owned_links[LINK].has_intact_quorum)
+            async with run_delivery(context, data_plane) as service:
+                assert await read_values(service, 7) == [1] * 7
+                assert await read_values(service, 20, 3) == [1] * 7 + ["lost"] * 3 + [2] * 10
 
     asyncio.run(run_test())
 

@@ -54,3 +54,21 @@ def test_restore_lifts_only_a_final_end_that_is_newer_than_its_backup(
     node.restore_backup(tmp_path / "backup")
     with node.open_store() as store:
         assert get_final_end(store.get_summary(LINK), 0, START + 10) == expected_end
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N164: an updated backup adopts the later final end"
+)
+@pytest.mark.parametrize("node", ["current"], indirect=True)
+def test_updated_backup_lifts_a_final_end_that_is_newer_than_its_readings(node, tmp_path):
+    node.collect_readings(0, 20)
+    with node.open_store() as store:
+        store.write({}, {LINK: Epoch(3, 0)})
+    node.create_backup(tmp_path / "backup")
+    node.erase_disk()
+    node.collect_readings(0, 10)
+    write_final_end(node, 10, 5)
+    node.create_backup(tmp_path / "backup")
+    node.restore_backup(tmp_path / "backup")
+    with node.open_store() as store:
+        assert get_final_end(store.get_summary(LINK), 0, START + 10) >= START + 20
