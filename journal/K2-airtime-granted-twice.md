@@ -23,3 +23,10 @@
 **Tests.** `tests/collector/test_unknown_grants.py`, and `test_session_that_has_not_admitted_a_sensor_gives_it_no_lease`.
 
 Seed 4111 with its three rollback faults had 68 violations before the fix, and none after it.
+
+## Streams wait 55 to 90 s after a restore
+
+A model that tested the operator's tools saw this after repeated changes of devices. It is the cost above, and needs no change.
+On real processes, a restore alone left a link of six sensors silent for about 80 s, while one of two sensors resumed within 10 s.
+With a repeated replacement the wait was about as long. Changes only add the addresses that put an unknown cell in every second.
+Critical crossings still arrived during the wait, and the streams then caught up.
