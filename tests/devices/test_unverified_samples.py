@@ -260,7 +260,7 @@ def test_samples_after_the_correction_of_a_paused_system_clock_are_kept(
     assert set(link.collect_states()[start:]) == {"ok"}
 
 
-@pytest.mark.xfail(strict=True, reason="neither a clock nor the input shows when it was paused")
+@pytest.mark.xfail(strict=True, reason="no clock of the sensor shows when it was paused")
 def test_pause_of_all_clocks_in_an_outage_makes_no_sample_lost():
     link = start_outage()
     pause_sensor(link, 20)

@@ -42,7 +42,7 @@ static int64_t get_sample_time(const Timer *timer) {
 static int64_t get_input_end(const Timer *timer, const RadioClock *clock) {
     int64_t sample_us = get_sample_time(timer);
     bool is_exact = timer->is_synchronized && sample_us - clock->contact_us < MAX_SILENCE_US;
-    return sample_us + (is_exact && !has_burst() ? INPUT_MARGIN_US : MICROSECONDS / 2);
+    return sample_us + (is_exact ? INPUT_MARGIN_US : MICROSECONDS / 2);
 }
 
 /* The local second of the first sample after the monotonic time `now_us`. */
@@ -54,14 +54,6 @@ static void record_system_time(const Timer *timer) {
     int64_t system_us = read_system_us(), now_us = read_monotonic_us();
     /* The input of the next sample may have begun before a step. */
     record_system_offset(find_next_second(timer, now_us) + 1, system_us - now_us);
-}
-
-static void record_input_burst(const Timer *timer) {
-    Burst burst = poll_burst();
-    if (!burst.gain_us) return;
-    /* The first sample whose input may end after the start, and the first with a centred one. */
-    record_burst(find_next_second(timer, burst.start_us - MICROSECONDS / 2),
-                 find_next_second(timer, read_monotonic_us()) + 1, burst.gain_us);
 }
 
 static void take_sample(Sensor *sensor, Timer *timer, const RadioClock *clock) {
@@ -192,7 +184,6 @@ int main(int argument_count, char **arguments) {
     while (timer.has_input || !is_acknowledged(&sensor)) {
         save_slew_mark();
         record_system_time(&timer);
-        record_input_burst(&timer);
         /* A sample is stored once the next round trip has checked the clock, or timed out. */
         while (get_input_end(&timer, clock) <= clock->sent_us &&
                (clock->has_reply || read_monotonic_us() - clock->sent_us >= MAX_ROUND_TRIP_US)) {

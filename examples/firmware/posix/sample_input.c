@@ -30,7 +30,6 @@ static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static struct {
     bool has_ended;
     int64_t poll_us, first_line_us, last_line_us, line_count, first_arrival, next_arrival;
-    Burst burst;
     Arrival arrivals[MAX_ARRIVALS];
 } input;
 
@@ -70,9 +69,6 @@ static void poll_input(void) {
         if (!input.line_count) input.first_line_us = input.poll_us;
         input.line_count += count;
         input.last_line_us = input.poll_us;
-        Burst burst = record_lines(input.line_count, input.poll_us);
-        if (!input.burst.gain_us) input.burst.start_us = burst.start_us;
-        input.burst.gain_us += burst.gain_us;
     }
     bool has_room = input.next_arrival - input.first_arrival < MAX_ARRIVALS;
     if (count && has_room && read_monotonic_us() - previous_us <= MAX_INPUT_DELAY_US) {
@@ -116,12 +112,4 @@ bool read_sample(int64_t sample_us, int64_t until_us, double *value) {
     }
     pthread_mutex_unlock(&mutex);
     return has_input;
-}
-
-Burst poll_burst(void) {
-    pthread_mutex_lock(&mutex);
-    Burst burst = input.burst;
-    input.burst.gain_us = 0;
-    pthread_mutex_unlock(&mutex);
-    return burst;
 }

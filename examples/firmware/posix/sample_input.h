@@ -5,14 +5,10 @@
 #include <stdbool.h>
 #include <stdint.h>
 
-#include "input_clock.h"
-
 /* Starts to poll live input on a thread, so that no write to the flash delays it. */
 void start_input(void);
 /* Gets the value that arrived nearest to the monotonic time `sample_us` and by `until_us`, or NaN
  * if there is none. Returns false after the last. */
 bool read_sample(int64_t sample_us, int64_t until_us, double *value);
-/* Returns the bursts since the last call as one, whose `gain_us` is 0 if there were none. */
-Burst poll_burst(void);
 
 #endif

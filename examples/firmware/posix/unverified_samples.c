@@ -12,8 +12,6 @@
 #define TOLERANCE_US 500000
 /* The largest step of link time that a running gateway makes, plus the measurement error. */
 #define MAX_LINK_STEP_US (5 * MICROSECONDS + MAX_ROUND_TRIP_US)
-/* The error of a burst's gain, beyond TOLERANCE_US, from that of the input's mean period. */
-#define MAX_GAIN_ERROR_PERCENT 10
 /* The `trusted_end` while the samples are stored with link time. */
 #define NO_END (INT64_C(1) << 62)
 
@@ -21,7 +19,7 @@
 typedef struct {
     uint64_t clock_id;
     int64_t offset_us, start, trusted_end, stall_start, stall_seconds, other_stall_seconds;
-    int64_t confirmed_count, system_offset_us, system_start, burst_start, burst_end, burst_gain_us;
+    int64_t confirmed_count, system_offset_us, system_start;
     uint8_t references[REFERENCES_BYTES];
 } ClockMark;
 
@@ -102,16 +100,6 @@ void record_stall(int64_t start, int64_t end) {
     save_mark();
 }
 
-void record_burst(int64_t start, int64_t end, int64_t gain_us) {
-    if (!mark.clock_id) return;
-    if (!has_burst()) mark.burst_start = start;
-    mark.burst_end = end;
-    mark.burst_gain_us += gain_us;
-    save_mark();
-}
-
-bool has_burst(void) { return mark.burst_gain_us; }
-
 static int64_t compute_distance(Offset offset, int64_t other_us) {
     return select_max(0, select_max(offset.low_us - other_us, other_us - offset.high_us));
 }
@@ -125,17 +113,6 @@ static bool is_steady(int64_t end, Offset offset) {
     bool is_close = mark.offset_us - offset.low_us <= MAX_ERROR_US &&
                     offset.high_us - mark.offset_us <= MAX_ERROR_US;
     return is_close || is_drift(end, offset.low_us - mark.offset_us);
-}
-
-static bool needs_drift_correction(int64_t end, Offset offset) {
-    return compute_distance(offset, mark.offset_us) > MICROSECONDS / 2 &&
-           is_drift(end, offset.low_us - mark.offset_us);
-}
-
-/* Whether the bursts of input have gained what the clock has lost by `offset`. */
-static bool is_located_pause(Offset offset) {
-    return has_burst() && compute_distance(offset, mark.offset_us + mark.burst_gain_us) <=
-                              TOLERANCE_US + mark.burst_gain_us * MAX_GAIN_ERROR_PERCENT / 100;
 }
 
 /* Whether exactly one stall is long enough to be a forward jump to `offset`. */
@@ -213,15 +190,11 @@ void unstamp_unverified_samples(Flash *flash) {
     unstamp_samples(flash, mark.clock_id, mark.start, shift_seconds);
 }
 
-/* Stamps the samples before `limit` for a clock that has drifted to `offset` by `end`.
- * They follow a pause of `pause_us`, which `offset` excludes. */
-static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64_t limit,
-                                 int64_t pause_us) {
+/* Stamps the samples before `limit` for a clock that has drifted to `offset` by `end`. */
+static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64_t limit) {
     int64_t drift_us = offset.low_us - mark.offset_us, magnitude_us = compute_magnitude(drift_us);
-    int64_t shift_seconds = compute_shift(mark.offset_us) + compute_shift(pause_us);
-    if (needs_drift_correction(end, offset)) {
-        int64_t rest_us = pause_us - compute_shift(pause_us) * MICROSECONDS;
-        int64_t error_us = MICROSECONDS / 2 - (drift_us > 0 ? rest_us : -rest_us);
+    int64_t shift_seconds = compute_shift(mark.offset_us), error_us = MICROSECONDS / 2;
+    if (is_drift(end, drift_us) && compute_distance(offset, mark.offset_us) > error_us) {
         for (; error_us < magnitude_us; error_us += MICROSECONDS) {
             int64_t part_end = mark.start + (end - mark.start) * error_us / magnitude_us;
             stamp_samples_before(flash, select_min(part_end, limit), shift_seconds);
@@ -229,16 +202,6 @@ static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64
         }
     }
     stamp_samples_before(flash, limit, shift_seconds);
-}
-
-/* Gives up only the samples of the bursts. The rest of the change to `offset` is drift. */
-static void stamp_around_pause(Flash *flash, int64_t end, Offset offset) {
-    Offset unpaused = {offset.low_us - mark.burst_gain_us, offset.high_us - mark.burst_gain_us};
-    stamp_steady_samples(flash, end, unpaused, select_min(mark.burst_start, end), 0);
-    abandon_samples(flash, select_min(mark.burst_end, end));
-    if (needs_drift_correction(end, unpaused)) {
-        stamp_steady_samples(flash, end, unpaused, end, mark.burst_gain_us);
-    }
 }
 
 void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
@@ -252,12 +215,12 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
         agreed_start = select_min(select_max(mark.system_start, confirmed_end), end);
     }
     if (is_steady(end, offset)) {
-        stamp_steady_samples(flash, end, offset, end, 0);
+        stamp_steady_samples(flash, end, offset, end);
     } else if (is_steady(end, local)) {
         /* After a longer step back, the earlier time would leave no second for new samples. */
         if (local.low_us - offset.low_us <= MAX_REPEATED_SECONDS * MICROSECONDS) {
             /* The reply to the last sample had the new time. */
-            stamp_steady_samples(flash, end, local, select_min(agreed_start, end - 1), 0);
+            stamp_steady_samples(flash, end, local, select_min(agreed_start, end - 1));
         }
         if (offset.low_us > local.low_us && !has_references(clock->references) &&
             end <= mark.trusted_end) {
@@ -275,11 +238,7 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
             /* The gateway did not pause together with this machine. */
             stamp_samples_before(flash, confirmed_end, shift_seconds);
         }
-        if (is_located_pause(local)) {
-            stamp_around_pause(flash, end, local);
-        } else {
-            abandon_samples(flash, has_system_step() ? agreed_start : end);
-        }
+        abandon_samples(flash, has_system_step() ? agreed_start : end);
     }
     clear_clock_mark();
 }

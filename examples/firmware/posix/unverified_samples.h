@@ -20,10 +20,6 @@ void add_unverified_sample(uint64_t clock_id, int64_t start, int64_t offset_us,
 void record_system_offset(int64_t second, int64_t offset_us);
 /* Notes that the samples of `[start, end)` were late, as after a jump of the clock. */
 void record_stall(int64_t start, int64_t end);
-/* Notes that the input gained `gain_us` on the clock in `[start, end)`, as in a pause. */
-void record_burst(int64_t start, int64_t end, int64_t gain_us);
-/* Whether such a gain waits for the next verified time. */
-bool has_burst(void);
 /* Notes a measurement before the second `end` that the nodes have not verified yet. */
 void record_contradiction(int64_t end, const RadioClock *clock);
 /* Moves the samples to the local clock, under which the next ones are stored. */

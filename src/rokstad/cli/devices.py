@@ -127,16 +127,15 @@ def start_sensor(
     ] = False,
 ) -> None:
     """Run one sensor. It samples a pipe or terminal each second, or replays a regular file."""
-    from rokstad.devices.input_clock import InputClock
     from rokstad.devices.local_clock import LocalClock
     from rokstad.devices.sample_input import open_sample_input
     from rokstad.server.logs import configure_logging
 
     # Sampling starts before the slow imports.
     configure_logging()
-    clock, input_clock = LocalClock(), InputClock()
+    clock = LocalClock()
     read_sample = open_sample_input(
-        sys.stdin.fileno(), clock.read_time_us, input_clock, refuses_recordings=not latest
+        sys.stdin.fileno(), clock.read_time_us, refuses_recordings=not latest
     )
     start_us = clock.read_time_us()
 
@@ -162,7 +161,6 @@ def start_sensor(
             read_sample,
             address,
             clock=clock,
-            input_clock=input_clock,
             start_us=start_us,
         )
 

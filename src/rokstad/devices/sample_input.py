@@ -11,7 +11,6 @@ from collections.abc import Callable
 
 import structlog
 
-from rokstad.devices.input_clock import InputClock
 from rokstad.errors import InvalidInputError
 
 # Takes the monotonic time of a sample, and the time up to which input counts for it. Returns its
@@ -80,15 +79,10 @@ class LiveInput:
     """
 
     def __init__(
-        self,
-        descriptor: int,
-        read_clock_us: Callable[[], int],
-        input_clock: InputClock | None = None,
-        *,
-        refuses_recordings: bool,
+        self, descriptor: int, read_clock_us: Callable[[], int], *, refuses_recordings: bool
     ) -> None:
         self._reader, self._read_clock_us = _LineReader(descriptor), read_clock_us
-        self._input_clock, self._refuses_recordings = input_clock, refuses_recordings
+        self._refuses_recordings = refuses_recordings
         self._lock = threading.RLock()
         # The newest line of each poll, with the time of the poll before.
         self._arrivals: deque[tuple[float, bytes]] = deque()
@@ -120,8 +114,7 @@ class LiveInput:
             return self._reader.is_open and not self._error
 
     def _collect_lines(self) -> None:
-        previous_us, now_us = self._poll_us, self._read_clock_us()
-        self._poll_us = now_us
+        previous_us, self._poll_us = self._poll_us, self._read_clock_us()
         lines = self._reader.read_lines()
         is_timely = self._read_clock_us() - previous_us <= _MAX_POLL_INTERVAL_US
         is_live = self._last_line_us - self._first_line_us > _MAX_RECORDING_DELAY_US
@@ -129,8 +122,6 @@ class LiveInput:
             if not self._line_count:
                 self._first_line_us = self._poll_us
             self._line_count, self._last_line_us = self._line_count + len(lines), self._poll_us
-            if self._input_clock:
-                self._input_clock.record_lines(self._line_count, now_us=now_us)
             if is_timely:
                 self._arrivals.append((previous_us, lines[-1]))
                 self._kept_count += 1
@@ -151,16 +142,12 @@ class LiveInput:
 
 
 def open_sample_input(
-    descriptor: int,
-    read_clock_us: Callable[[], int],
-    input_clock: InputClock | None = None,
-    *,
-    refuses_recordings: bool,
+    descriptor: int, read_clock_us: Callable[[], int], *, refuses_recordings: bool
 ) -> ReadSample:
     """Replay a regular file. Poll any other input on a thread, so that no stall delays it."""
     if stat.S_ISREG(os.fstat(descriptor).st_mode):
         return RecordedInput(descriptor).read_sample
-    live = LiveInput(descriptor, read_clock_us, input_clock, refuses_recordings=refuses_recordings)
+    live = LiveInput(descriptor, read_clock_us, refuses_recordings=refuses_recordings)
 
     def poll_input() -> None:
         while live.poll_lines():

@@ -18,7 +18,6 @@ from rokstad.devices.datagram import (
     derive_datagram_key,
     encode_datagram,
 )
-from rokstad.devices.input_clock import Burst
 from rokstad.devices.radio_clock import RadioClock
 from rokstad.devices.sample_input import ReadSample
 from rokstad.devices.unverified_samples import MAX_REPEATED_SECONDS, UnverifiedSamples
@@ -124,12 +123,6 @@ class SensorHost:
             self._find_next_second(now_us) + 1, system_us - now_us
         )
 
-    def record_burst(self, burst: Burst, *, now_us: int) -> None:
-        """Note a burst of input that has ended, which can locate a pause of the machine."""
-        # The first sample whose input may end after the start, and the first with a centred one.
-        start = self._find_next_second(burst.start_us - MICROSECONDS // 2)
-        self._unverified.record_burst(start, self._find_next_second(now_us) + 1, burst.gain_us)
-
     def advance_time(self, now_us: int) -> list[bytes]:
         """Take the samples and beacons that are due. Return the datagrams for the gateway."""
         clock = self._clock
@@ -161,9 +154,8 @@ class SensorHost:
 
         Stamping a sample later rounds its time, so its input is then centred on that time.
         """
-        sample_us, mark = self._get_sample_time(), self._unverified.mark
+        sample_us = self._get_sample_time()
         is_exact = self.is_synchronized and sample_us - self._contact_us < _MAX_SILENCE_US
-        is_exact &= not (mark and mark.burst_gain_us)
         return sample_us + (_INPUT_MARGIN_US if is_exact else MICROSECONDS // 2)
 
     def _find_next_second(self, now_us: int) -> int:

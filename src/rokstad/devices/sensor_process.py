@@ -8,7 +8,6 @@ from contextlib import suppress
 import structlog
 
 from rokstad.devices.datagram import MAX_DATAGRAM_BYTES
-from rokstad.devices.input_clock import InputClock
 from rokstad.devices.local_clock import LocalClock
 from rokstad.devices.sample_input import ReadSample
 from rokstad.devices.sensor_host import SensorHost
@@ -29,7 +28,6 @@ def drive_sensor(
     gateway: tuple[str, int],
     *,
     clock: LocalClock,
-    input_clock: InputClock,
     start_us: int,
 ) -> None:
     """Sample from the time `start_us` of `clock`, until the input has ended and is acknowledged."""
@@ -70,10 +68,6 @@ def drive_sensor(
                     host.receive_datagram(data, now_us=read_local_us())
             was_synchronized, was_displaced = host.is_synchronized, host.is_displaced
             host.record_system_time(read_system_us(), now_us=read_local_us())
-            while input_clock.bursts:
-                burst = input_clock.bursts.popleft()
-                burst = burst._replace(start_us=burst.start_us - earlier_slew_us)
-                host.record_burst(burst, now_us=read_local_us())
             for create_datagrams in (host.advance_time, host.poll_subscription):
                 for data in create_datagrams(read_local_us()):
                     with suppress(OSError):

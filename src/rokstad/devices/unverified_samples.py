@@ -20,7 +20,7 @@ from rokstad.sensor.nor import CHECKSUM_BYTES, ERASED_BYTE, NorDevice, compute_c
 MAX_REPEATED_SECONDS = 60
 
 # The fields of `ClockMark`.
-_MARK = struct.Struct(f"<Q12q{REFERENCES_BYTES}s")
+_MARK = struct.Struct(f"<Q9q{REFERENCES_BYTES}s")
 # The byte offset of the mark in sector 0.
 _MARK_OFFSET = 3600
 # A timestamp stays if it is certainly within this time of its sample.
@@ -29,8 +29,6 @@ _MAX_ERROR_US = 900_000
 _TOLERANCE_US = 500_000
 # The largest step of the nodes' clocks that a running gateway follows, plus the measurement error.
 _MAX_LINK_STEP_US = 5 * MICROSECONDS + MAX_ROUND_TRIP_US
-# The error of a burst's gain, beyond `_TOLERANCE_US`, from that of the input's mean period.
-_MAX_GAIN_ERROR_PERCENT = 10
 # The `trusted_end` while the samples are stored with link time.
 _NO_END = 1 << 62
 
@@ -52,10 +50,6 @@ class ClockMark(NamedTuple):
     # System time minus local time, and the second since which it has had that value.
     system_offset_us: int = 0
     system_start: int = -_NO_END
-    # The seconds from the first burst of input to the last, and the sum of their gains.
-    burst_start: int = 0
-    burst_end: int = 0
-    burst_gain_us: int = 0
     # The clock references that `offset_us` was confirmed with.
     references: bytes = b""
 
@@ -134,13 +128,6 @@ class UnverifiedSamples:
                 mark = mark._replace(stall_start=start, stall_seconds=end - start)
             self._save_mark(mark._replace(other_stall_seconds=other_seconds))
 
-    def record_burst(self, start: int, end: int, gain_us: int) -> None:
-        """Note that the input gained `gain_us` on the clock in `[start, end)`, as in a pause."""
-        if mark := self.mark:
-            start = mark.burst_start if mark.burst_gain_us else start
-            gain_us += mark.burst_gain_us
-            self._save_mark(mark._replace(burst_start=start, burst_end=end, burst_gain_us=gain_us))
-
     def record_contradiction(self, end: int, offset: Offset, references: bytes) -> None:
         """Note an `offset` before the second `end` that the nodes have not verified yet."""
         mark = self.mark
@@ -186,37 +173,19 @@ class UnverifiedSamples:
             if 0 in changes_us and abs(changes_us[0]) <= _TOLERANCE_US:
                 # The gateway did not pause together with this machine.
                 flash.stamp_samples_before(confirmed_end, mark.shift_seconds)
-            if _is_located_pause(mark, local):
-                self._stamp_around_pause(mark, end, local)
-            else:
-                flash.abandon_samples(agreed_start if mark.has_system_step else end)
+            flash.abandon_samples(agreed_start if mark.has_system_step else end)
         self.clear_mark()
 
     def clear_mark(self) -> None:
         """Declare all samples verified."""
         self._save_mark(None)
 
-    def _stamp_around_pause(self, mark: ClockMark, end: int, offset: Offset) -> None:
-        """Give up only the samples of the bursts. The rest of the change to `offset` is drift."""
-        unpaused = Offset(*(bound_us - mark.burst_gain_us for bound_us in offset))
-        self._stamp_steady_samples(mark, end, unpaused, min(mark.burst_start, end))
-        self._flash.abandon_samples(min(mark.burst_end, end))
-        if _needs_drift_correction(mark, end, unpaused):
-            self._stamp_steady_samples(mark, end, unpaused, end, mark.burst_gain_us)
-
-    def _stamp_steady_samples(
-        self, mark: ClockMark, end: int, offset: Offset, limit: int, pause_us: int = 0
-    ) -> None:
-        """Stamp the samples before `limit` for a clock that has drifted to `offset` by `end`.
-
-        They follow a pause of `pause_us`, which `offset` excludes.
-        """
-        drift_us, pause_seconds = offset.low_us - mark.offset_us, round(pause_us / MICROSECONDS)
-        shift_seconds = mark.shift_seconds + pause_seconds
-        if _needs_drift_correction(mark, end, offset):
-            rest_us = pause_us - pause_seconds * MICROSECONDS
-            first_us = MICROSECONDS // 2 - (rest_us if drift_us > 0 else -rest_us)
-            for error_us in range(first_us, abs(drift_us), MICROSECONDS):
+    def _stamp_steady_samples(self, mark: ClockMark, end: int, offset: Offset, limit: int) -> None:
+        """Stamp the samples before `limit` for a clock that has drifted to `offset` by `end`."""
+        drift_us, shift_seconds = offset.low_us - mark.offset_us, mark.shift_seconds
+        min_error_us = offset.compute_distance(Offset(mark.offset_us, mark.offset_us))
+        if _is_drift(mark, end, drift_us) and min_error_us > MICROSECONDS // 2:
+            for error_us in range(MICROSECONDS // 2, abs(drift_us), MICROSECONDS):
                 part_end = mark.start + (end - mark.start) * error_us // abs(drift_us)
                 self._flash.stamp_samples_before(min(part_end, limit), shift_seconds)
                 shift_seconds += 1 if drift_us > 0 else -1
@@ -259,19 +228,6 @@ def _is_drift(mark: ClockMark, end: int, change_us: int) -> bool:
     return (
         abs(change_us) <= compute_max_drift((end - mark.start) * MICROSECONDS) + MAX_ROUND_TRIP_US
     )
-
-
-def _needs_drift_correction(mark: ClockMark, end: int, offset: Offset) -> bool:
-    min_error_us = offset.compute_distance(Offset(mark.offset_us, mark.offset_us))
-    return min_error_us > MICROSECONDS // 2 and _is_drift(mark, end, offset.low_us - mark.offset_us)
-
-
-def _is_located_pause(mark: ClockMark, offset: Offset) -> bool:
-    """Return whether the bursts of input have gained what the clock has lost by `offset`."""
-    expected_us = mark.offset_us + mark.burst_gain_us
-    max_error_us = _TOLERANCE_US + mark.burst_gain_us * _MAX_GAIN_ERROR_PERCENT // 100
-    error_us = offset.compute_distance(Offset(expected_us, expected_us))
-    return mark.burst_gain_us > 0 and error_us <= max_error_us
 
 
 def _is_jump(mark: ClockMark, offset: Offset) -> bool:
