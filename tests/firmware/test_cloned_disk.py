@@ -15,15 +15,20 @@ from tests.firmware.test_posix_host import CONFIG
 from tests.support.firmware import FIRMWARE, run_compiler
 
 UUID = "class/dmi/id/product_uuid"
+SERIAL = "firmware/devicetree/base/serial-number"
 
 
-def describe_interface(name, address, assign_type=0):
-    files = {"device": "", "address": address, "addr_assign_type": assign_type}
-    return {f"class/net/{name}/{key}": value for key, value in files.items()}
+def describe_interface(address):
+    files = {"device": "", "address": address, "addr_assign_type": 0}
+    return {f"class/net/usb0/{key}": value for key, value in files.items()}
 
 
-FIRST_INTERFACE = describe_interface("eth0", "00:11:22:33:44:55")
-SECOND_INTERFACE = describe_interface("eth1", "00:11:22:33:44:66")
+def change_marked_boot(path):
+    with path.open("r+b") as file:
+        device = FileDevice(file)
+        mark = hardware_mark.read_hardware_mark(device)
+        device.write_mark()
+        hardware_mark.write_hardware_mark(device, mark._replace(clock_id=mark.clock_id ^ 2))
 
 
 @pytest.fixture(scope="module")
@@ -37,20 +42,27 @@ def build_directory(tmp_path_factory):
 
 @pytest.mark.parametrize("is_c_sensor", [False, True])
 @pytest.mark.parametrize(
-    ("first_files", "second_files", "is_clone"),
+    ("first_files", "second_files", "has_rebooted", "is_clone"),
     [
-        ({UUID: "a"}, {UUID: "b"}, True),
-        (FIRST_INTERFACE, SECOND_INTERFACE, True),
-        ({UUID: "a"} | FIRST_INTERFACE, {UUID: "a"} | SECOND_INTERFACE, False),
-        ({UUID: "a"} | FIRST_INTERFACE, FIRST_INTERFACE, False),
-        ({UUID: "a"}, {}, False),
-        ({}, {UUID: "a"}, False),
-        (FIRST_INTERFACE, describe_interface("eth0", "02:11:22:33:44:55"), False),
-        (FIRST_INTERFACE, describe_interface("eth0", "00:11:22:33:44:77", 3), False),
+        ({UUID: "a"}, {UUID: "b"}, True, True),
+        ({UUID: "a", SERIAL: "c"}, {SERIAL: "d"}, True, True),
+        ({UUID: "a"}, {UUID: "b"}, False, False),
+        ({UUID: "a", SERIAL: "c"}, {UUID: "b", SERIAL: "c"}, True, False),
+        ({UUID: "a"}, {SERIAL: "c"}, True, False),
+        ({UUID: "a"}, {}, True, False),
+        ({}, {UUID: "a"}, True, False),
+        (*map(describe_interface, ["00:11:22:33:44:55", "00:11:22:33:44:66"]), True, False),
     ],
 )
-def test_only_a_machine_without_a_common_id_takes_a_new_series_id(
-    build_directory, tmp_path, monkeypatch, is_c_sensor, first_files, second_files, is_clone
+def test_only_another_boot_with_another_serial_number_takes_a_new_series_id(
+    build_directory,
+    tmp_path,
+    monkeypatch,
+    is_c_sensor,
+    first_files,
+    second_files,
+    has_rebooted,
+    is_clone,
 ):
     def start_sensor(sysfs_directory, files):
         """Return the series id after a start on a machine that has `files`."""
@@ -73,6 +85,9 @@ def test_only_a_machine_without_a_common_id_takes_a_new_series_id(
 
     path, rng = tmp_path / "flash", random.Random(1)
     original_id = start_sensor(tmp_path / "first", first_files)
+    if has_rebooted:
+        change_marked_boot(path)
     series_id = start_sensor(tmp_path / "second", second_files)
     assert is_copy_id(series_id, original_id) == is_clone
+    change_marked_boot(path)
     assert start_sensor(tmp_path / "second", second_files) == series_id

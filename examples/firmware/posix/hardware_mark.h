@@ -4,9 +4,9 @@
 
 #include <stdbool.h>
 
-/* Whether the mark and this machine both have ids, and none in common. */
+/* Whether the mark is of another boot, and every id that it and this machine both have differs. */
 bool is_other_machine(void);
-/* Replaces the mark, unless this machine has no id. */
+/* Replaces the mark with that of this machine. */
 void write_hardware_mark(void);
 
 #endif

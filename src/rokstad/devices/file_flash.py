@@ -15,7 +15,11 @@ from msgspec.structs import replace
 
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
-from rokstad.devices.hardware_mark import is_other_machine, read_hardware_ids, write_hardware_mark
+from rokstad.devices.hardware_mark import (
+    create_hardware_mark,
+    is_other_machine,
+    write_hardware_mark,
+)
 from rokstad.devices.local_clock import read_clock_state
 from rokstad.devices.slew_mark import read_slew, read_slew_mark, save_slew_mark
 from rokstad.devices.unverified_samples import UnverifiedSamples, read_clock_mark, write_clock_mark
@@ -202,10 +206,8 @@ def _mount_flash(
     status = device.read_status()
     flash = Flash(device, device.read_inherited_count(), device.read_fork_point())
     newest_sample_us = flash.bounds.next_second * MICROSECONDS if flash.bounds else 0
-    hardware_ids = read_hardware_ids()
-    is_copy = device.was_replaced(status, newest_sample_us) or is_other_machine(
-        device, hardware_ids
-    )
+    own_mark = create_hardware_mark()
+    is_copy = device.was_replaced(status, newest_sample_us) or is_other_machine(device, own_mark)
     if is_copy and not is_new:
         _logger.warning("the flash file was restored or changed; the downtime is reported as lost")
         # The unverified samples must leave the open run before the rollback closes it.
@@ -215,7 +217,7 @@ def _mount_flash(
         flash.record_rollback(derive_clock_id(), local_us // MICROSECONDS + 1)
         _fork_copy(device, flash, point, rng)
     device.write_mark()
-    write_hardware_mark(device, hardware_ids)
+    write_hardware_mark(device, own_mark)
     _upgrade_label(device)
     return flash
 

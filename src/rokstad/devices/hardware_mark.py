@@ -1,59 +1,69 @@
-"""The ids of the machine that last used a flash file, which show a clone of a whole disk."""
+"""The machine that last used a flash file, which shows a clone of a whole disk."""
 
+import struct
 import zlib
-from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
+from rokstad.machine_clocks import derive_clock_id
 from rokstad.sensor.nor import CHECKSUM_BYTES, NorDevice, compute_checksum
 
 SYSFS_DIRECTORY = Path("/sys")
 
-# The files with a machine's serial number. Only root can read the first.
-_SERIAL_FILES = ("class/dmi/id/product_uuid", "firmware/devicetree/base/serial-number")
-# The mark holds this many ids, each the CRC-32 of a file. Unused ones are zero.
-_MAX_ID_COUNT = 8
-_ID_BYTES = 4
+# The fields of `HardwareMark`.
+_MARK = struct.Struct("<QII")
 # The byte offset of the mark in sector 0.
 _MARK_OFFSET = 3800
-# The second digits of a manufacturer's MAC address. Any other address can change at each boot.
-_UNIVERSAL_DIGITS = b"048c"
 
 
-def read_hardware_ids() -> list[int]:
-    """Return ids of this machine's serial numbers and permanent network addresses, on Linux."""
-    values = [_read_file(SYSFS_DIRECTORY / name) for name in _SERIAL_FILES]
-    for path in sorted(SYSFS_DIRECTORY.glob("class/net/*/device")):
-        address = _read_file(path.with_name("address"))
-        is_permanent = _read_file(path.with_name("addr_assign_type")) == b"0\n"
-        if is_permanent and address[1:2] in _UNIVERSAL_DIGITS:
-            values.append(address)
-    return [zlib.crc32(value) for value in values if value][:_MAX_ID_COUNT]
+class HardwareMark(NamedTuple):
+    """A machine's boot, and the CRC-32 of each of its serial numbers, or 0 if it is unreadable."""
+
+    clock_id: int
+    product_id: int
+    device_tree_id: int
 
 
-def is_other_machine(device: NorDevice, hardware_ids: list[int]) -> bool:
-    """Return whether the mark and `hardware_ids` both have ids, and none in common."""
-    data = device.read_bytes(0, _MARK_OFFSET, _MAX_ID_COUNT * _ID_BYTES + CHECKSUM_BYTES)
-    marked_ids = [
-        int.from_bytes(data[_ID_BYTES * index :][:_ID_BYTES], "little")
-        for index in range(_MAX_ID_COUNT)
-    ]
-    is_valid = data == _encode_mark(marked_ids)
-    return is_valid and bool(hardware_ids) and set(marked_ids).isdisjoint(hardware_ids)
+def create_hardware_mark() -> HardwareMark:
+    """Return the mark of this machine. It has ids only on Linux."""
+    return HardwareMark(
+        derive_clock_id(),
+        _read_hardware_id("class/dmi/id/product_uuid"),
+        _read_hardware_id("firmware/devicetree/base/serial-number"),
+    )
 
 
-def write_hardware_mark(device: NorDevice, hardware_ids: list[int]) -> None:
-    """Replace the mark, unless `hardware_ids` is empty."""
-    if hardware_ids:
-        device.overwrite_bytes(0, _MARK_OFFSET, _encode_mark(hardware_ids))
+def read_hardware_mark(device: NorDevice) -> HardwareMark | None:
+    """Return the stored mark, or None if its checksum is invalid."""
+    data = device.read_bytes(0, _MARK_OFFSET, _MARK.size + CHECKSUM_BYTES)
+    mark = HardwareMark(*_MARK.unpack_from(data))
+    return mark if data == _encode_mark(mark) else None
 
 
-def _encode_mark(hardware_ids: list[int]) -> bytes:
-    body = b"".join(each.to_bytes(_ID_BYTES, "little") for each in hardware_ids)
-    body = body.ljust(_MAX_ID_COUNT * _ID_BYTES, b"\0")
+def write_hardware_mark(device: NorDevice, mark: HardwareMark) -> None:
+    """Replace the stored mark."""
+    device.overwrite_bytes(0, _MARK_OFFSET, _encode_mark(mark))
+
+
+def is_other_machine(device: NorDevice, own: HardwareMark) -> bool:
+    """Return whether the stored mark is of another boot, and every id that both have differs.
+
+    Another user or container can read other ids, so only those of one kind are compared.
+    """
+    stored = read_hardware_mark(device)
+    if stored is None or stored.clock_id == own.clock_id:
+        return False
+    pairs = [pair for pair in zip(stored[1:], own[1:], strict=True) if all(pair)]
+    return bool(pairs) and all(stored_id != own_id for stored_id, own_id in pairs)
+
+
+def _encode_mark(mark: HardwareMark) -> bytes:
+    body = _MARK.pack(*mark)
     return body + compute_checksum(body)
 
 
-def _read_file(path: Path) -> bytes:
-    with suppress(OSError):
-        return path.read_bytes()
-    return b""
+def _read_hardware_id(name: str) -> int:
+    try:
+        return zlib.crc32((SYSFS_DIRECTORY / name).read_bytes())
+    except OSError:
+        return 0
