@@ -46,3 +46,18 @@ def test_changed_drift_is_followed_from_the_second_late_beacon():
     ]
     assert results == [False, True, True]
     assert clock.to_local_time(634 * MICROSECONDS) == 634 * MICROSECONDS + 30 * 34
+
+
+@pytest.mark.parametrize("drift_ppm", [60, 150])
+@pytest.mark.parametrize("interval_seconds", [2, 30, 120])
+def test_changed_drift_refuses_no_two_beacons_in_a_row(drift_ppm, interval_seconds):
+    clock = LinkClock(jitter_us=0)
+    refused_seconds = [
+        second
+        for second in range(0, 6000, interval_seconds)
+        if not clock.synchronize(
+            second * MICROSECONDS + drift_ppm * max(0, second - 600), second * MICROSECONDS
+        )
+    ]
+    assert not {second + interval_seconds for second in refused_seconds} & set(refused_seconds)
+    assert max(refused_seconds) < 3600
