@@ -29,9 +29,9 @@ The first fix lost every sample of the outage. Those before the pause have the l
 | A step of the system clock | It can come minutes later, so it only bounds the pause. That is [already used](K16-step-of-link-time.md#clock-references). |
 | The mean of both times, for a pause under 2 s | Timestamps are whole seconds, so one side would be over 1 s off. |
 | The hardware clock | It runs through a pause on some hypervisors. Not built: no machine at hand had one to test with. |
-| **The instrument** | Chosen. It is outside the paused machine, and its lines of the pause arrive in a burst. |
+| **The instrument** | Tried, and [undone](#why-it-was-undone). It is outside the paused machine, and its lines of the pause arrive in a burst. |
 
-**Fix.** `devices/input_clock.py` compares the count of lines with the local clock. The clock mark sums the bursts' gains. If that sum is what the clock has lost, only the samples from the first burst to the last are given up. Delayed lines that catch up gain nothing, so they locate no pause. After a burst the input is centred, or rounding the pause could stamp a line 1.4 s off. The C host does the same.
+**Attempt.** Both sensors compared the count of lines with the local clock, and the clock mark summed the bursts' gains. If that sum was what the clock had lost, within 0.5 s and 10%, only the samples from the first burst to the last were given up. After a burst the input was centred, or rounding the pause could stamp a line 1.4 s off.
 
 **Wrong guess.** Centring does not keep every line within 1 s. With a pause of exactly 1.5 s and polls up to 0.2 s apart, a test had 1.13 s: half a second each for the rounding and the input, and the poll interval, which is 0.05 s in a real sensor. Samples from before link time have the same limit.
 
@@ -43,6 +43,26 @@ The first fix lost every sample of the outage. Those before the pause have the l
 | The monotonic clock, 3 s | 20 wrong, 4 lost | 0 wrong, 6 to 8 lost |
 | All clocks and the instrument, 5 s | 19 or 20 wrong, 6 lost | 0 wrong, 46 lost |
 
-**Still open.** If the instrument pauses too, drops its lines, is irregular or is a file, everything that the sensor reads is the same wherever the pause was. Those samples have no known time, and stay `lost`: `test_pause_of_all_clocks_in_an_outage_makes_no_sample_lost`.
+## Why it was undone
 
-**Tests.** `tests/devices/test_input_bursts.py` and `tests/firmware/test_paused_host.py`.
+A model that tested the attempt on real processes found three regressions, in both sensors:
+
+| Case | Result |
+|---|---|
+| The instrument pauses too, and is a fixed-rate loop on the system clock, which is corrected 25 s later | It catches up at the correction, with exactly the pause's lines. The samples in between were `ok` and 10 s early. |
+| A pause of 30 s, and 3 s of pauses that record no burst | The tolerance hid them. Samples were up to 2.9 s off. |
+| One status line, 40 s after the pause | It extended the burst, so samples after the system clock's correction were `lost`. |
+
+**Cause.** A burst shows when the instrument delivered its lines, not when the machine paused.
+
+| Repair, assessed without building it | Obstacle |
+|---|---|
+| Ignore a burst at a step of the system clock | An instrument or a proxy can catch up at any time. The sensor then reads the same as if it had paused at that time. |
+| A smaller tolerance | The gain is a count times an estimated period, so its error grows with the pause. It does not repair the first case. |
+| Keep only a pause that is measured directly | None is. A system clock that ran through the pause reads the same as one that is corrected later. |
+
+**Fix.** Neither sensor looks at bursts. The fixes of [N27](N27-slew-of-a-sensor-clock.md) and [N120](N120-pause-ends-the-sensor.md) stay.
+
+**Still open.** The samples of an outage with a pause are `lost`, except those after a step corrected the system clock: `test_pause_of_all_clocks_in_an_outage_makes_no_sample_lost`. Untried: a hardware clock that runs through the pause.
+
+**Tests.** `tests/devices/test_input_bursts.py` has the three cases.

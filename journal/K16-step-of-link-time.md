@@ -27,7 +27,7 @@ That was still worse than 0.2.0: a model that tested the second fix stepped link
 - `CLOCK_BOOTTIME` as the reference. A time daemon slews it, so a slew of all nodes would look like a pause of every sensor.
 - Keeping the samples before a step of the sensor's system clock. A system clock that ran through the pause reads the same as one that NTP corrects minutes later, and then those minutes are misstamped.
 
-**Cannot be fixed with these clocks.** If all of a sensor's clocks pause, its reads are the same wherever in the outage the pause was. Each sample has two possible times, so it is `lost`. [The instrument](K16-paused-clock-in-an-outage.md#locating-the-pause) can be a clock that runs through it.
+**Cannot be fixed with these clocks.** If all of a sensor's clocks pause, its reads are the same wherever in the outage the pause was. Each sample has two possible times, so it is `lost`. [Using the instrument as a clock](K16-paused-clock-in-an-outage.md#locating-the-pause) misdated samples.
 
 **Cost.** A reply has 64 more bytes. A pause of 0.9 to 5 s now makes its outage `lost`, where it misstamped the later part.
 

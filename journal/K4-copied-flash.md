@@ -94,3 +94,17 @@ A model that tested the fix found that it has no effect with packets of 22 or 24
 **Still open.** A clone on a machine without such an id, or of a running process, has exactly its original's state, and its packets cannot be told apart. `test_undetected_copy_is_never_stored` stays an expected failure.
 
 **Tests.** `tests/firmware/test_cloned_disk.py`. On real processes, one run each with both sensors: a clone with another UUID had no sample stored, and its original was collected throughout. With the same UUID, the C sensors merged and both collections stopped. A touched original whose copy had taken over was not collected.
+
+## Regression: a replaced network adapter looked like a clone
+
+**Found by** a model that tested the fix on real processes. The machine's only id was the MAC address of a USB adapter, which was replaced in an outage. The C sensor gave up every sample since an earlier restart in that outage. After a pause of 10 s, it stamped samples 10 s early instead. Both sensors needed a takeover, and reported their downtime as `lost`.
+
+**Cause.** A MAC address identifies a replaceable part. In the C host a copy continues no clock, so a false detection within one boot discards a clock that is still valid. Ids of different kinds were compared too: root in a container may read only the UUID, and another user only the device tree.
+
+**Fix.** MAC addresses no longer count, and a serial number is compared only with one of its kind. The mark has the boot's `clock_id`, and a start in that boot is never on another machine. So a detection discards only a clock that the reboot has already ended. Each start rewrites the mark, also without ids, or an older machine's mark would outlast the boot check.
+
+**Rejected.** Keeping MAC addresses with the boot check alone. An adapter that is replaced with the power off would still cause a takeover and `lost` downtime.
+
+**Cost.** Without a device tree, only a sensor that can read the product UUID detects a clone.
+
+**Test.** `test_only_another_boot_with_another_serial_number_takes_a_new_series_id`.

@@ -11,7 +11,9 @@
 - Obeying the late beacon on the unchanged clock. If it shows drift, the answer is out of its cell by the same amount.
 - Lowering the tolerance of every beacon. A step restarts the drift estimate, so with jitter a fast oscillator would never be measured.
 
-**Cost.** One refused beacon or copy when the oscillator has gained over 0.5 ms unexpectedly. That error had already moved the sensor's packets out of their cells. With a jitter of 1 ms and beacons 2 to 60 s apart, none of 30,000 was refused at 0, 20 or 50 ppm, and 5 at 150 ppm.
+**Cost.** A refused beacon or copy each time that the oscillator has gained over 0.5 ms unexpectedly. That error had already moved the sensor's packets out of their cells. With a jitter of 1 ms and beacons 2 to 60 s apart, none of 30,000 was refused at 0, 20 or 50 ppm, and 5 at 150 ppm.
+
+**Wrong guess.** The cost was first given as one beacon. A model that tested the fix changed the drift by 60 ppm, and 9 beacons were refused: the estimate takes minutes to follow, so the gain recurs. It cannot silence a sensor, since a late beacon is never refused after another. On the Python clock, with beacons 30 s apart and no jitter, a change by 60 ppm cost 10 beacons in 570 s, and one by 150 ppm 17 in 990 s. With changes of up to 300 ppm and beacons 2 to 120 s apart, no two refusals were adjacent, and the last came after 34 minutes.
 
 **Limit.** The two beacons that set a clock have no earlier one to be compared with.
 
