@@ -4,12 +4,14 @@ import asyncio
 import itertools
 import json
 import re
+import threading
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.channels import WebhookChannel
+from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.senders import NotificationSender
 from tests.monitoring import test_email_flood
@@ -390,3 +392,180 @@ def test_round_robin_balancer_with_one_working_backend_refuses_no_event(tmp_path
     # The second request is the first probe.
     statuses = itertools.cycle([502, 200, *[502] * (backend_count - 2)])
     assert post_alarms(tmp_path, 1, lambda _: next(statuses)) == ([0], [])
+
+
+@pytest.mark.parametrize(("status", "limit_status"), [(422, 429), (500, 503), (422, 502)])
+@pytest.mark.parametrize("burst_count", [1, 4])
+def test_refused_event_blocks_no_webhook_with_a_request_limit(
+    tmp_path, monkeypatch, status, limit_status, burst_count
+):
+    def refill_tokens(_failure_count):
+        nonlocal token_count
+        token_count = burst_count
+        return 0
+
+    def get_status(body):
+        nonlocal token_count
+        if (token_count := token_count - 1) < 0:
+            return limit_status
+        return status if b'"s0"' in body else 200
+
+    token_count = burst_count
+    monkeypatch.setattr("rokstad.server.alarms.notifier.compute_retry_delay", refill_tokens)
+    assert post_alarms(tmp_path, 3, get_status)[0] == [1, 2]
+
+
+def test_events_that_fail_with_different_statuses_block_no_later_one(tmp_path):
+    def get_status(body):
+        return 422 if b'"s0"' in body else 500 if b'"s1"' in body else 200
+
+    assert post_alarms(tmp_path, 3, get_status)[0] == [2]
+
+
+def test_later_event_that_fails_once_is_tried_again(tmp_path, monkeypatch):
+    def get_status(body):
+        return 422 if b'"s0"' in body else next(statuses, 200) if b'"s1"' in body else 200
+
+    statuses = iter([422])
+    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0)
+    assert post_alarms(tmp_path, 2, get_status)[0] == [1]
+
+
+@pytest.mark.parametrize("is_set_aside", [False, True])
+def test_critical_alarm_cancels_the_retry_of_a_refused_event(tmp_path, monkeypatch, is_set_aside):
+    def get_status(body):
+        has_begun = link.log.refused_events["hook"] if is_set_aside else webhook.get_events()
+        if b'"s0"' in body and has_begun:
+            is_retrying.set()
+            is_finished.wait()
+        return 422 if b'"s0"' in body else 200
+
+    async def send_alarms():
+        nonlocal link
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 2)
+            await wait_until(is_retrying.is_set)
+            link.raise_alarms(CRITICAL_VALUE, 1)
+            await wait_until(link.is_notified)
+
+    link, is_retrying, is_finished = None, threading.Event(), threading.Event()
+    monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 3600)
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        try:
+            asyncio.run(send_alarms())
+        finally:
+            is_finished.set()
+    assert [event["sequence"] for event in webhook.get_events()] == [1, 2, 3]
+
+
+def test_refused_event_counts_as_pending_and_as_unsent_in_chunks(tmp_path):
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 3)
+            await wait_until(link.is_notified)
+            return link.notifier.count_pending_entries(), link.log.notified_sequence
+
+    with start_webhook_server() as webhook:
+        webhook.get_status = lambda body: 422 if b'"s1"' in body else 200
+        assert asyncio.run(send_alarms()) == ({"hook": 1}, 1)
+
+
+def test_failover_right_after_an_early_event_leaves_the_true_state():
+    async def send_events(state, is_finished):
+        async def save_state():
+            checkpoints.append(state.encode_checkpoint())
+
+        async with asyncio.TaskGroup() as group:
+            arguments = state.log, NotificationSender(), Mock(), link.sensors.copy, list, Mock()
+            notifier = LinkNotifier(Outbox(*arguments, save_state=save_state), group)
+            notifier.set_channels([hook])
+            await wait_until(lambda: is_finished(notifier))
+            notifier.set_channels([])
+
+    def get_status(body):
+        if b'"cleared"' in body and b'"raised"' not in body:
+            early_checkpoints.append(checkpoints[-1])
+        return 422 if b'"raised"' in body else 200
+
+    link = test_email_flood.AlarmedLink(0, 1)
+    link.log.set_channels(["hook"])
+    link.raise_alarms(WARNING_VALUE, 1)
+    clear_first_alarm(link)
+    checkpoints, early_checkpoints = [link.state.encode_checkpoint()], []
+    with start_webhook_server() as webhook:
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        webhook.get_status = get_status
+        asyncio.run(send_events(link.state, lambda _: link.is_notified()))
+        webhook.get_status = lambda _: 200
+        state = LinkAlarmState("link", {CHECKPOINT_KEY: early_checkpoints[0]})
+        asyncio.run(send_events(state, lambda each: not each.count_pending_entries()["hook"]))
+    assert list_first_arrivals(webhook) == ["cleared", "raised", "cleared"]
+
+
+def test_refused_events_beyond_the_checkpoint_limit_are_reloaded_from_the_log(
+    tmp_path, monkeypatch
+):
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 7)
+            clear_first_alarm(link)
+            await wait_until(link.is_notified)
+            restored = LinkAlarmState("link", {CHECKPOINT_KEY: link.state.encode_checkpoint()})
+            assert len(restored.log.refused_events["hook"]) == 2
+            assert restored.log.count_refused_events("hook") == 7
+            webhook.get_status = lambda _: 200
+            await wait_until(lambda: not link.notifier.count_pending_entries()["hook"])
+            assert link.log.dropped_notification_count == 0
+
+    for module in "rokstad.alarms.refused_events", "rokstad.server.alarms.retrier":
+        monkeypatch.setattr(f"{module}.MAX_REFUSED_COUNT", 2)
+    with start_webhook_server() as webhook:
+        webhook.get_status = lambda body: 422 if b'"raised"' in body else 200
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook) == ["cleared", "raised", "cleared"]
+    assert {event["sequence"] for event in webhook.get_events()} == set(range(8))
+
+
+def test_early_event_that_is_then_set_aside_leaves_the_true_state(tmp_path):
+    def get_status(body):
+        requests.append(sequences := [each["sequence"] for each in json.loads(body)["events"]])
+        if [1] in requests[:-1]:
+            return 400 if 1 in sequences else 200
+        return 200 if sequences in ([], [1]) else 400
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            clear_first_alarm(link)
+            link.raise_alarms(WARNING_VALUE, 1)
+            await wait_until(link.is_notified)
+            webhook.get_status = lambda _: 200
+            await wait_until(lambda: not link.log.refused_events["hook"])
+
+    requests = []
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook) == ["cleared", "raised", "cleared"]
+
+
+def test_corrected_channel_gets_no_copies_of_events_that_all_failed(tmp_path):
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            clear_first_alarm(link)
+            await wait_until(lambda: webhook.refused_count > 20)
+            webhook.get_status = lambda _: 200
+            link.notifier.set_channels([replace(hook, url=f"{hook.url}?corrected")])
+            await wait_until(link.is_notified)
+
+    with start_webhook_server() as webhook:
+        webhook.get_status = lambda body: 400 if json.loads(body)["events"] else 200
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook) == ["raised", "cleared"]

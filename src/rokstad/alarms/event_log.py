@@ -13,6 +13,7 @@ from rokstad.alarms.event_ids import EventIds, RecurringCauses
 from rokstad.alarms.model import ActionEvent, AlarmEvent, LogEntry
 from rokstad.alarms.refused_events import RefusedEvent
 from rokstad.configuration.actions import OperatorAction
+from rokstad.protocol.ranges import Range
 
 # The entries of one state record.
 PAGE_EVENT_COUNT = 64
@@ -27,8 +28,9 @@ class EventLog:
     """Events in sequence order, stored as full pages in reusable slots plus an unpaged tail.
 
     `cursors` holds each notification channel's next sequence number, and `refused_events` the
-    earlier events that it has not confirmed. The entries before `archived_sequence` are in chunks,
-    and no later one is ever overwritten.
+    earlier events that it has not confirmed, with their excess in `spilled_ranges`.
+    `early_sequences` has the unconfirmed events that it may have got before an earlier one of their
+    alarm. The entries before `archived_sequence` are in chunks, and no later one is overwritten.
     """
 
     def __init__(
@@ -39,6 +41,8 @@ class EventLog:
         archived_sequence: int,
         recurring_causes: Iterable[RecurringCauses] = (),
         refused_events: Mapping[str, list[RefusedEvent]] | None = None,
+        early_sequences: Mapping[str, set[int]] | None = None,
+        spilled_ranges: Mapping[str, list[Range]] | None = None,
     ) -> None:
         events = {event.sequence: event for page in (*pages.values(), tail) for event in page}
         self._events = [events[sequence] for sequence in sorted(events)]
@@ -47,6 +51,8 @@ class EventLog:
         self.page_checksums = {slot: compute_checksum(page) for slot, page in pages.items()}
         self.cursors = dict(cursors)
         self.refused_events = dict(refused_events or {})
+        self.early_sequences = dict(early_sequences or {})
+        self.spilled_ranges = dict(spilled_ranges or {})
         self.archived_sequence = archived_sequence
         self.committed_sequence = self.next_sequence
         # The entries that expired from the chunks or `refused_events` before a channel took them.
@@ -66,6 +72,13 @@ class EventLog:
     def next_sequence(self) -> int:
         """The sequence number of the next event."""
         return self._events[-1].sequence + 1 if self._events else 0
+
+    @property
+    def notified_sequence(self) -> int:
+        """The sequence number before which every channel has confirmed all events."""
+        refused = (each.event.sequence for part in self.refused_events.values() for each in part)
+        spilled = (ranges[0][0] for ranges in self.spilled_ranges.values() if ranges)
+        return min([*self.cursors.values(), *refused, *spilled], default=self.next_sequence)
 
     def create_event_id(self, cause_id: str) -> str:
         """Return the id of the next event of a cause, which repeats if a rule is set again."""
@@ -127,14 +140,20 @@ class EventLog:
         An owner with an old configuration learns of a channel long after its creation.
         """
         self.cursors = {name: each for name, each in self.cursors.items() if name in names}
-        for name in self.refused_events.keys() - names:
-            del self.refused_events[name]
+        for by_name in self.refused_events, self.early_sequences, self.spilled_ranges:
+            for name in by_name.keys() - names:
+                del by_name[name]
         for name in sorted(names - self.cursors.keys()):
             start_time = (creation_times or {}).get(name, math.inf)
             sequences = (
                 e.sequence for e in self.get_committed_events() if e.wall_time >= start_time
             )
             self.cursors[name] = next(sequences, self.committed_sequence)
+
+    def count_refused_events(self, name: str) -> int:
+        """Return the number of events before its cursor that the channel `name` is still owed."""
+        spilled_count = sum(end - start for start, end in self.spilled_ranges.get(name, ()))
+        return len(self.refused_events.get(name, ())) + spilled_count
 
     def advance_cursor(self, name: str, sequence: int) -> None:
         """Record that the channel `name`, if it still exists, needs no event before `sequence`."""

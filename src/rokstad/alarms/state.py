@@ -135,6 +135,8 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     recurring_causes: list[RecurringCauses] = []
     chunks: KnownChunks = msgspec.field(default_factory=KnownChunks)
     refused_events: dict[str, list[RefusedEvent]] = {}
+    early_sequences: dict[str, set[int]] = {}
+    spilled_ranges: dict[str, list[Range]] = {}
 
 
 class _Page(msgspec.Struct, array_like=True):
@@ -164,6 +166,8 @@ class LinkAlarmState:
             checkpoint.archived_sequence,
             checkpoint.recurring_causes,
             checkpoint.refused_events,
+            checkpoint.early_sequences,
+            checkpoint.spilled_ranges,
         )
         if checkpoint.version < 4:
             self.chunks.legacy_sequence = self.log.next_sequence
@@ -191,6 +195,8 @@ class LinkAlarmState:
             list(filter(self._can_cause_recur, self.log.ids.saved.values())),
             self.chunks,
             {name: each for name, each in self.log.refused_events.items() if each},
+            {name: each for name, each in self.log.early_sequences.items() if each},
+            {name: each for name, each in self.log.spilled_ranges.items() if each},
         )
         return msgspec.msgpack.encode(checkpoint)
 

@@ -15,20 +15,23 @@ from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
 from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.model import Alarm, AlarmEvent, LogEntry
-from rokstad.alarms.refused_events import drop_oldest_events
+from rokstad.alarms.refused_events import SpilledEventLoader, spill_oldest_events
 from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.server.alarms.emails import EmailPoster
+from rokstad.server.alarms.interruption import run_until_interrupted
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.retrier import RefusedEventRetrier
 from rokstad.server.alarms.senders import NotificationError, NotificationSender
-from rokstad.server.alarms.webhooks import WebhookPoster
+from rokstad.server.alarms.webhooks import PosterCallbacks, WebhookPoster
 
 # The events that follow a webhook request within this time share the next, unless one is critical.
 _WEBHOOK_INTERVAL_SECONDS = 2.0
+# A commit that is slow or fails delays an event that overtakes another by this time.
+_SAVE_TIMEOUT_SECONDS = 2.0
 # The events that a channel holds in memory beyond those that the log retains.
 _MAX_OLD_EVENT_COUNT = 16_384
 
@@ -47,6 +50,8 @@ class Outbox:
     request_commit: Callable[[], None]
     # Returns some entries from a sequence number that `log` no longer retains, unless all expired.
     read_old_entries: Callable[[int], Awaitable[list[LogEntry]]] | None = None
+    # Returns once the present state of `log` is saved.
+    save_state: Callable[[], Awaitable[None]] | None = None
     has_committed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -67,11 +72,12 @@ class LinkNotifier:
         return [text for each in self._followers.values() if (text := each.take_refusal())]
 
     def count_pending_entries(self) -> dict[str, int]:
-        """Return, by channel name, the log entries that its slowest recipient has not passed."""
+        """Return, by channel name, the log entries that its slowest recipient has not taken."""
         log = self._outbox.log
         return {
             channel.name: log.committed_sequence
             - min(log.cursors[key] for key in _list_cursor_keys(channel, log))
+            + log.count_refused_events(channel.name)
             for channel in self._followers
         }
 
@@ -107,17 +113,30 @@ class _ChannelFollower:
         self._has_deferral = asyncio.Event()
         self._refusal, self._is_refusal_new = "", False
         self._refused_events = self._log.refused_events.setdefault(channel.name, [])
+        self._spilled_ranges = self._log.spilled_ranges.setdefault(channel.name, [])
         self._poster: WebhookPoster | None = None
         self._retrier: RefusedEventRetrier | None = None
         if isinstance(channel, WebhookChannel):
+            callbacks = PosterCallbacks(
+                self._report_refusal,
+                self._wait_for_retry,
+                self._save_state,
+                lambda event: self._has_more_urgent_event(event.sequence, get_urgency(event)),
+                self._wait_for_critical_event,
+            )
+            early_sequences = self._log.early_sequences.setdefault(channel.name, set())
             self._poster = WebhookPoster(
+                channel, outbox.sender, callbacks, self._refused_events, early_sequences
+            )
+            self._retrier = RefusedEventRetrier(
                 channel,
                 outbox.sender,
-                self._report_refusal,
                 self._refused_events,
-                lambda event: self._has_more_urgent_event(event.sequence, get_urgency(event)),
+                self._spilled_ranges,
+                self._load_spilled_events,
             )
-            self._retrier = RefusedEventRetrier(channel, outbox.sender, self._refused_events)
+        else:
+            self._spilled_ranges.clear()
         self._refused_events[:] = [
             each
             for each in self._refused_events
@@ -165,6 +184,12 @@ class _ChannelFollower:
             )
             self._is_refusal_new = True
 
+    async def _save_state(self) -> None:
+        if self._outbox.save_state:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SAVE_TIMEOUT_SECONDS):
+                    await self._outbox.save_state()
+
     async def _repeat_step(self, step: Callable[[], Coroutine[Any, Any, None]]) -> None:
         while self._tasks:
             try:
@@ -189,7 +214,7 @@ class _ChannelFollower:
 
     async def _send_events(self) -> None:
         channel = self._channel
-        events, end = await self._read_events(channel.name)
+        events, end = await self._read_events(self._log.cursors[channel.name])
         if not events:
             self._log.advance_cursor(channel.name, end)
             if end == self._log.committed_sequence:
@@ -210,22 +235,40 @@ class _ChannelFollower:
             await self._retry_refused_event()
 
     async def _retry_refused_event(self) -> None:
-        """Only the task that sends the later events may call this, which keeps them in order."""
+        """Only the task that sends the later events may call this, which keeps them in order.
+
+        A critical event cancels the request. The refused event then stays owed, as after a timeout.
+        """
         if not (retrier := self._retrier) or retrier.get_delay() != 0:
             return
-        if await retrier.post_next_event(self._outbox.get_sensors()):
+        if await run_until_interrupted(
+            retrier.post_next_event(self._outbox.get_sensors()),
+            self._wait_for_critical_event(self._log.cursors[self._channel.name]),
+        ):
             self._outbox.request_commit()
+
+    async def _load_spilled_events(self) -> None:
+        loader = SpilledEventLoader(self._refused_events, self._spilled_ranges)
+        start, end = self._spilled_ranges[0][0], self._log.cursors[self._channel.name]
+        while start < end:
+            events, start = await self._read_events(start, counts_expired=False)
+            loader.add_events(each for each in events if each.sequence < end)
+        self._log.dropped_notification_count += loader.apply_events()
 
     async def _send_webhook(self, events: list[AlarmEvent]) -> None:
         assert self._poster is not None
-        end = events[-1].sequence + 1
+        end, previous = events[-1].sequence + 1, self._refused_events[-1:]
         while events:
             count = await self._poster.post_prefix(events, self._outbox.get_sensors())
-            self._log.dropped_notification_count += drop_oldest_events(self._refused_events)
+            dropped_count = spill_oldest_events(self._refused_events, self._spilled_ranges)
+            self._log.dropped_notification_count += dropped_count
             self._log.advance_cursor(self._channel.name, events[count - 1].sequence + 1)
             self._outbox.request_commit()
             self._failure_counts[self._send_events] = 0
             del events[:count]
+        if self._refused_events[-1:] != previous:
+            # `early_sequences` does not cover the next events, which overtake the refused ones.
+            await self._save_state()
         await self._pause_sending(_WEBHOOK_INTERVAL_SECONDS, end, "warning")
         if not self._has_more_urgent_event(end, "warning"):
             await self._retry_refused_event()
@@ -273,7 +316,7 @@ class _ChannelFollower:
     ) -> float:
         """Send the events from the cursor `key`, or return the delay of the rate limit."""
         log, sensors = self._log, self._outbox.get_sensors()
-        events, end = await self._read_events(key)
+        events, end = await self._read_events(log.cursors[key])
         end, poster = min(end, log.cursors[channel.name]), self._email_posters[key]
         events = [each for each in events if each.sequence < end]
         # The deferral of an email's only recipient is an error. Its rejection is final.
@@ -307,7 +350,10 @@ class _ChannelFollower:
         recipients = list(channel.recipients) if isinstance(channel, EmailChannel) else []
         poster, posted_ids = None, set[str]()
         if isinstance(channel, WebhookChannel):
-            poster = WebhookPoster(channel, self._outbox.sender, self._report_refusal, [])
+            callbacks = PosterCallbacks(
+                self._report_refusal, self._wait_for_retry, self._save_state
+            )
+            poster = WebhookPoster(channel, self._outbox.sender, callbacks, [], set())
         mail_events, deferred = self._create_email_poster().mail_events, list[str]()
         for attempt_count in itertools.count(1):
             alarms = (
@@ -340,7 +386,12 @@ class _ChannelFollower:
         self._failure_counts[self._send_events] = 0
         await self._wait_for_urgent_event(seconds, start, urgency)
 
-    async def _wait_for_urgent_event(self, seconds: float, start: int, urgency: Severity) -> None:
+    async def _wait_for_critical_event(self, start: int) -> None:
+        await self._wait_for_urgent_event(None, start, "warning")
+
+    async def _wait_for_urgent_event(
+        self, seconds: float | None, start: int, urgency: Severity
+    ) -> None:
         """Wait for `seconds`, or until an event from `start` is more urgent than `urgency`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(seconds):
@@ -356,9 +407,11 @@ class _ChannelFollower:
             for event in self._log.get_committed_events(start)
         )
 
-    async def _read_events(self, key: str) -> tuple[list[AlarmEvent], int]:
-        """Return the next events from the cursor `key`, and the sequence number read up to."""
-        log, start, events = self._log, self._log.cursors[key], list[AlarmEvent]()
+    async def _read_events(
+        self, start: int, *, counts_expired: bool = True
+    ) -> tuple[list[AlarmEvent], int]:
+        """Return the next events from `start`, and the sequence number read up to."""
+        log, events = self._log, list[AlarmEvent]()
         while start < (first := log.first_sequence) and self._outbox.read_old_entries:
             try:
                 entries = await self._outbox.read_old_entries(start)
@@ -368,7 +421,7 @@ class _ChannelFollower:
             if events and found > start:
                 return events, start
             if found > start:
-                log.dropped_notification_count += found - start
+                log.dropped_notification_count += found - start if counts_expired else 0
                 return [], found
             events += self._select_events(entries)
             start = entries[-1].sequence + 1

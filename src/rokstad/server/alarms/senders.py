@@ -32,6 +32,8 @@ _AUTHENTICATION_REQUIRED = 530
 # The characters of a server's reply that an alarm's message can include.
 _MAX_REASON_LENGTH = 200
 _MAX_CONNECTIONS_PER_CHANNEL = 4
+# Retries of refused events can time out without end, and must leave connections for new events.
+_MAX_RETRY_CONNECTIONS_PER_CHANNEL = 2
 _TRANSMISSION_ERRORS = (
     httpx.HTTPError,
     httpx.InvalidURL,
@@ -76,6 +78,14 @@ class NotificationSender:
         self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_MAX_CONNECTIONS_PER_CHANNEL)
         )
+        self._retry_semaphores: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_MAX_RETRY_CONNECTIONS_PER_CHANNEL)
+        )
+
+    async def retry_webhook(self, channel: WebhookChannel, events: Sequence[EventView]) -> None:
+        """Call `send_webhook` for `events` that were refused."""
+        async with self._retry_semaphores[channel.name]:
+            await self.send_webhook(channel, events)
 
     async def send_test_notification(self, channel: Channel) -> None:
         """Send a notification that has no events."""

@@ -1,7 +1,12 @@
 """Division of events into webhook requests, and isolation of the events that a receiver refuses."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+import secrets
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 
@@ -10,12 +15,14 @@ from rokstad.alarms.model import AlarmEvent
 from rokstad.alarms.refused_events import (
     RefusedEvent,
     confirm_events,
+    find_successor_sequences,
     has_same_subject,
     restate_event,
 )
 from rokstad.alarms.views import EventView, create_event_view
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.server.alarms.interruption import run_until_interrupted
 from rokstad.server.alarms.senders import (
     DeferralError,
     NotificationError,
@@ -38,10 +45,32 @@ _MAX_BACKOFF_COUNT = 4
 _MAX_FAILED_PROBE_COUNT = 6
 # After this many consecutive deferrals, the batch may exceed a quota: a part is tried too.
 _MAX_DEFERRAL_COUNT = 4
+# The first limit of the retries of one request whose failure says nothing about its content.
+_INITIAL_RETRY_LIMIT = 3
+# Once all later events have failed, one of them is tried again at this interval.
+_RETRIAL_INTERVAL_SECONDS = 30.0
+# A receiver that was repaired has this time to accept an overtaken event before a critical one.
+_MIN_RECHECK_SECONDS = 2.0
+# The trials that one commit covers. A failover among them causes up to this many needless copies.
+_SAVED_TRIAL_COUNT = 32
+
+
+@dataclass(frozen=True)
+class PosterCallbacks:
+    """`report_refusal` gets each event that is refused alone, and `wait_for_retry` a count.
+
+    `wait_for_critical_event` returns once there is one from the given sequence number.
+    """
+
+    report_refusal: Callable[[Sequence[AlarmEvent], str], None]
+    wait_for_retry: Callable[[NotificationError, int], Awaitable[None]]
+    save_state: Callable[[], Awaitable[None]]
+    has_more_urgent_successor: Callable[[AlarmEvent], bool] = lambda _: False
+    wait_for_critical_event: Callable[[int], Coroutine[Any, Any, None]] | None = None
 
 
 class WebhookPoster:
-    """Posts one sequence of events. `report_refusal` gets each event that is refused alone.
+    """Posts one sequence of events, and isolates those that are refused alone.
 
     Such an event is set aside only if it fails again after the receiver has accepted a later one. A
     receiver that refuses everything is misconfigured, and must get all events after its repair.
@@ -50,19 +79,28 @@ class WebhookPoster:
     To keep the order, a later one is tried only once *probes*, which are requests without events,
     have shown that the receiver works while that event fails. That result also holds for the
     further events that fail alike, until `forget_content_error` is called.
+
+    No step needs consecutive requests to succeed. An unrelated failure repeats only its own
+    request, and the counts of repetitions and trials last until the first event is settled.
+
+    `early_sequences` are saved before an event overtakes another, so that the next poster knows
+    which events the receiver may have got early. Those are followed by a copy under a new id.
     """
 
     def __init__(
         self,
         channel: WebhookChannel,
         sender: NotificationSender,
-        report_refusal: Callable[[Sequence[AlarmEvent], str], None],
+        callbacks: PosterCallbacks,
         refused_events: list[RefusedEvent],
-        has_more_urgent_successor: Callable[[AlarmEvent], bool] = lambda _: False,
+        early_sequences: set[int],
     ) -> None:
-        self._channel, self._sender, self._report_refusal = channel, sender, report_refusal
-        self._refused_events = refused_events
-        self._has_more_urgent_successor = has_more_urgent_successor
+        self._channel, self._sender, self._callbacks = channel, sender, callbacks
+        self._refused_events, self._early_sequences = refused_events, early_sequences
+        # Those of `early_sequences` that were accepted, or that a previous poster may have sent.
+        self._restated_sequences = set(early_sequences)
+        # A copy can arrive early too, so the next one needs another id.
+        self._restatement_id = secrets.token_hex(8)
         self._batch_bytes = MAX_BATCH_BYTES
         # The ids of the events that were refused alone, and are not set aside yet.
         self.refused_ids: set[str] = set()
@@ -72,8 +110,10 @@ class WebhookPoster:
         self._has_accepted_probe, self._failed_probe_count = False, 0
         # The message of the error that the repetitions have attributed to an event's content.
         self._content_error = ""
-        # The replacement of each event that was accepted before an earlier one of its alarm, by id.
-        self._restatements: dict[str, AlarmEvent] = {}
+        # The failed repetitions of the first event by error message, and the later events' by id.
+        self._repeat_counts: Counter[str] = Counter()
+        self._trial_counts: Counter[str] = Counter()
+        self._retrial_time, self._retry_limit = 0.0, _INITIAL_RETRY_LIMIT
 
     @property
     def is_refusing_content(self) -> bool:
@@ -83,7 +123,7 @@ class WebhookPoster:
     def forget_content_error(self) -> None:
         """Require the delayed repetitions again. Call this when no event is pending."""
         self._content_error = ""
-        self._restatements.clear()
+        self._early_sequences.clear()
 
     async def post_prefix(self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]) -> int:
         """Return how many of the first `events` were confirmed or set aside, which is at least 1.
@@ -91,17 +131,17 @@ class WebhookPoster:
         Raises `NotificationError` if the call is to be repeated.
         """
         while True:
-            views, size = self._create_batch(events, sensors, self._batch_bytes)
+            views, count, size = self._create_batch(events, sensors, self._batch_bytes)
             try:
                 try:
                     await self._sender.send_webhook(self._channel, views)
                 except DeferralError:
                     self._deferral_count += 1
                     shift = self._deferral_count - _MAX_DEFERRAL_COUNT
-                    if shift <= 0 or len(views) == 1:
+                    if shift <= 0 or count == 1:
                         raise
                     # The whole batch comes first, so it is the one that a request limit admits.
-                    views, size = self._create_batch(events, sensors, size >> shift)
+                    views, count, size = self._create_batch(events, sensors, size >> shift)
                     await self._sender.send_webhook(self._channel, views)
                     self._batch_bytes = size
             except DeferralError:
@@ -110,33 +150,40 @@ class WebhookPoster:
                 # A body that is too large can also cause a reset, a timeout or status 500.
                 self._batch_bytes = size // 2
                 is_content = isinstance(error, RefusalError) or str(error) == self._content_error
-                if len(views) > 1 and is_content:
+                if count > 1 and is_content:
                     continue
-                if len(views) > 1:
+                if count > 1:
                     raise
                 count = await self._skip_refused_events(events, sensors, error)
             else:
                 self._batch_bytes = min(2 * max(size, self._batch_bytes), MAX_BATCH_BYTES)
-                count = self._confirm_prefix(events[: len(views)])
+                self._confirm_prefix(events[:count])
             self.refused_ids.clear()
+            self._repeat_counts.clear()
+            self._trial_counts.clear()
+            self._early_sequences -= (settled := {each.sequence for each in events[:count]})
+            self._restated_sequences -= settled
             self._deferral_count, self._consecutive_attempt_count = 0, 2
             if not self._refused_events:
-                self._failed_probe_count = 0
+                self._failed_probe_count, self._retry_limit = 0, _INITIAL_RETRY_LIMIT
             return count
 
     def _create_batch(
         self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo], max_bytes: int
-    ) -> tuple[list[EventView], int]:
+    ) -> tuple[list[EventView], int, int]:
+        """Return the views of the first `events`, the number of those events, and the size."""
         views: list[EventView] = []
-        size = 0
+        count = size = 0
         for event in events:
-            view = create_event_view(self._restatements.get(event.id, event), sensors)
-            view_size = len(msgspec.json.encode(view))
-            if views and size + view_size > max_bytes:
+            added = [create_event_view(event, sensors)]
+            if event.sequence in self._restated_sequences:
+                added.append(create_event_view(restate_event(event, self._restatement_id), sensors))
+            added_size = sum(len(msgspec.json.encode(each)) for each in added)
+            if views and size + added_size > max_bytes:
                 break
-            views.append(view)
-            size += view_size
-        return views, size
+            views += added
+            count, size = count + 1, size + added_size
+        return views, count, size
 
     def _confirm_prefix(self, events: Sequence[AlarmEvent]) -> int:
         """Record that the receiver has accepted the first `events`, and return their number."""
@@ -151,18 +198,43 @@ class WebhookPoster:
         """Confirm that the first event causes `error`, and then try each later one once."""
         if isinstance(error, RefusalError):
             self._record_refusal(events[0], error)
-        if all(event.id in self.refused_ids for event in events):
+        indices = self._select_trials(events)
+        if not indices and events[0].id in self.refused_ids:
             raise error
         if await self._repeat_event(events[0], sensors, error):
             return self._confirm_prefix(events[:1])
         self._content_error = str(error)
         self._record_refusal(events[0], error)
-        for index, event in enumerate(events):
-            if event.id not in self.refused_ids:
-                if (refusal := await self._post_event(event, sensors, error)) is None:
-                    return await self._set_aside_events(events[:index], event, sensors, error)
-                self._record_refusal(event, refusal)
+        successors = find_successor_sequences(events)
+        for position, index in enumerate(indices):
+            if (
+                sequence := events[index].sequence
+            ) in successors and sequence not in self._early_sequences:
+                trials = {events[each].sequence for each in indices[position:][:_SAVED_TRIAL_COUNT]}
+                await self._save_early_sequences(self._restated_sequences | successors & trials)
+            failure = await self._post_event(events[index], sensors, error)
+            if failure is None:
+                await self._save_early_sequences(self._early_sequences | successors)
+                return await self._set_aside_events(events[:index], events[index], sensors, error)
+            self._record_refusal(events[index], failure)
+            self._trial_counts[events[index].id] += 1
+            self._retrial_time = time.monotonic() + _RETRIAL_INTERVAL_SECONDS
+        await self._save_early_sequences(self._restated_sequences)
         raise error
+
+    async def _save_early_sequences(self, sequences: set[int]) -> None:
+        if sequences != self._early_sequences:
+            self._early_sequences.clear()
+            self._early_sequences |= sequences
+            await self._callbacks.save_state()
+
+    def _select_trials(self, events: Sequence[AlarmEvent]) -> list[int]:
+        """Return the indices of the untried later events, or of one whose retrial is due."""
+        counts = {index: self._trial_counts[events[index].id] for index in range(1, len(events))}
+        untried = [index for index, count in counts.items() if not count]
+        if untried or not counts or time.monotonic() < self._retrial_time:
+            return untried
+        return [min(counts, key=counts.__getitem__)]
 
     async def _repeat_event(
         self, event: AlarmEvent, sensors: Sequence[SensorInfo], error: NotificationError
@@ -177,16 +249,18 @@ class WebhookPoster:
             has_same_subject(each.event, event) for each in self._refused_events
         )
         delays = [0.0] * _REFUSAL_REPEAT_COUNT if is_known else _list_repeat_delays(error)
-        for index, delay in enumerate(delays):
+        for index, delay in enumerate(delays[self._repeat_counts[str(error)] :]):
             needs_probe = str(error) != self._content_error
-            if needs_probe and not await self._probe_receiver(isinstance(error, RefusalError)):
+            if needs_probe and not await self._probe_receiver(error):
                 raise error
-            if (is_known or self._refused_events) and self._has_more_urgent_successor(event):
+            has_filter = is_known or self._refused_events
+            if has_filter and self._callbacks.has_more_urgent_successor(event):
                 break
             for _ in range(self._consecutive_attempt_count if needs_probe and index == 0 else 1):
                 await asyncio.sleep(delay)
                 if await self._post_event(event, sensors, error) is None:
                     return True
+            self._repeat_counts[str(error)] += 1
         return False
 
     async def _set_aside_events(
@@ -198,32 +272,47 @@ class WebhookPoster:
     ) -> int:
         """Set aside the `failed` events that fail again. Return the result of `post_prefix`.
 
-        If one succeeds, the receiver was repaired, and the later ones follow in order.
+        If one succeeds, the receiver was repaired, and the later ones follow in order. A further
+        critical event ends these attempts, and all `failed` events are then set aside.
         """
-        if any(has_same_subject(each, accepted) for each in failed):
-            # The id must differ from that of the copy after any event that is set aside.
-            posted = self._restatements.get(accepted.id, accepted)
-            self._restatements[accepted.id] = restate_event(posted, accepted)
+        if accepted.sequence in self._early_sequences:
+            self._restated_sequences.add(accepted.sequence)
+            self._restatement_id = secrets.token_hex(8)
+        recheck = self._find_accepted_index(failed, sensors, error)
+        if wait_for_event := self._callbacks.wait_for_critical_event:
+
+            async def wait_for_interruption() -> None:
+                await asyncio.sleep(_MIN_RECHECK_SECONDS)
+                await wait_for_event(accepted.sequence + 1)
+
+            recheck = run_until_interrupted(recheck, wait_for_interruption())
+        index = await recheck
+        self._refused_events += map(self._create_refused_event, failed[:index])
+        if index is None:
+            return len(failed) + self._confirm_prefix([accepted])
+        return index + self._confirm_prefix([failed[index]])
+
+    async def _find_accepted_index(
+        self, failed: Sequence[AlarmEvent], sensors: Sequence[SensorInfo], error: NotificationError
+    ) -> int | None:
         # A receiver that has no known filter was more probably repaired.
         first_count = 1 if self._refused_events else _REFUSAL_REPEAT_COUNT
         for index, event in enumerate(failed):
             for _ in range(1 if index else first_count):
                 if await self._post_event(event, sensors, error) is None:
-                    self._refused_events += map(RefusedEvent, failed[:index])
-                    return index + self._confirm_prefix([event])
-        self._refused_events += map(RefusedEvent, failed)
-        return len(failed) + self._confirm_prefix([accepted])
+                    return index
+        return None
 
-    async def _probe_receiver(self, is_refusal: bool) -> bool:
+    def _create_refused_event(self, event: AlarmEvent) -> RefusedEvent:
+        return RefusedEvent(event, [event] if event.sequence in self._restated_sequences else [])
+
+    async def _probe_receiver(self, error: NotificationError) -> bool:
         """Return False if a probe shows that the receiver fails whatever the content.
 
-        If it accepts no probe at all, only the status tells: `is_refusal` is then the result.
+        If it accepts no probe at all, only the status tells whether `error` is a refusal.
         """
-        try:
-            await self._sender.send_webhook(self._channel, [])
-        except DeferralError:
-            return False
-        except NotificationError:
+        if await self._send_request([], error):
+            is_refusal = isinstance(error, RefusalError)
             if self._consecutive_attempt_count < _MAX_CONSECUTIVE_ATTEMPT_COUNT:
                 self._consecutive_attempt_count += self._was_last_probe_accepted
             self._was_last_probe_accepted = False
@@ -236,20 +325,46 @@ class WebhookPoster:
     async def _post_event(
         self, event: AlarmEvent, sensors: Sequence[SensorInfo], expected: NotificationError
     ) -> NotificationError | None:
-        """Return None on success, or a refusal or an error equal to `expected`. Raise any other."""
-        try:
-            views, _ = self._create_batch([event], sensors, MAX_BATCH_BYTES)
-            await self._sender.send_webhook(self._channel, views)
-        except NotificationError as error:
-            if isinstance(error, RefusalError) or error.args == expected.args:
-                return error
-            raise
-        return None
+        """Return None on success, or an error that `event` can have caused. Raise any other."""
+        views, _, _ = self._create_batch([event], sensors, MAX_BATCH_BYTES)
+        error = await self._send_request(views, expected)
+        if error and not _is_conclusive(error, expected) and not await self._probe_receiver(error):
+            raise error
+        return error
+
+    async def _send_request(
+        self, views: Sequence[EventView], expected: NotificationError
+    ) -> NotificationError | None:
+        """Return None on success, or the error. An inconclusive one is retried with delays.
+
+        Raises a `DeferralError` that outlasts the retries, so that the first event is the next
+        request after an outage. The limit then grows, until it outlasts any rate limit.
+        """
+        failure_count = 0
+        while True:
+            try:
+                await self._sender.send_webhook(self._channel, views)
+            except NotificationError as error:
+                if _is_conclusive(error, expected):
+                    return error
+                if (failure_count := failure_count + 1) <= self._retry_limit:
+                    await self._callbacks.wait_for_retry(error, failure_count)
+                elif isinstance(error, DeferralError):
+                    self._retry_limit += 1
+                    raise
+                else:
+                    return error
+            else:
+                return None
 
     def _record_refusal(self, event: AlarmEvent, error: NotificationError) -> None:
         if event.id not in self.refused_ids:
             self.refused_ids.add(event.id)
-            self._report_refusal([event], str(error))
+            self._callbacks.report_refusal([event], str(error))
+
+
+def _is_conclusive(error: NotificationError, expected: NotificationError) -> bool:
+    return isinstance(error, RefusalError) or error.args == expected.args
 
 
 def _list_repeat_delays(error: NotificationError) -> list[float]:

@@ -166,6 +166,7 @@ class LinkWorker(LinkEvaluator):
             get_open_alarms=lambda: self.committer.open_alarms,
             request_commit=self._request_commit,
             read_old_entries=self._read_old_entries,
+            save_state=self._wait_for_commit,
         )
         self.notifier = LinkNotifier(outbox, group)
         self._update_channels()
@@ -325,6 +326,10 @@ class LinkWorker(LinkEvaluator):
                 acknowledged_by=alarm.acknowledged_by,
                 comment=alarm.comment,
             )
+
+    async def _wait_for_commit(self) -> None:
+        self._request_commit()
+        await self.committer.next_commit.wait()
 
     def _request_commit(self) -> None:
         self.committer.request_commit()

@@ -1,0 +1,15 @@
+# N104: Refused events were dropped, or counted as sent
+
+**Found by** a model that tested the notification fixes, by reading.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A merge after a rollback did not send the other branch's refused events. | A chunk's `notified_sequence` came from the cursors alone. | It stops at the oldest refused event. |
+| `notification_pending_events` omitted them, and the watcher discarded those of `link_unavailable`. | Both used the cursors alone. | They are counted. |
+| Beyond 500, the oldest were lost. | The checkpoint holds whole events. | It keeps the sequence numbers of the excess, and reloads those events from the log. |
+
+**Rejected.** Rewinding the cursor: accepted events would need copies too, because their ids are dropped as repeats.
+
+**Cost.** While one event stays refused, a merge repeats all later events of the other branch, under their ids. The ranges take up to about 200 KB per link and channel; beyond 20,000 the oldest are dropped and counted. Older events wait until one of the newest 500 is accepted. An event that arrived early at a repair, and is then both refused and moved out of the 500, loses its copy. With a limit of 3, one of 2,500 random receivers ended with an outdated state, probably for that reason; with 500, none of 2,100.
+
+**Tests.** In `tests/monitoring/test_refusals.py`: `test_refused_event_counts_as_pending_and_as_unsent_in_chunks` and `test_refused_events_beyond_the_checkpoint_limit_are_reloaded_from_the_log`.
