@@ -42,3 +42,5 @@ Found by a model that tested the alarm fixes.
 **Cost.** A node that does not answer delays a change of that shelf by 2 s.
 
 **Tests.** `test_announced_unshelving_overrides_an_older_survey_reply` and `test_restarted_watcher_knows_the_shelf`. On three node processes, an outage right after a shelving was silent, and one right after an unshelving was sent, also if the watcher was stopped during the unshelving. A restart 16 s into an outage kept the shelf.
+
+**Reverted.** The saved shelf could silence an outage after an unshelving; see N102.

@@ -79,47 +79,63 @@ def test_outage_is_silent_under_the_last_known_shelf(tmp_path, monkeypatch, name
     assert event.is_silent == bool(event.alarm.shelf) == (state == "shelved")
 
 
-STOPPED_BEFORE_OUTAGE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N83: the node cannot tell whether the alarm was unshelved while it was stopped",
-)
+@pytest.fixture
+def restart_watcher(tmp_path, monkeypatch):
+    """Return the events of a shelved link's outage, after a restart at `miss_count` surveys."""
 
-
-@pytest.mark.parametrize("miss_count", [2, pytest.param(0, marks=STOPPED_BEFORE_OUTAGE)])
-def test_restarted_watcher_knows_the_shelf(tmp_path, monkeypatch, miss_count):
-    async def run_watchdog(replies, is_finished):
+    async def run_watchdog(replies):
         async def get_replies(*_, **__):
-            return replies.pop(0) if replies else await asyncio.Future()
+            if not replies:
+                is_finished.set()
+                await asyncio.Future()
+            return replies.pop(0)
 
         monkeypatch.setattr(watchdog._SURVEY, "gather_replies", get_replies)
         node = watchdog.LinkWatchdog(context, settings, Mock(), Mock(), dict)
-        monkeypatch.setattr(node, "_start_reports", lambda added, _: outages.update(added))
-        task = asyncio.create_task(node.run())
+        task, is_finished = asyncio.create_task(node.run()), asyncio.Event()
         async with asyncio.timeout(30):
-            while replies or not is_finished(node):  # noqa: ASYNC110
+            await is_finished.wait()
+            # Each write follows one iteration of the outage's task.
+            for _ in range(5):
                 await asyncio.sleep(0.01)
+                if node._file.outages:
+                    await node._file.is_saved.wait()
         task.cancel()
+        return node._file.outages
+
+    def list_events(miss_count):
+        asyncio.run(run_watchdog(served + missed * miss_count))
+        [outage] = asyncio.run(run_watchdog(missed * 8)).values()
+        return outage.decode_state().log.get_committed_events()
 
     context, nodes = Mock(settings=Mock(data_directory=tmp_path)), {"node-00": None}
-    context.name, outages = "node-00", {}
+    context.name = "node-00"
     context.configuration = Mock(
-        voters=nodes, nodes=nodes, placements={"link": None}, links={}, documents={}
+        voters=nodes, nodes=nodes, placements={"link": None}, links={"link": []}, documents={}
     )
     settings = Mock(get_value=lambda: Mock(channels=()))
     shelves = {"link": Shelf(Acknowledgement("kari", 0), 1e10)}
     served = [{"node-00": watchdog._SurveyReply({"link": ""}, {}, shelves)}] * 20
     missed = [{"node-00": watchdog._SurveyReply({}, {})}]
     monkeypatch.setattr(watchdog, "SURVEY_INTERVAL_SECONDS", 0)
-    asyncio.run(
-        run_watchdog(
-            served + missed * miss_count,
-            lambda node: not node._file.shelves or node._file.is_saved.is_set(),
-        )
-    )
-    asyncio.run(run_watchdog(missed * 8, lambda _: outages))
-    [outage] = outages.values()
-    assert outage.decode_state().log.get_committed_events()[0].is_silent
+    return list_events
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N83: the node cannot tell whether the alarm was unshelved while it was stopped",
+)
+def test_restarted_watcher_knows_the_shelf(restart_watcher):
+    assert all(event.is_silent for event in restart_watcher(0))
+
+
+@pytest.mark.parametrize("miss_count", [0, 2, 10])
+def test_restarted_watcher_reports_an_outage_whose_shelf_may_have_ended(
+    restart_watcher, miss_count
+):
+    event = restart_watcher(miss_count)[-1]
+    assert event.alarm.is_active and not event.is_silent
 
 
 def test_announced_unshelving_overrides_an_older_survey_reply(tmp_path, monkeypatch):

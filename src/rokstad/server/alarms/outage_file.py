@@ -7,7 +7,6 @@ from typing import Literal
 import msgspec
 import structlog
 
-from rokstad.alarms.model import Shelf
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.errors import DECODE_ERRORS
 from rokstad.storage.private_files import write_private_file
@@ -29,11 +28,10 @@ class Outage(msgspec.Struct, frozen=True, array_like=True):
 class _Content(msgspec.Struct, array_like=True):
     version: Literal[1]
     outages: dict[str, Outage]
-    shelves: dict[str, Shelf] = {}
 
 
 class OutageFile:
-    """`outages` are keyed by alarm id, and `shelves` by link.
+    """`outages` are keyed by alarm id.
 
     `is_saved` is set while no write is pending. The alarm also reports failed disks, so an error of
     this file is only logged.
@@ -41,16 +39,14 @@ class OutageFile:
 
     def __init__(self, path: Path) -> None:
         self.outages: dict[str, Outage] = {}
-        self.shelves: dict[str, Shelf] = {}
         self.is_saved = asyncio.Event()
         self._path, self._has_changed = path, asyncio.Event()
 
     async def read_outages(self) -> dict[str, Outage]:
-        """Return the outages that the node's previous process has saved, and load `shelves`."""
+        """Return the outages that the node's previous process has saved."""
         try:
             data = await asyncio.to_thread(self._path.read_bytes)
             content = msgspec.msgpack.decode(data, type=_Content)
-            self.shelves = content.shelves
             return {key: each for key, each in content.outages.items() if each.decode_state()}
         except FileNotFoundError:
             return {}
@@ -66,27 +62,18 @@ class OutageFile:
             self.outages[alarm_id] = outage
         else:
             del self.outages[alarm_id]
-        self._request_write()
-
-    def set_shelves(self, shelves: dict[str, Shelf]) -> None:
-        """Replace the saved shelves."""
-        if shelves != self.shelves:
-            self.shelves = shelves
-            self._request_write()
+        self.is_saved.clear()
+        self._has_changed.set()
 
     async def run(self) -> None:
         """Write each change until cancelled."""
         while True:
             await self._has_changed.wait()
             self._has_changed.clear()
-            data = msgspec.msgpack.encode(_Content(1, self.outages, self.shelves))
+            data = msgspec.msgpack.encode(_Content(1, self.outages))
             try:
                 await asyncio.to_thread(write_private_file, self._path, data)
             except OSError as error:
                 _logger.error("outage_file_failed", error=str(error))
             if not self._has_changed.is_set():
                 self.is_saved.set()
-
-    def _request_write(self) -> None:
-        self.is_saved.clear()
-        self._has_changed.set()

@@ -88,7 +88,11 @@ class LinkWatchdog:
         self._file = OutageFile(context.settings.data_directory / "outages.bin")
         # The outages of the nodes with lower names that answered last. Older ones may have ended.
         self._copies: dict[str, dict[str, Outage]] = {}
-        # No owner can be asked for a shelf during an outage.
+        # The outages of the previous process, and whether their links have had time to return.
+        self._restored_ids: set[str] = set()
+        self._has_finished_startup = False
+        # No owner can be asked for a shelf during an outage. They are not saved, because a shelf
+        # can end while this node is stopped.
         self._shelves: dict[str, Shelf] = {}
         # Those that were ended or replaced before their expiry. They override every older reply.
         self._ended_shelves: set[Shelf] = set()
@@ -121,8 +125,9 @@ class LinkWatchdog:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._file.run())
             outages = await self._file.read_outages()
-            self._shelves = self._file.shelves | self._shelves
+            self._restored_ids = set(outages)
             self._start_reports(outages, group)
+            survey_count = 0
             while True:
                 await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
                 is_watcher = await self._is_watcher()
@@ -136,9 +141,8 @@ class LinkWatchdog:
                     link: [*self._miss_times.get(link, ()), time.time()]
                     for link in links - served.keys() - self._unavailable_links
                 }
-                # The shelf of a served link is not saved: it can end while this node is stopped.
-                missed = links - served.keys()
-                self._file.set_shelves({e: shelf for e in missed if (shelf := self._find_shelf(e))})
+                survey_count += 1
+                self._has_finished_startup = survey_count >= _MISSED_SURVEY_COUNT
                 for link, times in self._miss_times.items():
                     if len(times) >= _MISSED_SURVEY_COUNT:
                         self._start_reports(self._create_outage(link, int(times[0])), group)
@@ -198,6 +202,12 @@ class LinkWatchdog:
         is_valid = shelf and shelf.expiry_time > time.time() and shelf not in self._ended_shelves
         return shelf if is_valid else None
 
+    def _has_shelf_ended(self, alarm_id: str, link: str, shelf: Shelf) -> bool:
+        """A shelf that only the previous process knew may have ended, and so counts as ended."""
+        if alarm_id in self._restored_ids and self._has_finished_startup:
+            return shelf != self._find_shelf(link)
+        return shelf in self._ended_shelves
+
     def _create_outage(self, link: str, start: int) -> dict[str, Outage]:
         state = LinkAlarmState(link, {})
         state.table.set_series(index_series(self._context.configuration.links.get(link, ())))
@@ -233,6 +243,13 @@ class LinkWatchdog:
 
     async def _report_outage(self, alarm_id: str, link: str, state: LinkAlarmState) -> None:
         context, log, table = self._context, state.log, state.table
+
+        async def save_state() -> None:
+            self._file.set_outage(alarm_id, Outage(link, state.encode_checkpoint()))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_SAVE_TIMEOUT_SECONDS):
+                    await self._file.is_saved.wait()
+
         outbox = Outbox(
             log,
             self._sender,
@@ -240,6 +257,7 @@ class LinkWatchdog:
             get_sensors=lambda: context.configuration.links[link],
             get_open_alarms=lambda: [alarm for alarm in table.get_alarms() if alarm.is_active],
             request_commit=lambda: None,
+            save_state=save_state,
         )
         async with asyncio.TaskGroup() as group:
             notifier, is_logged = LinkNotifier(outbox, group), False
@@ -250,14 +268,11 @@ class LinkWatchdog:
                     )
                 if table.active_conditions:
                     [alarm] = table.get_alarms()
-                    if alarm.shelf and alarm.shelf in self._ended_shelves:
+                    if alarm.shelf and self._has_shelf_ended(alarm_id, link, alarm.shelf):
                         shelf = replace(alarm.shelf, expiry_time=0)
                         table.restore_alarm(replace(alarm, shelf=shelf))
                     table.expire_shelves(now=time.time())
-                self._file.set_outage(alarm_id, Outage(link, state.encode_checkpoint()))
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(_SAVE_TIMEOUT_SECONDS):
-                        await self._file.is_saved.wait()
+                await save_state()
                 notifier.set_channels(self._settings.get_value().channels)
                 log.committed_sequence = log.next_sequence
                 notifier.notify_commit()
