@@ -569,3 +569,28 @@ def test_corrected_channel_gets_no_copies_of_events_that_all_failed(tmp_path):
         webhook.get_status = lambda body: 400 if json.loads(body)["events"] else 200
         asyncio.run(send_alarms())
     assert list_first_arrivals(webhook) == ["raised", "cleared"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N104: older refused events are reloaded only once one of the newest is accepted",
+)
+def test_refused_event_beyond_the_checkpoint_limit_is_retried_while_the_newest_fail(
+    tmp_path, monkeypatch
+):
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 3)
+            await wait_until(link.is_notified)
+            webhook.get_status = lambda body: 422 if b'"s1"' in body else 200
+            end = webhook.refused_count + 10
+            await wait_until(lambda: webhook.refused_count > end)
+
+    for module in "rokstad.alarms.refused_events", "rokstad.server.alarms.retrier":
+        monkeypatch.setattr(f"{module}.MAX_REFUSED_COUNT", 1)
+    with start_webhook_server() as webhook:
+        webhook.get_status = lambda body: 422 if re.search(b'"s[01]"', body) else 200
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook) == ["raised"]
