@@ -20,6 +20,12 @@
 
 **A later set of nodes.** Since [N42](N42-restored-minority.md), that outranks the epoch, so a late disk still undid the changes if a node had joined or been removed after both the backup and the offline copy. No order of configurations solves both bugs, but the nodes' answers do. The late node now discards its copy, as in [N64](N64-restore-undid-a-revocation.md), if the restored nodes outnumber its other answers and leave it no majority. If they outnumber them but a silent majority is possible, it waits, and sends its copy to none of them. `tests/control/test_forks.py` shows it.
 
+**Silent nodes.** A model that tested that change found that it decided too early in both directions. After growth from two nodes to four, with two old disks, the first intact node to start discarded its copy and exited, and so did the second: a query returned 60 of 120 readings, and a revoked token was valid. After growth from three to five, two late disks won a tie against two restored nodes while the third was stopped. The decision is now stated for a complete set of answers, and is taken earlier only if the best and the worst case for the silent nodes agree. `test_no_answer_of_a_silent_node_changes_an_outcome` checks that for up to seven nodes.
+
+The first draft assumed that every silent node answers eventually. One late disk of five would then have replaced a running cluster of two, on behalf of nodes that may no longer exist. The worst case therefore omits the silent nodes that the other history never listed. Counting those as possible rivals was rejected, since two old disks and a dead node of five would then block the cluster.
+
+The cost is a wait if one disk from after growth from three nodes to four returns, and the fourth node does not. Its messages are those of two old disks among four nodes. `status` names the remedy.
+
 **Open.** The late disk prevails if at least as many of its nodes answer without the restored history as with it, and all are a majority, as after growth from one node to two. The messages are then those of N42, where the late nodes are the intact cluster and hold readings of their own. `test_outcome_of_a_fork` has an expected failure for it.
 
 **Test.** `tests/control/test_recovery_epochs.py`.

@@ -28,6 +28,8 @@ Only `restore` checked for a fork. A node with an empty disk adopted the backup'
 
 The first version let a node refuse the ballot of a copy that it had just beaten, so it never recovered. The result is now recorded before the fetch. It also trusted every recovered node, although one that had been paused during the revocation could adopt the backup's copy and then impose it. A copy from an unverified node is now unverified until a quorum has answered. If the backup's history had replaced a live node, the restored node made that node exit as removed, and did not count it. An unchecked node now only refuses such a node, and counts a majority of the other history's nodes.
 
+A model that tested this showed that the start order decided. With all three nodes stopped, a trial restore's backup on one node had the later change, and won against the first intact node to start. The second would have completed a majority. The node now waits if a silent node can change the result, as in [N41](N41-late-disk-after-a-restore.md). It does not wait without a rival, or for an unverified rival with no recorded change, which can be an ancestor from 0.2.0. Nor does it wait for a node that may have verified the same copy, which passes that copy on in any case. Waiting for one would stop a cluster of three with one dead node and one diverged backup.
+
 **Limits.** A backup with a later set of nodes can leave its node waiting for them, until the operator deletes its copy. That remedy first failed on real processes, because the node had rewritten the administrator's copy with the unchecked one. If every node with the change is unreachable until the restored node has recovered, the backup prevails. That takes more old disks than a change is promised to survive.
 
 **Tests.** `tests/control/test_forks.py`.

@@ -1,11 +1,13 @@
 """A copy that outranks the cluster's configuration, but lacks one of its changes."""
 
 import asyncio
+import functools
+import itertools
 
 import pytest
 from msgspec.structs import replace
 
-from rokstad.configuration.ancestry import advance_generation
+from rokstad.configuration.ancestry import advance_generation, get_user_change, may_lack_user_change
 from rokstad.configuration.forks import ForkOutcome, resolve_fork
 from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy, CopyUpdate
 from rokstad.configuration.model import Freshness, NodeInfo, format_node_name
@@ -27,24 +29,29 @@ def apply_user_changes(configuration, change_count, time_ns):
 
 
 @pytest.mark.parametrize(
-    ("time_ns", "epoch", "has_added_node", "is_restarted"),
+    ("time_ns", "epoch", "node_change", "is_restarted"),
     [
-        (PAST_NS, 0, False, False),
-        (FUTURE_NS, 5, False, False),
-        (FUTURE_NS, 5, False, True),
-        (PAST_NS, 0, True, False),
+        (PAST_NS, 0, None, False),
+        (FUTURE_NS, 5, None, False),
+        (FUTURE_NS, 5, None, True),
+        (PAST_NS, 0, "added", False),
+        (PAST_NS, 0, "removed", False),
     ],
 )
 def test_abandoned_history_does_not_replace_the_change_of_a_majority(
-    tmp_path, time_ns, epoch, has_added_node, is_restarted
+    tmp_path, time_ns, epoch, node_change, is_restarted
 ):
     async def run_nodes():
         async with start_configuration_nodes(tmp_path, asyncio.Lock()) as (restored, *others):
             copy = restored.replica.copy
             fork = replace(copy.configuration, retention_days=99).advance_recovery_epoch(epoch)
-            if has_added_node:
+            if node_change == "added":
                 added = {"node-03": NodeInfo("node-03", "127.0.0.1", 1)}
                 fork = replace(fork, nodes=fork.nodes | added, next_node_index=4)
+            if node_change == "removed":
+                fork = replace(
+                    fork, nodes={name: fork.nodes[name] for name in sorted(fork.nodes)[:2]}
+                )
             fork = apply_user_changes(fork, 5, time_ns)
             request = CommandRequest(b"id", 1, ChangeSettings(retention_days=7))
             await others[0].writer.update_configuration(request)
@@ -63,6 +70,11 @@ def test_abandoned_history_does_not_replace_the_change_of_a_majority(
                 assert node.replica.copy.configuration.retention_days == 7
             assert not await restored.replica.synchronize_copy()
             assert copy.freshness is Freshness.UNCHECKED
+            if node_change == "added":
+                # The others may be two old disks of four nodes, so the silent node-03 decides.
+                assert copy.configuration is fork
+                assert "lacks a change of node-01, node-02" in restored.replica.check_files()
+                return
             result = await restored.writer.update_configuration(
                 ChangeSettings(rebuild_after_seconds=5).apply_to
             )
@@ -126,14 +138,22 @@ def test_restarted_majority_replaces_a_running_smaller_cluster_with_a_later_ball
 
 
 # A state for each node. "a" has the higher version, "b" the other history, and "o" their ancestor.
-# Upper case is recovered, and "-" does not answer. The first node decides.
+# Upper case is recovered, and "-" does not answer. The first "a" decides.
 @pytest.mark.parametrize(
     ("states", "b_node_count", "a_epoch", "is_b_later", "expected"),
     [
         ("aB-", 3, 1, False, ForkOutcome.DISCARD),
         ("abo", 3, 0, True, ForkOutcome.DISCARD),
         ("abo", 3, 0, False, ForkOutcome.KEEP),
-        ("ab-", 3, 1, True, ForkOutcome.KEEP),
+        ("abo", 3, 1, True, ForkOutcome.KEEP),
+        ("ab-", 3, 1, True, ForkOutcome.UNDECIDED),
+        ("ao-", 3, 1, True, ForkOutcome.KEEP),
+        ("BBa-", 2, 0, True, ForkOutcome.UNDECIDED),
+        ("BBaa", 2, 0, True, ForkOutcome.KEEP),
+        ("BB-aa", 3, 0, True, ForkOutcome.UNDECIDED),
+        ("BBaa-", 3, 0, True, ForkOutcome.KEEP),
+        ("BBBa-", 3, 0, True, ForkOutcome.DISCARD),
+        ("BBa--", 2, 0, True, ForkOutcome.UNDECIDED),
         ("aaB", 3, 1, False, ForkOutcome.DISCARD),
         ("aAB", 3, 0, True, ForkOutcome.KEEP),
         ("aOO", 3, 0, True, ForkOutcome.KEEP),
@@ -154,13 +174,52 @@ def test_restarted_majority_replaces_a_running_smaller_cluster_with_a_later_ball
     ],
 )
 def test_outcome_of_a_fork(states, b_node_count, a_epoch, is_b_later, expected):
-    higher = build_configuration(len(states), 1).advance_recovery_epoch(a_epoch)
+    configurations = build_fork(len(states), b_node_count, a_epoch, is_b_later)
+    assert resolve_states(configurations, states) is expected
+
+
+@pytest.mark.parametrize("node_count", range(2, 8))
+@pytest.mark.parametrize("is_b_later", [False, True])
+def test_no_answer_of_a_silent_node_changes_an_outcome(node_count, is_b_later):
+    for b_node_count in range(1, node_count + 1):
+        configurations = build_fork(node_count, b_node_count, 0, is_b_later)
+        resolve = functools.cache(functools.partial(resolve_states, configurations))
+        # The nodes that both histories list are interchangeable, and so are the added ones.
+        for shared, added in itertools.product(
+            itertools.combinations_with_replacement("-abBo", b_node_count),
+            itertools.combinations_with_replacement("-ao", node_count - b_node_count),
+        ):
+            states = "".join(shared + added)
+            if "a" not in states:
+                continue
+            if "b" not in states.lower():
+                assert resolve(states) is ForkOutcome.KEEP, states
+            elif resolve(states) is not ForkOutcome.UNDECIDED:
+                # One answer suffices, since the resulting states are checked too.
+                for index in (index for index, state in enumerate(states) if state == "-"):
+                    for answer in "abBo" if index < b_node_count else "ao":
+                        later = states[:index] + answer + states[index + 1 :]
+                        assert resolve(later) is resolve(states), (states, later, b_node_count)
+
+
+def test_ancestor_of_an_earlier_release_with_a_fast_clock_does_not_wait_for_a_dead_node():
+    ancestor = replace(build_configuration(3, 1), updated_at_ns=FUTURE_NS)
+    successor = replace(ancestor, generation=ancestor.generation + 1, updated_at_ns=PAST_NS)
+    assert may_lack_user_change(successor, get_user_change(ancestor))
+    assert resolve_states({"a": successor, "b": ancestor}, "ab-") is ForkOutcome.KEEP
+
+
+def build_fork(node_count, b_node_count, a_epoch, is_b_later):
+    higher = build_configuration(node_count, 1).advance_recovery_epoch(a_epoch)
     ancestor = build_configuration(b_node_count, 1)
-    configurations = {
+    return {
         "a": apply_user_changes(higher, 5, 200),
         "b": apply_user_changes(ancestor, 1, 300 if is_b_later else 100),
         "o": ancestor,
     }
+
+
+def resolve_states(configurations, states):
     copies = [
         ConfigurationCopy(
             format_node_name(index),
@@ -171,4 +230,4 @@ def test_outcome_of_a_fork(states, b_node_count, a_epoch, is_b_later, expected):
         if state != "-"
     ]
     reports = {copy.name: copy.create_report(CopyUpdate(), is_synced=True) for copy in copies}
-    assert resolve_fork(copies[0], reports) is expected
+    return resolve_fork(copies[states.replace("-", "").index("a")], reports)

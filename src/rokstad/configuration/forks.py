@@ -5,10 +5,13 @@ it is verified, that copy replaces no such rival unless it has won here.
 """
 
 import enum
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
 
 from rokstad.configuration.ancestry import get_user_change, may_lack_user_change
 from rokstad.configuration.local_copy import ConfigurationCopy, CopyReport
+from rokstad.configuration.model import Configuration, format_node_name
 from rokstad.configuration.replica_set import get_majority_size
 
 
@@ -17,7 +20,7 @@ class ForkOutcome(enum.Enum):
 
     KEEP = enum.auto()
     DISCARD = enum.auto()
-    # Silent nodes may be a majority that has the copy.
+    # The result depends on nodes that are silent, or that the copy does not list.
     UNDECIDED = enum.auto()
 
 
@@ -36,9 +39,43 @@ def find_rivals(
 
 
 def resolve_fork(copy: ConfigurationCopy, reports: Mapping[str, CopyReport]) -> ForkOutcome:
-    """Return what becomes of `copy`, given the `reports` of all the nodes that have answered."""
-    configuration, rivals = copy.configuration, find_rivals(copy, reports)
-    if not (rivals and _is_abandoned(copy, reports, rivals)):
+    """Return what becomes of `copy`, given the `reports` of all the nodes that have answered.
+
+    At best, each silent node has the copy. At worst, it is a verified rival if it can be one, and
+    otherwise no longer exists. The outcome is certain if it is the same in both cases. A silent
+    node that has verified the copy is not awaited, since it passes the copy on in any case.
+    """
+    version, rivals = copy.configuration.version, find_rivals(copy, reports)
+    if not rivals or any(each.is_verified and each.version >= version for each in reports.values()):
+        return ForkOutcome.KEEP
+    nodes = copy.configuration.nodes.keys()
+    possible_rivals = _list_possible_rivals(nodes - reports.keys(), rivals)
+    best = _decide_outcome(copy.configuration, nodes, rivals)
+    worst = _decide_outcome(copy.configuration, reports, rivals | possible_rivals)
+    return best if best is worst else ForkOutcome.UNDECIDED
+
+
+def _list_possible_rivals(
+    silent_nodes: Collection[str], rivals: Mapping[str, CopyReport]
+) -> dict[str, CopyReport]:
+    """Return a verified report for each of `silent_nodes` that can share a history of `rivals`."""
+    # Any other rival can be an ancestor from an earlier release, which must not delay an upgrade.
+    evident = [
+        each for each in rivals.values() if each.is_verified or each.user_change.user_generation
+    ]
+    if not evident:
+        return {}
+    report = max(evident, key=lambda each: each.user_change.user_generation)
+    joined_count = max(each.version[0][0] for each in evident)
+    names = map(format_node_name, range(joined_count))
+    return {name: replace(report, is_verified=True) for name in names if name in silent_nodes}
+
+
+def _decide_outcome(
+    configuration: Configuration, nodes: Collection[str], rivals: Mapping[str, CopyReport]
+) -> ForkOutcome:
+    """Return the outcome if only `nodes` and `rivals` exist, and none has verified the copy."""
+    if not _is_abandoned(configuration, rivals):
         return ForkOutcome.KEEP
     memberships = {each.version[0] for each in rivals.values()}
     if configuration.membership_version in memberships:
@@ -47,20 +84,15 @@ def resolve_fork(copy: ConfigurationCopy, reports: Mapping[str, CopyReport]) -> 
     # A majority of that set has their history, including nodes that the copy does not list.
     voter_count = max(joined - removed for joined, removed in memberships)
     rival_count = max(len(rivals), get_majority_size(voter_count))
-    if rival_count <= len(configuration.voters.intersection(reports).difference(rivals)):
+    other_voters = configuration.voters.intersection(nodes).difference(rivals)
+    if rival_count <= len(other_voters):
         return ForkOutcome.KEEP
-    if configuration.is_majority(configuration.voters.difference(rivals)):
-        return ForkOutcome.UNDECIDED
-    return ForkOutcome.DISCARD
+    return ForkOutcome.UNDECIDED if configuration.is_majority(other_voters) else ForkOutcome.DISCARD
 
 
-def _is_abandoned(
-    copy: ConfigurationCopy, reports: Mapping[str, CopyReport], rivals: Mapping[str, CopyReport]
-) -> bool:
+def _is_abandoned(configuration: Configuration, rivals: Mapping[str, CopyReport]) -> bool:
     """Return whether the cluster appears to have continued with the history of `rivals`."""
-    configuration, own = copy.configuration, get_user_change(copy.configuration)
-    if any(each.is_verified and each.version >= configuration.version for each in reports.values()):
-        return False
+    own = get_user_change(configuration)
     if any(rivals[name].is_verified for name in rivals.keys() - configuration.abandoned_nodes):
         return True
     # Without a recorded change, a rival can be an ancestor that was written with a fast clock.

@@ -99,8 +99,8 @@ class ConfigurationCopy:
     superseded_changes: frozenset[UserChange] = frozenset()
     # Whether the configuration is from an unverified copy, and no quorum has been asked since.
     has_unverified_origin: bool = False
-    # Whether the last comparison with the other nodes left a fork undecided.
-    has_undecided_fork: bool = False
+    # The nodes with the other history, if the last comparison left a fork undecided.
+    undecided_rivals: frozenset[str] = frozenset()
 
     @property
     def is_verified(self) -> bool:

@@ -74,7 +74,7 @@ def synchronize_copy(
             copy.configuration.nodes, CopyUpdate(), is_sufficient, QUERY_TIMEOUT_SECONDS
         )
         rivals, outcome = find_rivals(copy, reports), resolve_fork(copy, reports)
-        copy.has_undecided_fork = outcome is ForkOutcome.UNDECIDED
+        copy.undecided_rivals = frozenset(rivals if outcome is ForkOutcome.UNDECIDED else ())
         if outcome is ForkOutcome.DISCARD:
             rival = max(rivals, key=lambda name: reports[name].version)
             yield from _fetch_copy(copy, rival, copy.configuration.version)

@@ -78,11 +78,12 @@ class ConfigurationReplica:
 
     def check_files(self) -> str | None:
         """Return the problem if the copy has an undecided fork, or its last write failed."""
-        if self.copy.has_undecided_fork:
+        if rivals := self.copy.undecided_rivals:
             return (
-                "has a configuration with a later set of nodes that lacks the others' changes; "
-                "start those nodes, or to give it up, stop the node and delete its "
-                "data/configuration"
+                f"has a configuration that lacks a change of {', '.join(sorted(rivals))}; start "
+                "the missing nodes, or choose one side: stop each node of the other side, delete "
+                "its data/configuration, and replace its configuration directory with a copy of "
+                "data/configuration from the chosen side"
             )
         return f"cannot store the configuration: {self._sync_error}" if self._sync_error else None
 
