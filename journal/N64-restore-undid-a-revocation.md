@@ -30,6 +30,8 @@ The first version let a node refuse the ballot of a copy that it had just beaten
 
 A model that tested this showed that the start order decided. With all three nodes stopped, a trial restore's backup on one node had the later change, and won against the first intact node to start. The second would have completed a majority. The node now waits if a silent node can change the result, as in [N41](N41-late-disk-after-a-restore.md). It does not wait without a rival, or for an unverified rival with no recorded change, which can be an ancestor from 0.2.0. Nor does it wait for a node that may have verified the same copy, which passes that copy on in any case. Waiting for one would stop a cluster of three with one dead node and one diverged backup.
 
+On real processes, that wait left no node that could answer `status`, so the remedy was invisible. It is now also in the 503 response. A smaller cluster that did not list the waiting node reported itself healthy, so that node's queries now name its rivals, and they report the problem too.
+
 **Limits.** A backup with a later set of nodes can leave its node waiting for them, until the operator deletes its copy. That remedy first failed on real processes, because the node had rewritten the administrator's copy with the unchecked one. If every node with the change is unreachable until the restored node has recovered, the backup prevails. That takes more old disks than a change is promised to survive.
 
 **Tests.** `tests/control/test_forks.py`.

@@ -73,7 +73,10 @@ def test_abandoned_history_does_not_replace_the_change_of_a_majority(
             if node_change == "added":
                 # The others may be two old disks of four nodes, so the silent node-03 decides.
                 assert copy.configuration is fork
-                assert "lacks a change of node-01, node-02" in restored.replica.check_files()
+                assert not await restored.replica.synchronize_copy()
+                for node in (restored, *others):
+                    problem = node.replica.check_files()
+                    assert "node-00 waits, since it lacks a change of node-01, node-02" in problem
                 return
             result = await restored.writer.update_configuration(
                 ChangeSettings(rebuild_after_seconds=5).apply_to
@@ -82,6 +85,7 @@ def test_abandoned_history_does_not_replace_the_change_of_a_majority(
             assert files.load_configuration().retention_days == 7
             [path] = tmp_path.glob("node-00/data/superseded/*/configuration/configuration.bin")
             assert path.stat().st_size
+            assert not any(node.replica.check_files() for node in (restored, *others))
 
     asyncio.run(run_nodes())
 

@@ -54,6 +54,7 @@ class CopyOrigin(msgspec.Struct, frozen=True, array_like=True):
     user_change: UserChange
     is_verified: bool
     superseded_changes: frozenset[UserChange]
+    undecided_rivals: frozenset[str]
 
     def may_supersede(self, change: UserChange) -> bool:
         """Return whether the copy may replace one with `change`, even if it lacks that."""
@@ -110,7 +111,11 @@ class ConfigurationCopy:
     def create_origin(self) -> CopyOrigin:
         change = get_user_change(self.configuration)
         return CopyOrigin(
-            self.configuration.version, change, self.is_verified, self.superseded_changes
+            self.configuration.version,
+            change,
+            self.is_verified,
+            self.superseded_changes,
+            self.undecided_rivals,
         )
 
     def has_unresolved_fork(self, update: CopyUpdate) -> bool:

@@ -54,6 +54,8 @@ class NodeContext:
     health_checks: dict["Component", Callable[[], str | None]] = field(default_factory=dict)
     # Whether this node should run an etcd member, and that has not voted since it last started.
     is_etcd_member_joining: Callable[[], bool] = lambda: False
+    # The problem and its remedy, while the configuration has an undecided fork.
+    check_fork: Callable[[], str | None] = lambda: None
     _listeners: list[Callable[[], None]] = field(default_factory=list)
 
     @property

@@ -57,6 +57,9 @@ class AuthenticationMiddleware:
         request.state.token_hash = hash_token(secret)
         if not await self._confirm_configuration(request, has_secret=bool(secret)):
             body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
+            # The fork may leave no node that can answer `status`.
+            if problem := self._context.check_fork():
+                body["detail"] += f": it {problem}"
             # With Refresh, a browser that asked for a page loads it again.
             headers = {"Retry-After": "1", "Refresh": "3"}
             response = JSONResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE, headers)

@@ -30,6 +30,8 @@ _UPDATE_COPY = CompressedCall("configuration.update", CopyUpdate, CopyReport)
 
 # The node itself waits at most this long for its disk, which may have stalled.
 _LOCAL_SYNC_SECONDS = 3.0
+# A node with an undecided fork repeats its query more often than this.
+_PEER_FORK_TIMEOUT_SECONDS = 10.0
 
 _Result = TypeVar("_Result")
 
@@ -57,6 +59,8 @@ class ConfigurationReplica:
         self._adopted_inventory = "", b""
         # A configuration that has lost a fork, until the disk no longer has it.
         self._discarded: Configuration | None = None
+        # The `undecided_rivals` of peers that list this node, and the monotonic time of expiry.
+        self._peer_forks: dict[str, tuple[frozenset[str], float]] = {}
         self._sync_task: asyncio.Task[None] | None = None
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
         self.read_barrier = ReadBarrier(
@@ -78,14 +82,24 @@ class ConfigurationReplica:
 
     def check_files(self) -> str | None:
         """Return the problem if the copy has an undecided fork, or its last write failed."""
-        if rivals := self.copy.undecided_rivals:
-            return (
-                f"has a configuration that lacks a change of {', '.join(sorted(rivals))}; start "
-                "the missing nodes, or choose one side: stop each node of the other side, delete "
-                "its data/configuration, and replace its configuration directory with a copy of "
-                "data/configuration from the chosen side"
-            )
+        if problem := self.check_fork():
+            return problem
         return f"cannot store the configuration: {self._sync_error}" if self._sync_error else None
+
+    def check_fork(self) -> str | None:
+        """Return the problem and its remedy if the node is on either side of an undecided fork."""
+        now = time.monotonic()
+        forks = {peer: rivals for peer, (rivals, end) in self._peer_forks.items() if now < end}
+        for name, rivals in sorted((forks | {self.copy.name: self.copy.undecided_rivals}).items()):
+            if rivals:
+                return (
+                    f"has a diverged configuration: {name} waits, since it lacks a change of "
+                    f"{', '.join(sorted(rivals))}; start the missing nodes, or choose one side: "
+                    "stop each node of the other side, delete its data/configuration, and replace "
+                    "its configuration directory with a copy of data/configuration from the "
+                    "chosen side"
+                )
+        return None
 
     async def run_operation(self, operation: Operation[_Result]) -> _Result:
         """Perform the rounds of `operation`, and return its result."""
@@ -215,6 +229,9 @@ class ConfigurationReplica:
         raise UnavailableError(f"no reachable node has the inventory {digest}")
 
     async def _answer_update(self, peer: str, update: CopyUpdate) -> CopyReport:
+        self._peer_forks.pop(peer, None)
+        if update.origin and self.copy.name in (rivals := update.origin.undecided_rivals):
+            self._peer_forks[peer] = rivals, time.monotonic() + _PEER_FORK_TIMEOUT_SECONDS
         if update.acceptor or update.configuration:
             await asyncio.shield(self._merge_update(update, peer))
             await asyncio.shield(self._start_sync(peer))

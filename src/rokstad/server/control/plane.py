@@ -55,6 +55,7 @@ class ControlPlane:
             update_configuration=self._writer.update_configuration,
             confirm_configuration=self._replica.read_barrier.confirm_configuration,
             has_lease=lambda: self._membership.has_lease(),
+            check_fork=self._replica.check_fork,
         )
         self.context.health_checks["configuration"] = self._replica.check_files
         lease = Lease(self._create_etcd_client)
