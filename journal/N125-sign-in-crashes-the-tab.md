@@ -11,3 +11,5 @@
 **Measurement.** Three tabs lost their token cookie again and again for 300 s, with both builds running at once. Before: 454 navigations and 6 crashes in 246 trials. After: one navigation per trial, and no crash in 252.
 
 **Test.** `test_refused_requests_open_the_sign_in_page_once` in `tests/monitoring/test_dashboard_sessions.py`.
+
+**Regression.** A model that tested the fix stopped the navigation. The closed page then kept its values without a banner. Every way of leaving the page now shows the banner first, which the same test checks.

@@ -4,6 +4,8 @@
 
 **Cause.** [F1](F1-merged-stations.md)'s fix took any integers under a label's name for ids if the table had a value column. `Channel` was always the sensor column.
 
-**Fix.** Such a column is a label only if two of its values share a time. Integers that never repeat are readings, and anything else exits 2 and names `--sensor-column`. We first considered repetition alone, but a long recording repeats its readings too.
+**Fix.** Such a column is a label only if most of its values share their time with another, or if they recur in a fixed order. Anything else exits 2 and names `--sensor-column`. We first considered repetition alone, but a long recording repeats its readings too.
 
-**Tests.** `test_numbers_are_ids_only_if_they_share_a_time` and `test_integers_that_never_repeat_*` in `tests/importer/test_ambiguous_files.py`.
+**Regression.** The first fix took integers that never repeat for readings, and one shared time for proof of ids. A model that tested it merged four piezometers, in files of one round each, and had instruments that are read in turn refused. That guess is gone, so the reported file now exits 2.
+
+**Tests.** `test_numbers_*` in `tests/importer/test_ambiguous_files.py`.

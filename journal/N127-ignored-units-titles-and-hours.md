@@ -10,3 +10,5 @@
 | `utc_offset` of `2`, with `--timezone` | The note said that the column was read | The note preceded the parsing | The note counts the rows in which it was ignored. |
 
 **Tests.** The last three in `tests/importer/test_ambiguous_files.py`.
+
+**Regressions.** A model that tested the fix had `RTU-4` under `Unit` replace the `m` of `Level (m)`, and files titled `Jan-2024` and `Feb-2024` refused. A unit in the header now prevails, except over a long table's `unit` as before, and a period is no tag.

@@ -20,3 +20,5 @@
 **Fix.** Only an active alarm passes it on. The channels have had the end of an inactive one.
 
 **Test.** `test_critical_channel_omits_an_occurrence_under_a_lowered_rule`.
+
+**Regression.** A model that tested the filter by occurrence shelved a critical alarm, lowered its rule and let it recur. The critical channel never got its end, because the `cleared` under the shelf had been silent. A shelved alarm now keeps its former severity. `test_critical_channel_gets_the_end_of_a_shelved_alarm_*` shows it.

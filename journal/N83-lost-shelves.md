@@ -44,3 +44,5 @@ Found by a model that tested the alarm fixes.
 **Tests.** `test_announced_unshelving_overrides_an_older_survey_reply` and `test_restarted_watcher_knows_the_shelf`. On three node processes, an outage right after a shelving was silent, and one right after an unshelving was sent, also if the watcher was stopped during the unshelving. A restart 16 s into an outage kept the shelf.
 
 **Reverted.** The saved shelf could silence an outage after an unshelving; see N102.
+
+**Open.** A model that tested moved shelves unshelved a cleared alarm's old id after the move, and shelved it again. The next occurrence was sent. The new link stops asking once no shelf remains, since it would otherwise ask for ever. The result is an unwanted notification, not a missed one, and we did not try a fix. `test_shelf_that_is_set_again_*` is expected to fail.

@@ -221,3 +221,19 @@ def test_old_link_waits_for_the_first_report_until_the_successors_scheduled_end(
         configuration = command.apply_to(configuration)
     assert find_moves(configuration, "link-0", 999)[1:] == ({0}, 1000)
     assert not find_moves(configuration, "link-0", 1000).waiting_addresses
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N83: the new link stops asking once no shelf remains",
+)
+def test_shelf_that_is_set_again_on_the_original_id_holds_on_the_new_link():
+    old, new, alarm_id = create_shelved_links()
+    old.add_values(150, [0] * 10)
+    transfer_series(old, new)
+    for shelf in (replace(SHELF, expiry_time=NOW), SHELF):
+        old.state.table.shelve_alarms([alarm_id], shelf)
+        transfer_shelves(old, new)
+    new.add_values(MOVE_SECOND, [20])
+    assert [each.shelf for each in new.get_open_alarms()] == [SHELF]

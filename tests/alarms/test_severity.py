@@ -9,6 +9,7 @@ from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Shelf
 from rokstad.alarms.rules import DeadLinkRule, DriftRule, LimitRule, NoDataRule, RateOfChangeRule
 from tests.alarms.test_health import run_link
+from tests.alarms.test_moved_state import SHELF
 from tests.support.alarms import NOW, MonitorHarness
 
 
@@ -119,3 +120,19 @@ def test_critical_channel_omits_an_occurrence_under_a_lowered_rule(is_acknowledg
         for each in harness.state.log.get_committed_events()
         if each.type == "raised"
     ] == [("critical", True), ("advisory", False)]
+
+
+def test_critical_channel_gets_the_end_of_a_shelved_alarm_that_recurred_under_a_lowered_rule():
+    harness = MonitorHarness([])
+    for second, severity in ((0, "critical"), (100, "advisory")):
+        harness.set_rules([DriftRule(name="a", severity=severity)])
+        harness.monitor.apply_findings("drift", [Finding(0, second, "")], now=NOW)
+        (alarm,) = harness.get_open_alarms()
+        if severity == "critical":
+            harness.state.table.shelve_alarms([alarm.id], SHELF)
+        harness.monitor.apply_findings("drift", [], now=NOW)
+    harness.state.table.shelve_alarms([alarm.id], replace(SHELF, expiry_time=NOW))
+    harness.commit_state()
+    channel = WebhookChannel(name="hook", url="http://127.0.0.1/", min_severity="critical")
+    event = harness.state.log.get_committed_events()[-1]
+    assert event.type == "unshelved" and channel.is_subscribed(event.alarm, harness.sensors)

@@ -395,16 +395,37 @@ def test_sensors_that_are_named_by_states_are_not_merged(import_series, cells):
     assert import_series(format_wide_table("Well", *cells.split())) == TWO_SERIES
 
 
-def test_integers_that_never_repeat_are_readings_beside_a_value_column(import_series):
-    rows = "".join(f"2024-03-13 0{hour}:00,8.5,12{hour}\n" for hour in range(3))
-    series = import_series(f"time,Reading,Gauge\n{rows}")
-    assert [list(each.values()) for each in series] == [[8.5] * 3, [120, 121, 122]]
+def format_rounds(header, cells, hours):
+    rows = (f"2024-03-13 0{hour}:00,{cell},8.5\n" for cell, hour in zip(cells, hours, strict=True))
+    return f"time,{header}\n{''.join(rows)}"
+
+
+@pytest.mark.parametrize("hours", ["01234", "01233"])
+def test_numbers_that_never_repeat_may_be_ids_or_readings(import_series, hours):
+    with pytest.raises(InvalidInputError, match="may be a sensor id or a reading"):
+        import_series(format_rounds("Piezometer,Reading", "12345", hours))
+
+
+def test_numbers_that_recur_in_order_are_ids(import_series):
+    text = format_rounds("Channel,Level", ["1.1", "1.2"] * 2, "0123")
+    assert list(map(len, import_series(text))) == [2, 2]
+
+
+def test_a_device_in_a_column_named_unit_does_not_replace_the_stated_unit(import_series):
+    text = f"time,Level (m),Unit\n{FIRST},1.5,left\n{SECOND},2.5,right\n"
+    assert import_series(text) == [{FIRST: 1.5, SECOND: 2.5}]
+
+
+@pytest.mark.parametrize("titles", [("Jan-2024", "Feb-2024"), ("Uke11", "Uke12")])
+def test_a_title_that_names_a_period_is_no_sensor(import_series, titles):
+    texts = f"{titles[0]}\ntime,a\n{FIRST},1.5\n", f"{titles[1]}\ntime,a\n{SECOND},2.5\n"
+    assert import_series(*texts) == [{FIRST: 1.5, SECOND: 2.5}]
 
 
 @pytest.mark.parametrize(
     ("header", "cells"), [("Gauge,Value", ("1", "2")), ("Channel,Level", ("1.1", "1.2"))]
 )
-def test_numbers_are_ids_only_if_they_share_a_time(import_series, header, cells):
+def test_numbers_are_ids_if_they_share_a_time(import_series, header, cells):
     def format_table(time):
         return f"time,{header}\n{FIRST},{cells[0]},1.5\n{time},{cells[1]},2.5\n"
 

@@ -119,6 +119,7 @@ def test_refused_requests_open_the_sign_in_page_once(page, cluster, urls):
       await Promise.allSettled(["cluster", "alarms", "session"].map((name) => getResource(name)));
     }""")
     assert tab.evaluate("navigationCount") == 1
+    expect(tab.locator("#banner")).to_contain_text("Not updated since")
 
 
 def test_another_site_cannot_sign_out(cluster, urls):

@@ -669,8 +669,8 @@ def _continue_alarm(previous: Alarm | None, alarm: Alarm) -> Alarm:
 
 def _inherit_urgency(previous: Alarm, alarm: Alarm) -> Alarm:
     """Keep the shelf unless the severity rose. An invalid value never lowers the severity."""
-    # The channels of a former severity have had the end of an inactive alarm.
-    former_severity = previous.max_severity if previous.is_active else "advisory"
+    # The channels of a former severity have had the end of an inactive alarm, unless it is shelved.
+    former_severity = previous.max_severity if previous.is_active or previous.shelf else "advisory"
     alarm = replace(alarm, former_severity=former_severity)
     if _is_escalation(previous, alarm.trigger):
         return replace(alarm, shelf=None)

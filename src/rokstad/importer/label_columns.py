@@ -97,12 +97,19 @@ class LabelColumns:
         return logger
 
     def validate_numbers(self, table: Table, rows: IntArray, times: IntArray) -> None:
-        """Refuse an uncertain column that varies in `rows`, unless it does so at one of `times`."""
+        """Refuse an uncertain column that varies in `rows`, unless it varies as ids do.
+
+        Ids share most of their `times` with another id, or recur in a fixed order.
+        """
         for column in self.uncertain_columns:
             encoded = table.convert_to_text(column, rows).combine_chunks().dictionary_encode()
             indices = encoded.indices.to_numpy()
             pairs = np.unique(np.column_stack([times, indices]), axis=0)
-            if indices.any() and np.diff(pairs[:, 0]).all():
+            id_counts = np.unique(pairs[:, 0], return_counts=True)[1]
+            has_shared_times = 2 * id_counts[id_counts > 1].sum() > len(pairs)
+            period = len(encoded.dictionary)
+            is_cyclic = len(rows) >= 2 * period and (indices[period:] == indices[:-period]).all()
+            if period > 1 and not (has_shared_times or is_cyclic):
                 raise table.create_cell_error(
                     column,
                     rows[indices.argmax()],
@@ -158,9 +165,6 @@ def find_label_columns(
             if not (value_column and _has_no_fraction(table, column)):
                 continue
             if not (sensor or options.value_column or match[0] in _NUMBERED_SUBJECTS):
-                # A label repeats.
-                if len(column.cells.unique()) == len(column.cells) > 2:
-                    continue
                 uncertain_columns.append(column)
         is_attribute = has_sensor_ids and _ATTRIBUTE_NAME_PATTERN.fullmatch(match[0])
         subjects[column] = ATTRIBUTE_SUBJECT if is_attribute else get_subject(match)

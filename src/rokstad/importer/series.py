@@ -23,6 +23,7 @@ from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, pa
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Column, Logger, Table, format_names
 from rokstad.importer.time_column import TimeColumn, extract_time_column
+from rokstad.importer.time_text import TIME_COLUMN_PATTERN
 
 # The names of a long table's column of readings.
 _VALUE_COLUMNS = ("value", "reading", "measurement")
@@ -61,10 +62,7 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     value_column = table.find_column(options.value_column, _VALUE_COLUMNS)
     labels = find_label_columns(table, value_column, options)
     sensor_column = labels.sensor
-    unit_column = table.find_column(None, _UNIT_COLUMNS)
-    # In a wide table, a column of numbers is a sensor, whatever its name.
-    if unit_column and not (sensor_column or value_column or has_only_names(unit_column)):
-        unit_column = None
+    unit_column = _find_unit_column(table, is_long=bool(sensor_column or value_column))
     label_columns = (sensor_column, unit_column, *labels.subjects)
     sensor_ids = _unescape_ids(table, sensor_column)
     time_column = extract_time_column(table, (value_column, *label_columns), options)
@@ -114,6 +112,16 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
                 series.append(Series(sensor_id, row_unit or _get_unit(column), logger, *samples))
     table.columns.clear()
     return series
+
+
+def _find_unit_column(table: Table, *, is_long: bool) -> Column | None:
+    """Return the column with each row's unit. Its name can also mean a device or a sensor."""
+    if is_long and (column := table.find_column(None, ("unit", "units"))):
+        return column
+    if any(_get_unit(each) and not TIME_COLUMN_PATTERN.match(each.name) for each in table.columns):
+        return None
+    column = table.find_column(None, _UNIT_COLUMNS)
+    return column if column and (is_long or has_only_names(column)) else None
 
 
 def _remove_attributes(

@@ -54,6 +54,12 @@ _LABEL_PATTERN = re.compile(
 _PROPERTY_PATTERN = re.compile(
     r"(?:^|\t)[^\w\t]*(?P<key>[^\W\d][^:=\t]{0,40})[:=\t][:=\s]*(?P<value>[^\t]+)"
 )
+# A title such as "Jan-2024" or "Week11", which has the shape of a tag.
+_PERIOD_PATTERN = re.compile(
+    r"(jan(uary?)?|feb(ruary?)?|mar(ch|s)?|apr(il)?|ma[iy]|jun[ei]?|jul[iy]?|aug(ust)?"
+    r"|sep(t(ember)?)?|o[ck]t(ober)?|nov(ember)?|de[cs](ember)?|week|uke)[_./-]?\d+",
+    re.IGNORECASE,
+)
 # Keys that name the instrument if no label does, and if their value is a tag, unlike "Run 2".
 _GENERIC_KEYS = ("name", "id", "navn")
 # The subjects of the labels whose value can precede a sensor id.
@@ -163,7 +169,7 @@ def parse_logger(lines: Sequence[str]) -> Logger:
         for match in chain.from_iterable(map(_PROPERTY_PATTERN.finditer, lines))
         if _may_identify_series(key := match["key"].strip(), match["value"])
     }
-    if titles := [line for line in lines if _is_tag(line)]:
+    if titles := [line for line in lines if _is_tag(line) and not _PERIOD_PATTERN.fullmatch(line)]:
         properties.setdefault(TITLE_KEY, titles[-1])
     if all(subject in AREA_SUBJECTS for subject, _ in pairs):
         pairs += [

@@ -142,6 +142,13 @@ function closePage() {
   intervals.forEach(clearInterval);
 }
 
+// Precedes a navigation. The user can stop that, and the page must then not look current.
+function leavePage() {
+  closePage();
+  exportDraft();
+  showFailure(new ConnectionError("Leaving this page. Reload it if nothing happens"));
+}
+
 function signOut() {
   closePage();
   endAllSessions(otherNodes);
@@ -160,23 +167,20 @@ async function checkSession() {
   if (isSessionEnded()) return followSignOut();
   const url = hasSession() ? failoverUrl : getSessionDestination();
   if (url === null) return;
-  closePage();
-  exportDraft();
+  leavePage();
   moveSession(url);
 }
 
 function openSignIn() {
   if (isClosed || !hasSession()) return;
   // Each refused request calls this, and a further navigation would cancel the pending one.
-  closePage();
-  exportDraft();
+  leavePage();
   location.assign(`/sign-in${location.hash}`);
 }
 
 function reloadPage() {
   if (isClosed) return;
-  closePage();
-  exportDraft();
+  leavePage();
   location.reload();
 }
 
