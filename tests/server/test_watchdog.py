@@ -157,3 +157,27 @@ def test_announced_unshelving_overrides_an_older_survey_reply(tmp_path, monkeypa
     asyncio.run(node._survey_links())
     [outage] = node._create_outage("link", 100).values()
     assert not outage.decode_state().log.get_committed_events()[0].is_silent
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N83: a watcher that missed the unshelving gets the same replies as if there was none",
+)
+def test_outage_is_sent_after_an_unshelving_that_the_watcher_missed(tmp_path, monkeypatch):
+    def create_watchdog(name):
+        context = Mock(settings=Mock(data_directory=tmp_path / name))
+        context.name, context.configuration = name, Mock(nodes={"node-00": None}, links={})
+        settings = Mock(get_value=lambda: Mock(channels=()))
+        return watchdog.LinkWatchdog(context, settings, Mock(), Mock(), dict)
+
+    watcher, owner = map(create_watchdog, ("node-00", "node-01"))
+    shelves = {"link": Shelf(Acknowledgement("kari", 0), 1e10)}
+    replies = [{"node-01": watchdog._SurveyReply({"link": ""}, {}, shelves)}, {}]
+    monkeypatch.setattr(watchdog._SURVEY, "gather_replies", AsyncMock(side_effect=replies))
+    monkeypatch.setattr(watchdog._CHANGE_SHELVES, "gather_replies", AsyncMock(return_value={}))
+    asyncio.run(watcher._survey_links())
+    asyncio.run(owner.announce_shelves(shelves, {}))
+    asyncio.run(watcher._survey_links())
+    [outage] = watcher._create_outage("link", 100).values()
+    assert not outage.decode_state().log.get_committed_events()[0].is_silent
