@@ -66,3 +66,15 @@ A model that tested the attempt on real processes found three regressions, in bo
 **Still open.** The samples of an outage with a pause are `lost`, except those after a step corrected the system clock: `test_pause_of_all_clocks_in_an_outage_makes_no_sample_lost`. Untried: a hardware clock that runs through the pause.
 
 **Tests.** `tests/devices/test_input_bursts.py` has the three cases.
+
+## A line from the pause in the next sample
+
+**Found by** rerunning those cases. With one line per 5 s, a Python sensor stamped one reading 3.7 s late.
+
+**Cause.** The pause began between the end of a sample's input and its subscription. That reply showed the pause, so the next sample counted as verified. But a line of the pause had arrived in its input, and looked timely on the paused clock.
+
+**Failed attempt.** Always giving up that sample lost a valid one at nearly every pause, and 12 tests failed.
+
+**Fix.** Both sensors give it up only if its line arrived before that subscription, and the system clock was not corrected before its input began.
+
+**Test.** `test_line_of_a_pause_just_before_a_subscription_gets_no_later_timestamp`.

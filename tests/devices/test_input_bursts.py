@@ -19,6 +19,7 @@ class InstrumentLink(VirtualLink):
         self.writer, self.next_line_us = writer, 130_000
         self.input = LiveInput(reader, lambda: self.monotonic_us, refuses_recordings=True)
         super().__init__(1)
+        self.host._get_arrival_us = lambda: self.input.arrival_us
 
     def read_sample(self, sample_us, until_us):
         if not self.has_input:
@@ -80,3 +81,15 @@ def test_extra_lines_lose_no_sample_after_the_correction_of_the_system_clock(lin
     run_outage(link, 10)
     link.run_seconds(20)
     assert set(link.collect_states()[start:]) == {"ok"}
+
+
+def test_line_of_a_pause_just_before_a_subscription_gets_no_later_timestamp(link):
+    link.run_seconds(20)
+    while not link.host._get_input_end() < link.run_times[-1][0] < link.host._get_due_time():
+        link.run_seconds(0.001)
+    # A slow instrument writes one line at the start of the pause.
+    link.write_lines(1)
+    pause_sensor(link, 3)
+    link.next_line_us = link.true_us + 5 * MICROSECONDS
+    link.run_seconds(20)
+    assert link.collect_states().count("lost") <= 4

@@ -42,7 +42,8 @@ def pipe():
 def test_each_line_of_a_regular_file_is_one_sample(tmp_path):
     (tmp_path / "input").write_bytes(b"\xef\xbb\xbf1.5\r\n\nERR\xff\nNAN\n-2e3")
     with (tmp_path / "input").open() as file:
-        read_sample = open_sample_input(file.fileno(), lambda: 0, refuses_recordings=True)
+        sample_input = open_sample_input(file.fileno(), lambda: 0, refuses_recordings=True)
+        read_sample = sample_input.read_sample
         samples = list(iter(lambda: read_sample(0, 0), None))
     np.testing.assert_array_equal(samples, [1.5, np.nan, np.nan, np.nan, -2000])
 

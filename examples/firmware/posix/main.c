@@ -23,6 +23,8 @@ typedef struct {
     uint64_t clock_id;
     /* The next sample's second on the monotonic clock, and the end of the last stall. */
     int64_t local_second, stall_end;
+    /* The end of the samples whose lines arrived before a reply contradicted the clock. */
+    int64_t early_line_end;
     /* The link time minus monotonic time that puts the samples on whole seconds of link time. */
     int64_t offset_us;
     /* The second of link time before which packets have been transmitted. */
@@ -74,6 +76,9 @@ static void take_sample(Sensor *sensor, Timer *timer, const RadioClock *clock) {
     }
     /* The flash reads skipped seconds as MISSING, so a long suspend overwrites nothing. */
     if (isnan(value) && read_monotonic_us() - until_us >= MICROSECONDS) return;
+    if (!isnan(value) && get_arrival_us() <= clock->contradicted_us) {
+        timer->early_line_end = second + 1;
+    }
     if (timer->is_synchronized) {
         record_sample(sensor, LINK_CLOCK_ID, get_link_second(timer), value);
     } else {
@@ -100,7 +105,8 @@ static void follow_clock(Flash *flash, Timer *timer, const RadioClock *clock) {
                     "are right, replace the sensor, provision again and use a new flash file",
                  (long long)(get_next_second(flash) - link_second));
         }
-        resolve_samples(flash, contradicted_second, clock);
+        resolve_samples(flash, contradicted_second, clock,
+                        timer->early_line_end > contradicted_second);
         stamp_samples(flash, timer->clock_id, timer->local_second, link_second);
     }
     if (clock->has_reply) clear_clock_mark();

@@ -32,6 +32,7 @@ static struct {
     int64_t poll_us, first_line_us, last_line_us, line_count, first_arrival, next_arrival;
     Arrival arrivals[MAX_ARRIVALS];
 } input;
+static int64_t sample_arrival_us = INT64_MAX;
 
 static bool is_recording(void) {
     struct stat status;
@@ -109,7 +110,10 @@ bool read_sample(int64_t sample_us, int64_t until_us, double *value) {
         if (compute_magnitude(arrival.time_us - sample_us) >= distance_us) continue;
         distance_us = compute_magnitude(arrival.time_us - sample_us);
         *value = arrival.value;
+        sample_arrival_us = arrival.time_us;
     }
     pthread_mutex_unlock(&mutex);
     return has_input;
 }
+
+int64_t get_arrival_us(void) { return sample_arrival_us; }

@@ -10,5 +10,7 @@ void start_input(void);
 /* Gets the value that arrived nearest to the monotonic time `sample_us` and by `until_us`, or NaN
  * if there is none. Returns false after the last. */
 bool read_sample(int64_t sample_us, int64_t until_us, double *value);
+/* The earliest time at which the last sample's line may have arrived. INT64_MAX for a recording. */
+int64_t get_arrival_us(void);
 
 #endif

@@ -204,15 +204,15 @@ static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64
     stamp_samples_before(flash, limit, shift_seconds);
 }
 
-void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
+void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool has_early_line) {
     if (!mark.clock_id) return;
     Offset offset = {clock->low_us, clock->high_us}, local = subtract_link_step(end, clock);
     int64_t shift_seconds = compute_shift(mark.offset_us);
     int64_t confirmed_end = mark.start + mark.confirmed_count, gateway_change_us;
     /* The second since which the system clock has agreed with the new link time. */
-    int64_t agreed_start = end;
+    int64_t agreed_start = NO_END;
     if (compute_distance(offset, mark.system_offset_us) <= TOLERANCE_US) {
-        agreed_start = select_min(select_max(mark.system_start, confirmed_end), end);
+        agreed_start = select_max(mark.system_start, confirmed_end);
     }
     if (is_steady(end, offset)) {
         stamp_steady_samples(flash, end, offset, end);
@@ -238,7 +238,9 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock) {
             /* The gateway did not pause together with this machine. */
             stamp_samples_before(flash, confirmed_end, shift_seconds);
         }
-        abandon_samples(flash, has_system_step() ? agreed_start : end);
+        /* An early line may have been written in the pause. */
+        int64_t lost_end = has_early_line ? end + 1 : end;
+        abandon_samples(flash, has_system_step() ? select_min(agreed_start, lost_end) : lost_end);
     }
     clear_clock_mark();
 }

@@ -24,8 +24,9 @@ void record_stall(int64_t start, int64_t end);
 void record_contradiction(int64_t end, const RadioClock *clock);
 /* Moves the samples to the local clock, under which the next ones are stored. */
 void unstamp_unverified_samples(Flash *flash);
-/* Stamps or gives up the samples to which `clock` does not apply. It is verified from `end`. */
-void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock);
+/* Stamps or gives up the samples to which `clock` does not apply. It is verified from `end`.
+ * With `has_early_line`, the line of the sample at `end` arrived before `clock` was measured. */
+void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool has_early_line);
 /* Declares all samples verified. */
 void clear_clock_mark(void);
 

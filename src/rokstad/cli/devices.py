@@ -134,7 +134,7 @@ def start_sensor(
     # Sampling starts before the slow imports.
     configure_logging()
     clock = LocalClock()
-    read_sample = open_sample_input(
+    sample_input = open_sample_input(
         sys.stdin.fileno(), clock.read_time_us, refuses_recordings=not latest
     )
     start_us = clock.read_time_us()
@@ -158,7 +158,7 @@ def start_sensor(
         drive_sensor(
             settings.provisioning,
             opened_flash,
-            read_sample,
+            sample_input,
             address,
             clock=clock,
             start_us=start_us,

@@ -64,6 +64,8 @@ class RecordedInput:
     def __init__(self, descriptor: int) -> None:
         self._reader = _LineReader(descriptor)
         self._lines: deque[bytes] = deque()
+        # A recorded line arrives when it is read.
+        self.arrival_us = math.inf
 
     def read_sample(self, _sample_us: int, _until_us: int) -> float | None:
         """Implements `ReadSample`."""
@@ -89,6 +91,8 @@ class LiveInput:
         self._poll_us = self._first_line_us = self._last_line_us = -math.inf
         self._line_count = self._kept_count = 0
         self._error: Exception | None = None
+        # The earliest time at which the last sample's line may have arrived.
+        self.arrival_us = math.inf
 
     def read_sample(self, sample_us: int, until_us: int) -> float | None:
         """Implements `ReadSample`."""
@@ -101,7 +105,8 @@ class LiveInput:
                 due.append(self._arrivals.popleft())
             if not due:
                 return math.nan if self._reader.is_open or self._arrivals else None
-        return _parse_line(min(due, key=lambda arrival: abs(arrival[0] - sample_us))[1])
+        self.arrival_us, line = min(due, key=lambda arrival: abs(arrival[0] - sample_us))
+        return _parse_line(line)
 
     def poll_lines(self) -> bool:
         """Note the arrival of the waiting lines. Return whether more can follow."""
@@ -143,10 +148,10 @@ class LiveInput:
 
 def open_sample_input(
     descriptor: int, read_clock_us: Callable[[], int], *, refuses_recordings: bool
-) -> ReadSample:
+) -> RecordedInput | LiveInput:
     """Replay a regular file. Poll any other input on a thread, so that no stall delays it."""
     if stat.S_ISREG(os.fstat(descriptor).st_mode):
-        return RecordedInput(descriptor).read_sample
+        return RecordedInput(descriptor)
     live = LiveInput(descriptor, read_clock_us, refuses_recordings=refuses_recordings)
 
     def poll_input() -> None:
@@ -154,7 +159,7 @@ def open_sample_input(
             time.sleep(_POLL_INTERVAL_SECONDS)
 
     threading.Thread(target=poll_input, name="sample-input", daemon=True).start()
-    return live.read_sample
+    return live
 
 
 def _parse_line(line: bytes) -> float:

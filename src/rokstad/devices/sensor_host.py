@@ -7,6 +7,7 @@ network jitter cannot move a packet out of its slot. Only `RadioClock` determine
 import math
 import random
 from collections import deque
+from collections.abc import Callable
 
 import numpy as np
 
@@ -47,6 +48,7 @@ class SensorHost:
 
     A sample is stored once the round trip that follows it has checked the clock, or timed out.
     `clock_id` is nonzero, and equal for two hosts only if their `now_us` are of the same clock.
+    `get_arrival_us` returns the earliest time at which the last sample's line may have arrived.
     """
 
     def __init__(
@@ -58,10 +60,11 @@ class SensorHost:
         rng: random.Random,
         clock_id: int,
         now_us: int,
+        get_arrival_us: Callable[[], float] = lambda: math.inf,
     ) -> None:
         self._sensor = Sensor(provisioning, flash, rng.getrandbits(BOOT_ID_BITS))
         self._flash = flash
-        self._read_sample = read_sample
+        self._read_sample, self._get_arrival_us = read_sample, get_arrival_us
         self._key = derive_datagram_key(provisioning.beacon_key)
         self._airtime = Airtime(provisioning.budget)
         self._clock, self._clock_id = RadioClock(rng, now_us=now_us), clock_id
@@ -75,6 +78,8 @@ class SensorHost:
         self._phase_us = 0
         # The end of the last stall, and the time of the gateway's last datagram.
         self._stall_end, self._contact_us = self._local_second, now_us
+        # The end of the samples whose lines arrived before a reply contradicted the clock.
+        self._early_line_end = self._local_second
         self._has_input = True
         self._unverified = UnverifiedSamples(flash, clock_id)
         if mark := self._unverified.mark:
@@ -179,7 +184,12 @@ class SensorHost:
         link_second = round((self._get_sample_time() + estimate_us) / MICROSECONDS)
         if not was_synchronized:
             self._validate_series_end(link_second)
-            unverified.resolve_samples(contradicted_second, clock.measured, clock.references)
+            unverified.resolve_samples(
+                contradicted_second,
+                clock.measured,
+                clock.references,
+                has_early_line=self._early_line_end > contradicted_second,
+            )
             self._flash.stamp_samples(self._clock_id, self._local_second, link_second)
         if clock.is_verified:
             unverified.clear_mark()
@@ -207,6 +217,8 @@ class SensorHost:
         if value is None or (is_overdue and math.isnan(value)):
             return
         second, clock_id = self._local_second, self._clock_id
+        if not math.isnan(value) and self._get_arrival_us() <= self._clock.contradicted_us:
+            self._early_line_end = second + 1
         if self.is_synchronized:
             second, clock_id = second + self._shift_seconds, LINK_CLOCK_ID
         self._sensor.record_samples(second, np.array([value]), clock_id)

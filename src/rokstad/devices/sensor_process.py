@@ -9,7 +9,7 @@ import structlog
 
 from rokstad.devices.datagram import MAX_DATAGRAM_BYTES
 from rokstad.devices.local_clock import LocalClock
-from rokstad.devices.sample_input import ReadSample
+from rokstad.devices.sample_input import LiveInput, RecordedInput
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.slew_mark import read_slew, save_slew_mark
 from rokstad.errors import RokstadError
@@ -24,7 +24,7 @@ _logger = structlog.get_logger()
 def drive_sensor(
     provisioning: Provisioning,
     flash: Flash,
-    read_sample: ReadSample,
+    sample_input: RecordedInput | LiveInput,
     gateway: tuple[str, int],
     *,
     clock: LocalClock,
@@ -39,7 +39,7 @@ def drive_sensor(
         return clock.read_time_us() - earlier_slew_us
 
     def read_local_sample(sample_us: int, until_us: int) -> float | None:
-        return read_sample(sample_us + earlier_slew_us, until_us + earlier_slew_us)
+        return sample_input.read_sample(sample_us + earlier_slew_us, until_us + earlier_slew_us)
 
     try:
         family, *_, address = socket.getaddrinfo(*gateway, type=socket.SOCK_DGRAM)[0]
@@ -52,6 +52,7 @@ def drive_sensor(
         rng=random.SystemRandom(),
         clock_id=clock_id,
         now_us=start_us - earlier_slew_us,
+        get_arrival_us=lambda: sample_input.arrival_us - earlier_slew_us,
     )
     _logger.info("waiting for link time", host=gateway[0], port=gateway[1])
     with socket.socket(family, socket.SOCK_DGRAM) as udp_socket:

@@ -142,8 +142,13 @@ class UnverifiedSamples:
             self._save_mark(mark._replace(trusted_end=min(mark.trusted_end, end)))
             flash.unstamp_samples(mark.clock_id, mark.start, mark.shift_seconds)
 
-    def resolve_samples(self, end: int, offset: Offset, references: bytes = b"") -> None:
-        """Stamp or give up the samples to which `offset`, verified from `end`, does not apply."""
+    def resolve_samples(
+        self, end: int, offset: Offset, references: bytes = b"", *, has_early_line: bool = False
+    ) -> None:
+        """Stamp or give up the samples to which `offset`, verified from `end`, does not apply.
+
+        With `has_early_line`, the line of the sample at `end` arrived before `offset` was measured.
+        """
         if (mark := self.mark) is None:
             return
         flash = self._flash
@@ -152,9 +157,9 @@ class UnverifiedSamples:
         confirmed_end = mark.start + mark.confirmed_count
         system = Offset(mark.system_offset_us, mark.system_offset_us)
         # The second since which the system clock has agreed with the new link time.
-        agreed_start = end
+        agreed_start = _NO_END
         if offset.compute_distance(system) <= _TOLERANCE_US:
-            agreed_start = min(max(mark.system_start, confirmed_end), end)
+            agreed_start = max(mark.system_start, confirmed_end)
         if _is_steady(mark, end, offset):
             self._stamp_steady_samples(mark, end, offset, end)
         elif _is_steady(mark, end, local):
@@ -173,7 +178,9 @@ class UnverifiedSamples:
             if 0 in changes_us and abs(changes_us[0]) <= _TOLERANCE_US:
                 # The gateway did not pause together with this machine.
                 flash.stamp_samples_before(confirmed_end, mark.shift_seconds)
-            flash.abandon_samples(agreed_start if mark.has_system_step else end)
+            # An early line may have been written in the pause.
+            lost_end = end + 1 if has_early_line else end
+            flash.abandon_samples(min(agreed_start, lost_end) if mark.has_system_step else lost_end)
         self.clear_mark()
 
     def clear_mark(self) -> None:
