@@ -61,6 +61,7 @@ from rokstad.storage.summary import (
     create_restored_start,
     find_missing_chunks,
     list_end_revocations,
+    merge_coverage,
     merge_records,
 )
 
@@ -95,7 +96,7 @@ class MergeInventories:
 
 @dataclass
 class _LogMetadata:
-    """The highest epoch and the metadata records in a source's log, by link."""
+    """The highest epoch, the metadata records and the coverage of a source's log, by link."""
 
     epochs: dict[str, Epoch] = field(default_factory=dict)
     summaries: dict[str, LinkSummary] = field(default_factory=lambda: defaultdict(LinkSummary))
@@ -188,7 +189,11 @@ class _Merge:
                 losses += describe_missing_contents(store, {link: listed})
                 write_contents(store, previous_contents, excluded_link=link)
                 readdress_link(store, link, target, self._inventories.inspect_chunk, now)
+        previous = {
+            link: (store.get_summary(link), store.get_epoch(link)) for link in store.get_links()
+        }
         self._copy_links(store, lambda _: True)
+        self._lift_final_ends(store, previous)
         losses += describe_missing_contents(store, previous_contents)
         self.report.damage += [
             f"{loss}, which the backup has lost and the node does not hold; to accept that, "
@@ -196,6 +201,20 @@ class _Merge:
             for loss in losses
         ]
         write_contents(store, previous_contents)
+
+    def _lift_final_ends(
+        self, store: Store, previous: dict[str, tuple[LinkSummary, Epoch]]
+    ) -> None:
+        """Lift in a backup the ends that a restore of its `previous` state would have lifted.
+
+        The backup has adopted the source's epoch and ends, so a restore can no longer tell them.
+        """
+        sealed = read_contents(self._source, [])
+        for link in previous.keys() & self._metadata.summaries.keys():
+            (summary, epoch), source = previous[link], self._metadata.summaries[link]
+            merge_coverage(source, sealed.get(link, LinkSummary()).covered)
+            if records := list_end_revocations(source, summary, summary, epoch.number):
+                store.write({link: records})
 
     def restore_links(self, store: Store, now: float) -> None:
         """Add the source's records to `store`, at the addresses that its node uses."""
@@ -433,7 +452,9 @@ def _merge_log(
             epochs: dict[str, Epoch] = {}
             for entry in batch:
                 if isinstance(entry, BlockEntry):
-                    records.setdefault(entry.link, []).extend(unpack_records([entry.batch]))
+                    blocks = list(unpack_records([entry.batch]))
+                    records.setdefault(entry.link, []).extend(blocks)
+                    merge_records(metadata.summaries[entry.link], blocks)
                 elif isinstance(entry, ChunkEntry):
                     if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
                         records.setdefault(entry.link, []).append(entry.chunk)
