@@ -31,3 +31,23 @@ previous lease, which every collector without a recovered majority makes, and wh
 **Tests.** `tests/delivery/test_end_finalizer.py` runs `EndFinalizer` on real data planes, with three and with two nodes. The
 other delivery tests write final ends themselves, and never run it.
 `test_stream_passes_a_final_end_without_a_read_quorum` covers a recorded end.
+
+## The intact quorum gave a wrong answer, and was undone
+
+**Found by** a model that tested the fix. One replica was down during an abandonment, a second died, and the third returned with an
+old disk while the gateway restarted. A stream delivered 36 acknowledged readings as `lost`. The check had passed without any evidence,
+since no sensor is heard during K2's wait. The same model found that the fix missed a dead node that holds no replica of the link.
+
+**Rejected.** Counting the timeout from the first beacon closes that run, but not one with a silent gateway or silent sensors. No check
+can: after this rollback, the two replicas hold exactly what they would after a power cut in which the device had stopped earlier.
+
+**Now.** Only a recovered majority records a final end, makes an abandoned gap `lost`, or fixes a provisional start. A recorded or
+redated end is still passed. The wait was silent, as a model that tested operations had found. `ReplicaWaits` now raises `replica_wait`
+for it, whichever node is absent.
+
+**Compared with 0.2.0,** on real processes, after a replacement, an abandonment and a restart without one node of three or five: 0.2.0
+also stops a stream at each change, and refuses a query after it. Only `start=latest` differed. Since N116's fix it returned to a
+predecessor without a recorded end, and had no row. An unrecovered owner now lets it pass a predecessor that has no such second stored.
+
+**Open.** The wait itself, which loses nothing: `test_stream_passes_a_new_end_while_a_replica_is_absent` is expected to fail.
+`test_replica_wait_is_raised_while_a_stream_waits_at_a_change_of_device` covers the wait and the alarm.

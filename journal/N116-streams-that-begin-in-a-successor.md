@@ -12,7 +12,8 @@ stream begins there, and passes the final end as any other stream does.
 **Cost.** One round trip when a `start=latest` stream opens, if a selected sensor has had a change of device.
 
 **What remains.** A stream of `link=` for the new link of a moved sensor, and a `start=latest` stream to which the old link's owner
-does not answer, begin in the successor. Queries of the new link always return those rows, but the sensor's series can have the
+does not answer, begin in the successor. So does one whose old link has no recovered majority, unless that holds the second (N115).
+Queries of the new link always return those rows, but the sensor's series can have the
 old device's for the same seconds. No rule prevents that: an old link that does not answer may be dead, and then must delay no
 other link, or be cut off with an owner that lacks the move and streams the old device. Copying the final end to the new link
 would shorten the wait, but would still stop a sensor whose old link failed before the copy, or was down at the upgrade.

@@ -71,3 +71,27 @@ and B and C restart after a power cut with A dead. B, C, the gateway and every d
 The second must collect and deliver the old device without waiting for A. So the first does too, and two different rows have been
 delivered for one second. If only the sensors show the rollback, they do not show what it hid, so a stream that begins after the
 deferred gap, or passes a short one, still delivers the old device. The expected failures stay for these cases.
+
+## The number of ends was too coarse
+
+**Found by** a model that tested that fix. After a restore of the whole cluster with one node missing, the running gateway knew of an
+undone replacement, and the link served no row of any sensor. And a replacement that advanced a scheduled retirement left the number
+unchanged, so a rollback past it did not show.
+
+**Rejected.** Ignoring the gateway on a restored link. The mark of a restore is permanent, and one restored disk beside a lagging replica
+is an ordinary rollback.
+
+**Fix.** The gateway keeps each address's end and abandonment. Only the seconds after a hidden end wait, and only the gaps of such an
+address are deferred. Tests: `test_only_the_seconds_after_a_hidden_end_wait_for_the_recovery` and
+`test_gateway_shows_a_rollback_past_the_advance_of_a_scheduled_end`.
+
+**Cost.** Each reply to the gateway carries the link's ends, compressed. A redated end renews three rate versions too.
+
+## An updated backup no longer lifted a final end
+
+**Found by** the same model, on real processes (N164). Restored readings were `no_reading`, because the periodic backup had given their
+directory the epoch of the later end.
+
+**Fix.** The update lifts the end in the backup, by the rule of a restore. The node's coverage comes from its manifests and from the log
+that the update copies anyway. An update that is interrupted between the copy and that write does not lift it.
+`tests/storage/test_restored_final_ends.py` has this case, and one in which the end must stay.

@@ -3,9 +3,11 @@
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
-from rokstad.collector.inventory_guard import get_end_count
+from rokstad.collector.inventory_guard import collect_ends, decode_ends, get_saved_ends
 from rokstad.configuration.sensor_changes import abandon_backlogs, retire_sensors
+from rokstad.delivery.source import LinkSource
 from rokstad.protocol.ranges import find_gaps
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
 
@@ -57,10 +59,36 @@ def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(clust
         owned = cluster.get_owned_link()
         assert not owned.sensors[0].is_abandoned
         assert find_gaps(owned.summary.covered[0], lost_start, lost_start + 1)
-        assert owned.blocked_since is not None and not owned.has_intact_quorum
-        assert get_end_count(owned.summary) == (2 if evidence == "gateway" else 0)
+        assert owned.blocked_since is not None
+        abandoned = decode_ends(get_saved_ends(owned.summary)).abandoned
+        assert abandoned == ({0} if evidence == "gateway" else set())
         cluster.kill_nodes("BC")
         restart_gateway(cluster)
+
+
+def test_gateway_shows_a_rollback_past_the_advance_of_a_scheduled_end(cluster):
+    def retire_sensor(second):
+        def edit_configuration(base):
+            first, *others = base.links[LINK]
+            return replace(base, links={LINK: (replace(first, valid_until=second), *others)})
+
+        cluster.coordinator.submit_edit("A", edit_configuration)
+        cluster.wait_until(
+            lambda: cluster.nodes["A"].configuration.links[LINK][0].valid_until == second
+        )
+        cluster.run_for(30)
+
+    cluster.run_for(60)
+    retire_sensor(cluster.site.fields[LINK].second + 10_000)
+    cluster.kill_nodes("B")
+    snapshot = cluster.nodes["C"].take_snapshot()
+    retire_sensor(end := cluster.site.fields[LINK].second)
+    cluster.kill_nodes("A")
+    cluster.nodes["C"].replace_disk(snapshot)
+    cluster.start_nodes("BC")
+    cluster.run_for(60)
+    owned = cluster.get_owned_link()
+    assert LinkSource(owned.summary, owned.sensors).find_hidden_ends() == {0: end}
 
 
 @pytest.mark.parametrize("has_gateway_restarted", [False, True])
@@ -74,6 +102,6 @@ def test_restart_without_one_node_after_an_end_is_no_rollback(cluster, has_gatew
     cluster.start_nodes("BC")
     cluster.run_for(80)
     owned = cluster.get_owned_link()
-    assert owned.has_intact_quorum and owned.blocked_since is None
-    assert get_end_count(owned.summary) == 2
+    assert owned.blocked_since is None
+    assert decode_ends(get_saved_ends(owned.summary)) == collect_ends(owned.sensors)
     assert len(owned.summary.covered[1]) == 1

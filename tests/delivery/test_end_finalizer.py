@@ -2,28 +2,26 @@
 
 import asyncio
 import contextlib
-import functools
 
 import pytest
 
 from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sensors
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
-from rokstad.errors import UnavailableError
-from rokstad.protocol.records import ALL_BACKLOGS, DEFERRED_BACKLOGS_KEY, SeriesStart
-from rokstad.replication import collector_driver
+from rokstad.protocol.records import SeriesStart
 from rokstad.replication.events import OwnershipStarted
+from rokstad.server import replica_waits
 from rokstad.server.delivery.service import DeliveryService
 from tests.server.test_data_plane_service import LINK, run_services, wait_until
 from tests.support.delivery import create_block, list_rows
 
 
-def replace_sensor(configuration, **options):
-    return reinstall_sensors(configuration, ["sensor"], 10, **options)
+def replace_sensor(configuration):
+    return reinstall_sensors(configuration, ["sensor"], 10)
 
 
-def replace_and_abandon_sensor(configuration, **options):
-    configuration = replace_sensor(configuration, **options)
+def replace_and_abandon_sensor(configuration):
+    configuration = replace_sensor(configuration)
     return abandon_backlogs(configuration, configuration.links[LINK][:1], None)
 
 
@@ -57,15 +55,9 @@ async def read_values(service, row_count, timeout_seconds=30):
     return [round(row[2]) if row[3] == "ok" else row[3] for row in rows]
 
 
-@pytest.fixture(autouse=True)
-def _shorten_gateway_timeout(monkeypatch):
-    monkeypatch.setattr(collector_driver, "_GATEWAY_TIMEOUT_SECONDS", 0.2)
-
-
-@pytest.mark.parametrize("running_count", [3, 2])
-def test_owner_records_a_final_end_that_excludes_later_readings(tmp_path, running_count):
+def test_owner_records_a_final_end_that_excludes_later_readings(tmp_path):
     async def run_test():
-        async with run_services(tmp_path / "cluster", replace_sensor, running_count) as nodes:
+        async with run_services(tmp_path / "cluster", replace_sensor) as nodes:
             context, data_plane = nodes[0][0], nodes[1][0]
             await write_readings(data_plane, 12)
             async with run_delivery(context, data_plane) as service:
@@ -76,45 +68,46 @@ def test_owner_records_a_final_end_that_excludes_later_readings(tmp_path, runnin
     asyncio.run(run_test())
 
 
-def test_stream_passes_an_abandoned_backlog_while_a_replica_is_absent(tmp_path):
+@pytest.mark.parametrize(
+    ("edit_configuration", "old_end"), [(replace_sensor, 10), (replace_and_abandon_sensor, 7)]
+)
+@pytest.mark.parametrize("running_count", [3, 2])
+def test_replica_wait_is_raised_while_a_stream_waits_at_a_change_of_device(
+    tmp_path, monkeypatch, edit_configuration, old_end, running_count
+):
+    """Two replicas that restart without the third may both lack readings that it holds."""
+    monkeypatch.setattr(replica_waits, "_MIN_WAIT_SECONDS", 0.1)
+
     async def run_test():
-        async with run_services(tmp_path / "cluster", replace_and_abandon_sensor, 2) as nodes:
+        async with run_services(tmp_path / "cluster", edit_configuration, running_count) as nodes:
             context, data_plane = nodes[0][0], nodes[1][0]
-            await write_readings(data_plane, 7)
+            await write_readings(data_plane, old_end)
             async with run_delivery(context, data_plane) as service:
-                assert await read_values(service, 20) == [1] * 7 + ["lost"] * 3 + [2] * 10
+                waits, owned = replica_waits.ReplicaWaits(service), data_plane.owned_links[LINK]
+                task = asyncio.create_task(waits.run())
+                if running_count == 3:
+                    expected = [1] * old_end + ["lost"] * (10 - old_end) + [2] * 10
+                    assert await read_values(service, 20) == expected
+                    assert not waits.get_findings(owned)
+                else:
+                    await wait_until(lambda: waits.get_findings(owned))
+                    assert await read_values(service, old_end) == [1] * old_end
+                    with pytest.raises(TimeoutError):
+                        await read_values(service, old_end + 1, 1)
+                task.cancel()
 
     asyncio.run(run_test())
 
 
 @pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="N164: a provisional end needs a configuration change"
+    strict=True, raises=TimeoutError, reason="N115: only a recovered majority decides a new end"
 )
-def test_stream_passes_an_abandoned_backlog_while_changes_are_refused(tmp_path):
-    async def refuse_change(*_arguments, **_options):
-        raise UnavailableError("a node is absent")
-
+def test_stream_passes_a_new_end_while_a_replica_is_absent(tmp_path):
     async def run_test():
-        edit_configuration = functools.partial(replace_and_abandon_sensor, is_provisional=True)
-        async with run_services(tmp_path / "cluster", edit_configuration, 2) as nodes:
+        async with run_services(tmp_path / "cluster", replace_sensor, 2) as nodes:
             context, data_plane = nodes[0][0], nodes[1][0]
-            context.update_configuration = refuse_change
-            await write_readings(data_plane, 7)
-            await wait_until(lambda: data_plane.owned_links[LINK].has_intact_quorum)
+            await write_readings(data_plane, 10)
             async with run_delivery(context, data_plane) as service:
-                assert await read_values(service, 7) == [1] * 7
-                assert await read_values(service, 20, 3) == [1] * 7 + ["lost"] * 3 + [2] * 10
-
-    asyncio.run(run_test())
-
-
-def test_evidence_of_a_rollback_ends_an_intact_quorum(tmp_path):
-    async def run_test():
-        async with run_services(tmp_path / "cluster", running_count=2) as (_, services):
-            owned = services[0].owned_links[LINK]
-            await wait_until(lambda: owned.has_intact_quorum)
-            await services[0].write_state(LINK, DEFERRED_BACKLOGS_KEY, ALL_BACKLOGS)
-            await wait_until(lambda: not owned.has_intact_quorum)
-            assert not owned.has_read_quorum
+                assert await read_values(service, 20, 2) == [1] * 10 + [2] * 10
 
     asyncio.run(run_test())

@@ -1,24 +1,26 @@
 """An owner with a rolled-back configuration collects a device beyond its installation's end."""
 
 import asyncio
+import contextlib
 
 import pytest
 from msgspec.structs import replace
 
 from rokstad.codec.quantizer import MISSING
-from rokstad.collector.inventory_guard import END_COUNT_KEY
+from rokstad.collector.inventory_guard import ENDS_KEY, InventoryEnds, encode_ends
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.cursor import LATEST, Cursor
 from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.selection import Selection, select_device
 from rokstad.delivery.stream import OrderedStream
 from rokstad.errors import UnavailableError
-from rokstad.protocol.records import StateRecord
+from rokstad.protocol.records import SeriesStart, StateRecord
 from rokstad.replication.events import OwnershipStarted
 from rokstad.server.delivery import calls
-from rokstad.storage.summary import copy_summary, create_final_end, list_end_revocations
+from rokstad.storage.summary import copy_summary, list_end_revocations
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_register_commands import AUTHOR, LINKS, SENSOR_ID, Register, get_values
+from tests.support.delivery import create_block
 
 
 def read_new_stream(register, **options):
@@ -76,16 +78,6 @@ def test_stream_passes_a_final_end_without_a_read_quorum():
     assert read_new_stream(register, has_read_quorum=False) == register.streamed
 
 
-def test_final_end_without_a_read_quorum_yields_to_that_of_an_absent_replica():
-    register, outdated = create_register(20)
-    register.end_installation(10)
-    summary = register.harness.summaries[LINKS[0]]
-    earlier = create_final_end(summary, outdated.address, 10, 12, 1)
-    later = register.harness.get_series(register.chain[0]).build_final_end(2, has_read_quorum=False)
-    register.harness.commit_records(LINKS[0], later, earlier)
-    assert len(register.read_query()) == 12
-
-
 def create_moved_node(owners, old_sensor):
     """Return a node whose old device has stored seconds 0 to 2, and its successor second 1."""
     sensors = [replace(SENSORS[0], valid_until=1), replace(SENSORS[0], link="y", valid_from=1)]
@@ -115,19 +107,43 @@ def test_latest_stream_does_not_wait_for_the_ownerless_link_of_a_predecessor():
     assert asyncio.run(node.receive_keys()) == [("a", 1)]
 
 
-def test_link_is_unavailable_while_a_rollback_shows_that_its_inventory_lacks_an_end():
+@pytest.mark.parametrize(("newest_second", "expected_seconds"), [(2, []), (3, [3])])
+def test_latest_stream_waits_for_an_unrecovered_predecessor_only_if_that_has_its_second(
+    newest_second, expected_seconds
+):
     async def run_test():
-        node = Node({"x": "live"}, SENSORS[:1])
-        node.harness.commit_records("x", StateRecord(END_COUNT_KEY, (1, 1), (1).to_bytes(4)))
-        batch = await node.receive_batch(
-            lambda batch: batch.readings.num_rows or batch.checkpoint.unavailable_links
+        node = create_moved_node({"x": "live", "y": "live"}, replace(SENSORS[0], valid_until=1))
+        node.service.served.links["x"].owned.has_read_quorum = False
+        for second in range(2, newest_second + 1):
+            node.commit_reading("y", second)
+        keys = []
+        with contextlib.suppress(TimeoutError):
+            keys = await asyncio.wait_for(node.receive_keys(), 10 if expected_seconds else 1)
+        assert [second for _, second in keys] == expected_seconds
+
+    asyncio.run(run_test())
+
+
+def test_only_the_seconds_after_a_hidden_end_wait_for_the_recovery():
+    async def run_test():
+        sensors = [SENSORS[0], replace(SENSORS[0], sensor_id="b", address=1)]
+        node = Node({"x": "live"}, sensors)
+        owned = node.service.served.links["x"].owned
+        ends = encode_ends(InventoryEnds({0: 1}))
+        node.harness.commit_records(
+            "x", StateRecord(ENDS_KEY, (1, 1), ends), SeriesStart(1, 0), create_block(1, 0, [1, 1])
         )
-        assert (batch.readings.num_rows, batch.checkpoint.unavailable_links) == (0, ["x"])
+        node.commit_reading("x", 1)
+        owned.sensors = sensors
+        node.service.served.handle_event(OwnershipStarted("x", owned))
+        assert await node.receive_keys() == [("a", 0), ("b", 0), ("b", 1)]
+        request = ReadRequest("x", [(0, 0, 1), (1, 0, 2)], None)
+        assert await calls.READ.send_request(node, "live", request, 5)
         with pytest.raises(UnavailableError, match="latest change"):
-            await calls.READ.send_request(node, "live", ReadRequest("x", [(0, 0, 1)], None), 5)
-        # With a recovered majority, the count is that from before a restore.
-        node.service.served.links["x"].owned.has_read_quorum = True
-        assert await node.receive_keys() == [("a", 0)]
+            await calls.READ.send_request(node, "live", ReadRequest("x", [(0, 0, 2)], None), 5)
+        # With a recovered majority, the end is one that a restore has undone.
+        owned.has_read_quorum = True
+        assert await node.receive_keys() == [("a", 1)]
 
     asyncio.run(run_test())
 

@@ -27,7 +27,7 @@ from rokstad.collector.identity import (
     get_inheritance_key,
     get_takeover_key,
 )
-from rokstad.collector.inventory_guard import END_COUNT_KEY, WITNESS_COUNT, InventoryGuard
+from rokstad.collector.inventory_guard import ENDS_KEY, WITNESS_COUNT, InventoryGuard
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
@@ -167,7 +167,7 @@ class LinkCollector:
                 self._guard.record_loss()
             for address in self._unbound.list_duplicates():
                 self._guard.defer_backlog(address)
-            for address in range(sensor_count) if self._inventory_guard.is_outdated else ():
+            for address in self._inventory_guard.outdated_addresses:
                 self._guard.defer_all_gaps(address)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
@@ -258,7 +258,7 @@ class LinkCollector:
     def get_open_grants(self) -> OpenGrants:
         """Return what the beacons so far leave in force."""
         grants = self.scheduler.get_open_grants(self._rate_revision)
-        return replace(grants, end_count=self._inventory_guard.end_count)
+        return replace(grants, inventory_ends=self._inventory_guard.encoded_ends)
 
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""
@@ -296,11 +296,6 @@ class LinkCollector:
         """Return the addresses whose backlog waits for a recovered majority."""
         series = self._series if self._guard else ()
         return [address for address, each in enumerate(series) if each.deferred]
-
-    def may_lack_records(self) -> bool:
-        """Return whether a rollback shows, or may yet show in a sensor's report."""
-        guard = self._guard
-        return bool(guard and (guard.has_lost_records or not guard.has_all_reports(self.second)))
 
     def _restore_takeovers(self, table: RateTable, summary: LinkSummary) -> None:
         """Displace each device that an owner kept because a rollback had hidden its successor."""
@@ -537,8 +532,8 @@ class LinkCollector:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
         if self._guard and (deferred := self._guard.save_if_changed()) is not None:
             self._records.append(StateRecord(DEFERRED_BACKLOGS_KEY, self._get_revision(), deferred))
-        if (end_count := self._inventory_guard.save_if_changed()) is not None:
-            self._records.append(StateRecord(END_COUNT_KEY, self._get_revision(), end_count))
+        if (ends := self._inventory_guard.save_if_changed()) is not None:
+            self._records.append(StateRecord(ENDS_KEY, self._get_revision(), ends))
         duplicates = tuple(self._unbound.list_duplicates())
         memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
         if memory != self._memory:

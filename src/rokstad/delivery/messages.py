@@ -26,11 +26,13 @@ class LinkPoll(_Message):
     """A stream's next second per address, in the format of `codec.packing`.
 
     An address that the stream does not read has MAX_SECOND. `superseded` lists the installations
-    whose successor the stream cannot read until they are complete.
+    whose successor the stream cannot read until they are complete. With `is_predecessor_check`, the
+    positions are the newest seconds of those successors.
     """
 
     positions: bytes
     superseded: set[int]
+    is_predecessor_check: bool = False
 
 
 class PollRequest(_Message):
@@ -69,8 +71,6 @@ class ReadRequest(_Message):
     grid: Grid | None
     flagged: dict[int, list[Range]] = {}
     sensors: dict[int, SensorInfo] = {}
-    # Whether `OwnedLink.has_intact_quorum` suffices for seconds that have no block.
-    accepts_intact_quorum: bool = False
 
 
 class SurveyRequest(_Message):

@@ -168,6 +168,11 @@ class Catalog:
             if part.size
         }
 
+    def find_last_successor(self, sensor: SensorInfo) -> SensorInfo | None:
+        """Return the newest installation of the sensor, unless that is `sensor`."""
+        last = self.chains.get(sensor.sensor_id, [sensor])[-1]
+        return None if (last.link, last.address) == (sensor.link, sensor.address) else last
+
     def get_sort_key(self, sensor_id: str) -> tuple[str, int]:
         """Return the key that orders a sensor in results."""
         return self._locate_index(self._find_indices(sensor_id)[0])

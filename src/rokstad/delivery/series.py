@@ -102,14 +102,11 @@ class StoredSeries:
         is_end_fixed = self.sensor.is_end_redated and get_preempted_start(self.sensor) is None
         return not is_end_fixed and self.final_end >= MAX_SECOND
 
-    def build_final_end(self, epoch_number: int, *, has_read_quorum: bool = True) -> StateRecord:
+    def build_final_end(self, epoch_number: int) -> StateRecord:
         """Return the record that sets `final_end` to the present end of an ended installation."""
         valid_until = get_installed_range(self.sensor)[1]
         end = max(valid_until, self.get_stored_end())
-        return create_final_end(
-            self._summary, self.sensor.address, valid_until, end, epoch_number,
-            has_read_quorum=has_read_quorum,
-        )  # fmt: skip
+        return create_final_end(self._summary, self.sensor.address, valid_until, end, epoch_number)
 
     def find_hidden_start(self) -> int | None:
         """Return the `valid_from` of a restored backup, if the present one hides its samples."""

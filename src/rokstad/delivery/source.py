@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.collector.inventory_guard import collect_ends, decode_ends, get_saved_ends
 from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import LinkDelta, LinkPoll, Span
 from rokstad.delivery.selection import get_installed_range
@@ -48,6 +49,8 @@ class LinkSource:
         # By address: a second at which a stream waits. Newest readings leave one in every series
         # of a backlog, and few of those change between two polls.
         self._undecoded_seconds: dict[int, int] = {}
+        # A value of `ENDS_KEY`, and the result of `find_hidden_ends` for it.
+        self._hidden_ends: tuple[bytes, dict[int, int]] = b"", {}
         self.scan_summary()
 
     def scan_summary(self) -> None:
@@ -87,6 +90,13 @@ class LinkSource:
         ended = map(self.get_series, self._installation_ends)
         return [series.sensor for series in ended if series.is_extensible]
 
+    def find_hidden_ends(self) -> dict[int, int]:
+        """Return, by address, the ends that a gateway has shown to precede the inventory's."""
+        if (value := get_saved_ends(self._summary)) != self._hidden_ends[0]:
+            ends = decode_ends(value).list_new_ends(collect_ends(self.sensors))
+            self._hidden_ends = value, ends
+        return self._hidden_ends[1]
+
     def get_recent_blocks(self, address: int) -> Sequence[Block]:
         """Return the cached blocks of `address`."""
         return self._recent_blocks.get(address, ())
@@ -117,9 +127,9 @@ class LinkSource:
         The most delayed sensors come first. The row count exceeds `max_rows` by less than an hour
         of one sensor, plus a row for each position that is LATEST, since all those are resolved.
 
-        Without a read quorum or an intact one, the summary may lack acknowledged blocks. Then an
-        installation is complete only at a redated or final end, and an abandoned one has no lost
-        seconds. An extensible one is never complete.
+        Without a read quorum, the summary may lack acknowledged blocks. Then an installation is
+        complete only at a redated or final end, an abandoned one has no lost seconds, and none is
+        read beyond a hidden end. An extensible one is complete only for a predecessor check.
         """
         positions = unpack_symbols([poll.positions])[: len(self.sensors)]
         ends = self._series_ends[: positions.size].copy()
@@ -134,6 +144,10 @@ class LinkSource:
             if address in poll.superseded and series.is_extensible:
                 # An absent replica may have a final end that excludes the later readings.
                 ends[address] = end
+                # Nothing is collected beyond `end`, and no final end follows before a recovery.
+                is_passed = positions[address] >= max(end, series.get_stored_end())
+                if poll.is_predecessor_check and is_passed and not has_read_quorum:
+                    delta.completed.append(address)
                 continue
             # Unlike a block, a newest reading after the end extends only a retired series.
             ends[address] = min(ends[address], max(end, series.get_stored_end()))
@@ -142,10 +156,16 @@ class LinkSource:
             elif address in poll.superseded or self.sensors[address].is_abandoned:
                 ends[address] = max(end, ends[address])
             is_end_known = (
-                has_read_quorum or series.sensor.is_end_redated or ends[address] >= series.final_end
+                has_read_quorum
+                or series.sensor.is_end_redated
+                or positions[address] >= series.final_end
             )
             if address in poll.superseded and is_end_known and positions[address] >= ends[address]:
                 delta.completed.append(address)
+        if not has_read_quorum and (hidden_ends := self.find_hidden_ends()):
+            delta.completed = [each for each in delta.completed if each not in hidden_ends]
+            for address in hidden_ends.keys() & range(ends.size):
+                ends[address] = min(ends[address], hidden_ends[address])
         addresses = np.flatnonzero(positions < ends)
         pending = zip(positions[addresses].tolist(), addresses.tolist(), strict=True)
         for position, address in sorted(pending):

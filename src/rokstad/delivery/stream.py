@@ -114,7 +114,9 @@ class OrderedStream:
         for link, link_seconds in seconds.items():
             positions = np.full(len(self.catalog.links[link]), MAX_SECOND)
             positions[list(link_seconds)] = list(link_seconds.values())
-            polls[link] = LinkPoll(pack_symbols(positions), set(link_seconds))
+            polls[link] = LinkPoll(
+                pack_symbols(positions), set(link_seconds), is_predecessor_check=True
+            )
         return polls
 
     def return_to_predecessors(self, deltas: Mapping[str, LinkDelta]) -> None:

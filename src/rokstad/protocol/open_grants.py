@@ -10,11 +10,11 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
 
     Addresses below `sensor_count` can use their standing grants before the second `lease_end`.
     `rate_revision` is that of the newest durable rate record, which a current rate table has.
-    `end_count` is the number of ends and abandonments that a current inventory has.
+    `inventory_ends` encodes the ends and abandonments that a current inventory has.
     """
 
     free_second: int
     lease_end: int
     sensor_count: int
     rate_revision: Revision
-    end_count: int = 0
+    inventory_ends: bytes = b""

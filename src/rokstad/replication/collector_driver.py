@@ -8,13 +8,7 @@ from msgspec.structs import replace
 
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range
-from rokstad.protocol.records import (
-    ALL_BACKLOGS,
-    DEFERRED_BACKLOGS_KEY,
-    LostRange,
-    Record,
-    SeriesStart,
-)
+from rokstad.protocol.records import LostRange, Record, SeriesStart
 from rokstad.replication import messages, worker_messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
@@ -35,8 +29,6 @@ from rokstad.storage.summary import get_horizon
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
 # The airtime that an unknown rate costs: a status, its grant, and the retries that it delays.
 _UNKNOWN_RATE_BYTES = 45
-# A gateway that has been silent for this long is not expected to show a rollback.
-_GATEWAY_TIMEOUT_SECONDS = 10.0
 
 
 class CollectorDriver:
@@ -70,8 +62,6 @@ class CollectorDriver:
         self.session: GatewaySession | None = None
         self.has_quorum = True
         self._is_outdated = False
-        self._creation_time = self._clock.now
-        self._may_lack_records = True
 
     @property
     def needs_new_epoch(self) -> bool:
@@ -83,16 +73,6 @@ class CollectorDriver:
     def is_busy(self) -> bool:
         """Whether a gateway's ticks wait for the collector's start or for its worker."""
         return self.session is not None and (self._collector is None or self._has_pending_tick)
-
-    @property
-    def has_passed_rollback_check(self) -> bool:
-        """Whether the disks, the gateway and the sensors that answer show no loss of records."""
-        deferral = self._durable.states.get(DEFERRED_BACKLOGS_KEY)
-        if deferral and deferral.value == ALL_BACKLOGS:
-            return False
-        contact_time = self.session.contact_time if self.session else self._creation_time
-        is_gateway_silent = self._clock.now - contact_time >= _GATEWAY_TIMEOUT_SECONDS
-        return is_gateway_silent or not self._may_lack_records
 
     def begin_epoch(
         self, writer: QuorumWriter, publisher: Publisher, reconciler: Reconciler
@@ -229,7 +209,6 @@ class CollectorDriver:
         result: worker_messages.TickResult,
     ) -> None:
         self._has_pending_tick, self._tick_result = False, None
-        self._may_lack_records = result.may_lack_records
         second = collector.submitted_second
         self._publisher.set_second(second)
         records: list[Record] = []

@@ -44,7 +44,7 @@ class CollectorHost:
                 grants = collector.get_open_grants()
                 return messages.TickResult(
                     step.records, step.beacons, duplicates, grants, collector.empty_slot_count,
-                    collector.list_deferred_addresses(), collector.may_lack_records(),
+                    collector.list_deferred_addresses(),
                 )  # fmt: skip
             case messages.ConfirmRecords(records):
                 self._collectors[object_id].confirm_records(records)

@@ -26,9 +26,6 @@ class OwnedLink:
     # Whether a recovered majority confirms that `summary` has all that earlier owners
     # acknowledged. Otherwise a range that it does not cover may exist elsewhere.
     has_read_quorum: bool = False
-    # Whether `summary` has all that a majority holds which cannot recover without an absent
-    # replica, and nothing shows a rollback. Unless one is hidden, it then has all of that too.
-    has_intact_quorum: bool = False
     # Link time and the collector are None until the gateway's first tick.
     second: int | None = None
     collector: RemoteCollector | None = None
@@ -77,7 +74,7 @@ class OwnershipEnded:
 class RecordsCommitted:
     """`records` were merged into `OwnedLink.summary`.
 
-    An empty list means that repair changed the summary, or that a quorum flag of the link changed.
+    An empty list means that repair changed the summary, or that `has_read_quorum` changed.
     """
 
     link: str

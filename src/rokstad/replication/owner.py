@@ -100,7 +100,6 @@ class Owner:
         self.publisher.advance_time()
         self.publisher.set_read_quorum(self.writer.has_read_quorum())
         self.driver.has_quorum = replica_set.is_quorum(reachable)
-        self.publisher.set_intact_quorum(has_intact_quorum=self._has_intact_quorum(reachable))
         self.driver.process_ticks()
         if self._barriers:
             self._resolve_barriers()
@@ -118,16 +117,6 @@ class Owner:
             # including what the old set alone committed before the change was settled.
             runtime, event = self._context.runtime, ChangeReady(self._context.link, replica_set)
             self.confirm_ownership(lambda: runtime.events.append(event), needs_newcomer=True)
-
-    def _has_intact_quorum(self, reachable: dict[str, bool]) -> bool:
-        return (
-            not (self.publisher.has_read_quorum or self.publisher.is_behind)
-            and self.driver.has_quorum
-            and len(reachable) < len(self._context.replica_set.nodes)
-            and self.driver.has_passed_rollback_check
-            and self._reconciler.has_merged_reports(reachable)
-            and not self._reconciler.get_repairing_coverage()
-        )
 
     def _apply_merge(self, metadata: list[Record], covered: Coverage) -> None:
         self.publisher.refresh_summary()

@@ -70,12 +70,6 @@ class Publisher:
             self.owned.has_read_quorum = has_read_quorum
             self._emit_records([])
 
-    def set_intact_quorum(self, *, has_intact_quorum: bool) -> None:
-        """See `OwnedLink.has_intact_quorum`."""
-        if has_intact_quorum != self.owned.has_intact_quorum:
-            self.owned.has_intact_quorum = has_intact_quorum
-            self._emit_records([])
-
     def set_sensors(self, sensors: Sequence[SensorInfo]) -> None:
         """Publish the inventory with which this epoch collects."""
         self.owned.sensors = sensors
@@ -131,7 +125,7 @@ class Publisher:
         self._context.runtime.events.append(OwnershipStarted(self._context.link, self.owned))
 
     def end_ownership(self) -> None:
-        self.owned.has_read_quorum = self.owned.has_intact_quorum = False
+        self.owned.has_read_quorum = False
         self._context.runtime.events.append(OwnershipEnded(self._context.link))
 
     def _publish_records(self, records: list[Record]) -> None:

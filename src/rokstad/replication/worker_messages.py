@@ -114,7 +114,6 @@ class TickResult(_Message):
     open_grants: OpenGrants
     empty_slot_count: int
     deferred_addresses: list[int]
-    may_lack_records: bool
 
 
 class StatusReport(_Message):

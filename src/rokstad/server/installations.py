@@ -50,7 +50,7 @@ class _LinkSurvey(msgspec.Struct, array_like=True):
     """`second` is the extrapolated link time, or None if the owner has had no tick."""
 
     second: int | None
-    has_trusted_summary: bool
+    has_read_quorum: bool
     reports: dict[int, InstallationReport]
     has_recent_tick: bool = False
 
@@ -92,7 +92,7 @@ class InstallationService:
     def list_overdue_backlogs(self, owned: OwnedLink) -> list[Finding] | None:
         """Return the ended installations of a link whose last readings are overdue."""
         served = self._delivery.served.links.get(owned.link)
-        if served is None or not served.has_trusted_summary:
+        if served is None or not served.has_read_quorum:
             return None
         due_second = served.estimate_second() - 2 * self._context.configuration.max_age
         findings = []
@@ -167,7 +167,7 @@ class InstallationService:
         return {
             link: _LinkSurvey(
                 None if served.owned.second is None else served.estimate_second(),
-                served.has_trusted_summary,
+                served.has_read_quorum,
                 {
                     address: report_installation(served.source.get_series(address), request.start)
                     for address in addresses
@@ -208,7 +208,7 @@ class InstallationService:
         expects_more, deadline = False, math.inf
         for sensor in served.owned.sensors:
             if sensor.sensor_id in changes or not (
-                self._may_move_start(served, sensor) and served.has_trusted_summary
+                self._may_move_start(served, sensor) and served.has_read_quorum
             ):
                 continue
             if time.monotonic() > deadline:
@@ -246,13 +246,12 @@ class InstallationService:
     ) -> list[InstallationReport]:
         surveys = await _survey_installations(self._context, sensors, start)
         for link, survey in surveys.items():
-            if not survey.has_trusted_summary:
+            if not survey.has_read_quorum:
                 raise UnavailableError(f"link {link!r} has no recovered majority of replicas")
         return [surveys[sensor.link].reports[sensor.address] for sensor in sensors]
 
     async def _read_symbols(self, sensor: SensorInfo, start: int, end: int) -> IntArray:
-        spans = [(sensor.address, start, end)]
-        request = ReadRequest(sensor.link, spans, None, accepts_intact_quorum=True)
+        request = ReadRequest(sensor.link, [(sensor.address, start, end)], None)
         reply = await calls.call_owner(self._context, sensor.link, calls.READ, request)
         return unpack_symbols([reply])
 

@@ -22,7 +22,7 @@ from rokstad.server.installations import InstallationService
 from rokstad.server.key_service import KeyService
 from rokstad.server.metrics import create_metrics_router
 from rokstad.server.mqtt.service import MqttService
-from rokstad.server.replica_waits import find_replica_waits
+from rokstad.server.replica_waits import ReplicaWaits
 
 
 def create_monitoring(
@@ -34,7 +34,8 @@ def create_monitoring(
     alarms.add_condition_source("clock_disagreement", clocks.get_findings)
     alarms.add_condition_source("duplicate_device", DuplicateDevices(context).get_findings)
     alarms.add_condition_source("duplicate_gateway", find_duplicate_gateways)
-    alarms.add_condition_source("replica_wait", find_replica_waits)
+    replica_waits = ReplicaWaits(delivery)
+    alarms.add_condition_source("replica_wait", replica_waits.get_findings)
     mqtt = MqttService(context, data_plane, delivery)
     drift = DriftService(context, data_plane, delivery, alarms)
     keys = KeyService(context)
@@ -54,4 +55,4 @@ def create_monitoring(
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]
-    return [alarms, drift, mqtt, keys, installations, clocks], routers
+    return [alarms, drift, mqtt, keys, installations, clocks, replica_waits], routers

@@ -1,11 +1,83 @@
 """The source of the `replica_wait` alarm."""
 
+import asyncio
+import time
+
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
+from rokstad.delivery.selection import Catalog, get_installed_range
+from rokstad.delivery.source import LinkSource
+from rokstad.delivery.times import MIN_SECOND
 from rokstad.replication.events import OwnedLink
+from rokstad.server.delivery.service import DeliveryService
 
 # A shorter wait is part of an ordinary recovery.
 _MIN_WAIT_SECONDS = 30
+_CHECK_INTERVAL_SECONDS = 2.0
+_REMEDY = (
+    "Start the nodes that `rokstad status` shows as down, or if a disk is lost, run "
+    "`rokstad cluster replace-node` for it with `--force`."
+)
+
+
+class ReplicaWaits:
+    """Adds the waits at changes of devices, which only a recovered majority decides."""
+
+    def __init__(self, delivery: DeliveryService) -> None:
+        self._delivery = delivery
+        # By checked link: the monotonic time and the link time at which its wait began, if any.
+        self._wait_starts: dict[str, tuple[float, int] | None] = {}
+
+    async def run(self) -> None:
+        """Check the owned links until cancelled."""
+        while True:
+            catalog = await self._delivery.get_catalog()
+            previous, self._wait_starts = self._wait_starts, {}
+            for link, served in self._delivery.served.links.items():
+                second, start = served.estimate_second(), None
+                if not served.owned.has_read_quorum and has_undecided_change(
+                    served.source, catalog, second
+                ):
+                    start = previous.get(link) or (time.monotonic(), second)
+                self._wait_starts[link] = start
+            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+
+    def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
+        """Return a finding if streams wait for an absent node, or None while that is uncertain."""
+        findings = find_replica_waits(owned)
+        if findings or owned.link not in self._wait_starts:
+            return findings or None
+        if (start := self._wait_starts[owned.link]) is None:
+            return findings
+        if time.monotonic() - start[0] < _MIN_WAIT_SECONDS:
+            return None
+        message = (
+            "Streams wait at a change of a device, since no majority of the link's replicas has "
+            f"recovered. That can also need a node without a replica. {_REMEDY}"
+        )
+        return [Finding(LINK_ADDRESS, start[1], message)]
+
+
+def has_undecided_change(source: LinkSource, catalog: Catalog, second: int) -> bool:
+    """Return whether a stream stops before link time `second` if `source` has no read quorum."""
+    if any(end <= second for end in source.find_hidden_ends().values()):
+        return True
+    for sensor in source.sensors:
+        valid_until = get_installed_range(sensor)[1]
+        if valid_until > second and not sensor.is_start_provisional:
+            continue
+        series = source.get_series(sensor.address)
+        if series.first_sample is not None and series.may_start_earlier():
+            return True
+        if sensor.is_abandoned and not series.is_fully_covered(MIN_SECOND, valid_until):
+            return True
+        last = catalog.find_last_successor(sensor) if valid_until <= second else None
+        # The owner of another link surveys this one before it fixes a provisional start.
+        if last and (
+            series.is_extensible or (last.is_start_provisional and last.link != sensor.link)
+        ):
+            return True
+    return False
 
 
 def find_replica_waits(owned: OwnedLink) -> list[Finding] | None:
@@ -18,7 +90,6 @@ def find_replica_waits(owned: OwnedLink) -> list[Finding] | None:
         return None
     message = (
         "Streams wait at readings that an absent replica may hold, and sensors keep a backlog for "
-        "72 hours. Start the nodes that `rokstad status` shows as down, or if a disk is lost, run "
-        "`rokstad cluster replace-node` for it with `--force`."
+        f"72 hours. {_REMEDY}"
     )
     return [Finding(LINK_ADDRESS, owned.blocked_since, message)]

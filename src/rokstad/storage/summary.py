@@ -52,14 +52,10 @@ def get_restored_start(summary: LinkSummary, address: int) -> int:
 
 
 def create_final_end(
-    summary: LinkSummary, address: int, valid_until: int, end: int, epoch_number: int,
-    *, has_read_quorum: bool = True,
-) -> StateRecord:  # fmt: skip
-    """Return the record that excludes a device's seconds from `end` on from its sensor's series.
-
-    Without a read quorum, it yields to a record that only an absent replica holds.
-    """
-    key, rank = _get_final_end_key(address, valid_until), epoch_number if has_read_quorum else 0
+    summary: LinkSummary, address: int, valid_until: int, end: int, epoch_number: int
+) -> StateRecord:
+    """Return the record that excludes a device's seconds from `end` on from its sensor's series."""
+    key, rank = _get_final_end_key(address, valid_until), epoch_number
     if previous := summary.states.get(key):
         rank = max(rank, previous.revision[0] + 1)
     return StateRecord(key, (rank, end), epoch_number.to_bytes(8))

@@ -11,7 +11,6 @@ from contextlib import suppress
 from rokstad.delivery.selection import Catalog
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Record
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.owned import ServedLink, ServedLinks
 
@@ -36,35 +35,22 @@ class EndFinalizer:
             while True:
                 tasks = {link: task for link, task in tasks.items() if not task.done()}
                 for link, served in self._served.links.items():
-                    if link not in tasks and served.has_trusted_summary:
+                    if link not in tasks and served.has_read_quorum:
                         tasks[link] = group.create_task(self._finalize_ends(served))
                 await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
 
     async def list_pending_installations(self, served: ServedLink) -> list[SensorInfo]:
         """Return the installations of `served` that have a successor, but no final end."""
         sensors = served.source.list_extensible_installations()
-        chains = (await self._get_catalog()).chains if sensors else {}
-        return [
-            sensor
-            for sensor in sensors
-            if (chain := chains.get(sensor.sensor_id))
-            and (chain[-1].link, chain[-1].address) != (sensor.link, sensor.address)
-        ]
+        if not sensors:
+            return []
+        return list(filter((await self._get_catalog()).find_last_successor, sensors))
 
     async def _finalize_ends(self, served: ServedLink) -> None:
         owned, sensors = served.owned, await self.list_pending_installations(served)
-        if not sensors:
-            return
         with suppress(UnavailableError):
-            if has_read_quorum := owned.has_read_quorum:
-                is_current = await self._data_plane.confirm_ownership(owned.link) is owned
-            else:
-                is_current = owned.has_intact_quorum
-            if is_current:
-                records: list[Record] = [
-                    served.source.get_series(sensor.address).build_final_end(
-                        owned.epoch.number, has_read_quorum=has_read_quorum
-                    )
-                    for sensor in sensors
-                ]
-                await self._data_plane.write_records(owned.link, records)
+            if sensors and await self._data_plane.confirm_ownership(owned.link) is owned:
+                series = (served.source.get_series(sensor.address) for sensor in sensors)
+                await self._data_plane.write_records(
+                    owned.link, [each.build_final_end(owned.epoch.number) for each in series]
+                )

@@ -7,7 +7,6 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from rokstad.collector.inventory_guard import count_ends, get_end_count
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
@@ -51,19 +50,6 @@ class ServedLink:
     def has_read_quorum(self) -> bool:
         """Whether the summary is known to have everything that was acknowledged until recently."""
         return self.owned.has_read_quorum and self.has_quorum
-
-    @property
-    def has_trusted_summary(self) -> bool:
-        """Whether the summary may decide a change of a device, even with a replica absent."""
-        is_intact = self.owned.has_intact_quorum and not self.has_outdated_inventory
-        return (self.owned.has_read_quorum or is_intact) and self.has_quorum
-
-    @property
-    def has_outdated_inventory(self) -> bool:
-        """Whether a rollback hides an end or abandonment, so that any row may leave its series."""
-        owned = self.owned
-        end_count = 0 if owned.has_read_quorum else get_end_count(owned.summary)
-        return end_count > 0 and end_count > count_ends(owned.sensors)
 
     def sample_idle_seconds(self) -> float:
         """Return the time since a call first saw the current link time."""

@@ -68,10 +68,8 @@ class ReadHandlers:
         deltas, reads, remaining_rows = {}, {}, request.max_rows
         for link in links:
             served = self._served.links[link]
-            if served.has_outdated_inventory:
-                continue
             deltas[link], plans, row_count = served.source.plan_poll(
-                request.links[link], remaining_rows, has_read_quorum=served.has_trusted_summary
+                request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
             )
             deltas[link].link_second = served.estimate_second()
             remaining_rows -= row_count
@@ -86,15 +84,13 @@ class ReadHandlers:
         served = self._served.links.get(request.link)
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
-        if served.has_outdated_inventory:
-            raise UnavailableError("only an absent node has the latest change of its devices")
+        hidden_ends = {} if served.owned.has_read_quorum else served.source.find_hidden_ends()
         plans = []
         for address, start, end in request.spans:
+            if end > hidden_ends.get(address, end):
+                raise UnavailableError("only an absent node has the latest change of its devices")
             sensor = request.sensors.get(address, served.source.get_series(address).sensor)
             plans.append(StoredSeries(sensor, served.owned.summary).plan_span(start, end))
-        is_complete = served.owned.has_read_quorum or (
-            request.accepts_intact_quorum and served.has_trusted_summary
-        )
-        if not is_complete and any(plan.uncovered for plan in plans):
+        if not served.owned.has_read_quorum and any(plan.uncovered for plan in plans):
             raise UnavailableError("a majority of its replicas has not recovered")
         return await self._query_workers.run_function(reader.read_page, self._store, request, plans)
