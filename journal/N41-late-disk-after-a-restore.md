@@ -26,6 +26,12 @@ The first draft assumed that every silent node answers eventually. One late disk
 
 The cost is a wait if one disk from after growth from three nodes to four returns, and the fourth node does not. Its messages are those of two old disks among four nodes. `status` names the remedy.
 
-**Open.** The late disk prevails if at least as many of its nodes answer without the restored history as with it, and all are a majority, as after growth from one node to two. The messages are then those of N42, where the late nodes are the intact cluster and hold readings of their own. `test_outcome_of_a_fork` has an expected failure for it.
+**Removed nodes.** The same model restored five nodes, and started two disks from after the cluster had shrunk to three. They waited although every node answered, since they were a majority of their own set. They now discard their copy if a rival has heard from a majority of the larger set, which takes three disks with that history. Discarding for any rival was rejected: one restored backup of the larger set would have replaced two intact nodes. `test_outcome_of_a_fork_after_two_of_five_nodes_were_removed` shows both.
+
+**The message of `restore`** still said that a backup with a later set of nodes replaces the node's changes, although the node may discard it at its start. The operator then repeated the wrong side's revocations. It now says that either side can prevail. Naming the log event of a discard was not sufficient, since the node can also wait for the operator.
+
+**Open.** Late disks that are a quorum of a shrunk cluster without any restored node, such as the last of three, prevail, and the restored nodes exit as removed. The messages are those of an intact node whose removed peers run again from old disks, and those must exit. `test_late_disk_of_a_shrunk_cluster_does_not_recover_without_the_restored_nodes` is the expected failure.
+
+**Also open.** The late disk prevails if at least as many of its nodes answer without the restored history as with it, and all are a majority, as after growth from one node to two. The messages are then those of N42, where the late nodes are the intact cluster and hold readings of their own. `test_outcome_of_a_fork` has an expected failure for it.
 
 **Test.** `tests/control/test_recovery_epochs.py`.

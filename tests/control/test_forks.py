@@ -206,6 +206,38 @@ def test_no_answer_of_a_silent_node_changes_an_outcome(node_count, is_b_later):
                         assert resolve(later) is resolve(states), (states, later, b_node_count)
 
 
+@pytest.mark.parametrize(
+    ("states", "expected"),
+    [
+        ("aaB", ForkOutcome.DISCARD),
+        ("aab", ForkOutcome.UNDECIDED),
+        ("aaa", ForkOutcome.KEEP),
+    ],
+)
+def test_outcome_of_a_fork_after_two_of_five_nodes_were_removed(states, expected):
+    configurations = build_fork(3, 5, 0, is_b_later=True)
+    configurations["a"] = replace(configurations["a"], next_node_index=5)
+    assert resolve_states(configurations, states) is expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N41: the late disk asks no node that it has removed"
+)
+def test_late_disk_of_a_shrunk_cluster_does_not_recover_without_the_restored_nodes(tmp_path):
+    async def run_nodes():
+        async with start_configuration_nodes(tmp_path, asyncio.Lock()) as (late, *others):
+            copy = late.replica.copy
+            initial = copy.configuration
+            for node in others:
+                node.replica.copy.configuration = apply_user_changes(initial, 1, FUTURE_NS)
+            shrunk = replace(initial, nodes={copy.name: initial.nodes[copy.name]})
+            copy.configuration = apply_user_changes(shrunk, 5, PAST_NS)
+            copy.freshness = Freshness.UNCHECKED
+            assert not await late.replica.synchronize_copy()
+
+    asyncio.run(run_nodes())
+
+
 def test_ancestor_of_an_earlier_release_with_a_fast_clock_does_not_wait_for_a_dead_node():
     ancestor = replace(build_configuration(3, 1), updated_at_ns=FUTURE_NS)
     successor = replace(ancestor, generation=ancestor.generation + 1, updated_at_ns=PAST_NS)

@@ -46,6 +46,7 @@ def test_restore_reports_changes_that_a_later_set_of_nodes_supersedes(node, tmp_
     node.edit_configuration(lambda base: base.advance_recovery_epoch(1))
     [message] = node.restore_backup(tmp_path / "backup")
     assert "the node's changes" in message
+    assert "either can prevail" in message
     assert len(node.files.load_configuration().nodes) == 2
 
 

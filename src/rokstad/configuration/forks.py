@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rokstad.configuration.ancestry import get_user_change, may_lack_user_change
 from rokstad.configuration.local_copy import ConfigurationCopy, CopyReport
-from rokstad.configuration.model import Configuration, format_node_name
+from rokstad.configuration.model import Configuration, Freshness, format_node_name
 from rokstad.configuration.replica_set import get_majority_size
 
 
@@ -68,7 +68,8 @@ def _list_possible_rivals(
     report = max(evident, key=lambda each: each.user_change.user_generation)
     joined_count = max(each.version[0][0] for each in evident)
     names = map(format_node_name, range(joined_count))
-    return {name: replace(report, is_verified=True) for name in names if name in silent_nodes}
+    report = replace(report, is_verified=True, freshness=Freshness.RECOVERED)
+    return {name: report for name in names if name in silent_nodes}
 
 
 def _decide_outcome(
@@ -87,7 +88,11 @@ def _decide_outcome(
     other_voters = configuration.voters.intersection(nodes).difference(rivals)
     if rival_count <= len(other_voters):
         return ForkOutcome.KEEP
-    return ForkOutcome.UNDECIDED if configuration.is_majority(other_voters) else ForkOutcome.DISCARD
+    # The unlisted nodes exist if a rival has heard from its majority. One backup does not show it.
+    has_rival_majority = any(each.freshness >= Freshness.CURRENT for each in rivals.values())
+    if has_rival_majority or not configuration.is_majority(other_voters):
+        return ForkOutcome.DISCARD
+    return ForkOutcome.UNDECIDED
 
 
 def _is_abandoned(configuration: Configuration, rivals: Mapping[str, CopyReport]) -> bool:

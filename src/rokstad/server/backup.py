@@ -146,8 +146,10 @@ def restore_backup(
         damage.append(_DIVERGENCE_MESSAGE)
     elif has_own_changes or configuration.recovery_epoch < current.recovery_epoch:
         damage.append(
-            "the node's changes since a restore or a rollback, since the backup's configuration "
-            "has a later set of nodes; repeat those changes, token revocations first"
+            "the changes of one configuration, since the backup's has a later set of nodes and "
+            "lacks the node's changes since a restore or a rollback; either can prevail, so start "
+            "the node, check status, and repeat the changes of both that the cluster then lacks, "
+            "token revocations first"
         )
     settings.data_directory.mkdir(mode=0o700, exist_ok=True)
     report = merge_store(
