@@ -19,3 +19,17 @@ option is now cleared before the last part of the body (`tests/server/test_http_
 
 **Tests.** `test_only_a_complete_response_ends_an_http_1_0_connection_normally` failed before. In one trial,
 curl exited 56 after the node was killed. The script exits 0.
+
+**Second find.** A model that tested slow downloads got exit status 0 from curl with 91,049 of
+92,000 rows. The reset was cleared while the end of the body was still in the node's buffers, which
+a SIGTERM, a SIGKILL or a pause of over 60 s then discarded. It is now cleared only when
+`DrainingTransport` closes the connection of a complete response.
+`test_abort_resets_a_connection_whose_complete_response_is_still_buffered` failed before. The
+finder's script passes with its default fault, with a stalled client and without a fault.
+
+**Cost.** Those faults now also reset a response whose rest is all in the kernel's buffer, which
+the client used to receive whole. The TLS layer hides the buffer below it, so the node cannot tell
+the two cases apart.
+
+**Not investigated.** In one run, Python's `http.client` over HTTP/1.0 raised no error for the
+truncated results for which curl reported the reset.

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 
+import pytest
 import uvicorn
 from uvicorn.server import ServerState
 
@@ -39,3 +40,31 @@ def test_complete_response_reaches_a_consumer_that_reads_after_the_close():
         client.settimeout(60)
         asyncio.run(serve_request())
         assert client.makefile("rb").read().endswith(BODY)
+
+
+def test_abort_resets_a_connection_whose_complete_response_is_still_buffered():
+    async def serve_request():
+        completed, state = asyncio.Event(), ServerState()
+
+        async def send_body(_scope, _receive, send):
+            await send({"type": "http.response.start", "status": 200, "headers": []})
+            # 20 MB exceed the kernel's buffers.
+            await send({"type": "http.response.body", "body": BODY * 2000})
+            completed.set()
+
+        config = uvicorn.Config(send_body, log_config=None)
+        server = await asyncio.get_running_loop().create_server(
+            lambda: HttpProtocol(config, state, {}), "127.0.0.1", 0
+        )
+        async with server, asyncio.timeout(60):
+            client.connect(server.sockets[0].getsockname())
+            client.sendall(b"GET / HTTP/1.0\r\n\r\n")
+            await completed.wait()
+            (connection,) = state.connections
+            connection.transport.abort()
+
+    with socket.socket() as client:
+        client.settimeout(60)
+        asyncio.run(serve_request())
+        with pytest.raises(ConnectionResetError), client.makefile("rb") as response:
+            response.read()

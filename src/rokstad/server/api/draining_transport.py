@@ -2,8 +2,11 @@
 
 import asyncio
 import fcntl
+import socket
+import struct
 import sys
 import termios
+from collections.abc import Callable
 from typing import Any
 
 import structlog
@@ -22,9 +25,11 @@ class DrainingTransport:
 
     Progress is any change of the kernel's send queue. The transport's buffers do not show it: the
     TLS layer hides the one below it, and the kernel accepts data only in large steps.
+    `on_drained` is called just before a close, when no data is left in this process.
     """
 
-    def __init__(self, transport: asyncio.Transport) -> None:
+    def __init__(self, transport: asyncio.Transport, on_drained: Callable[[], None]) -> None:
+        self._on_drained = on_drained
         self._transport = transport
         self._socket = transport.get_extra_info("socket")
         self._loop = asyncio.get_running_loop()
@@ -56,7 +61,13 @@ class DrainingTransport:
         if is_buffered and (self.is_sending or self._count_queued_bytes()):
             self.monitor_progress()
         else:
-            self._transport.close()
+            self._close_drained()
+
+    def set_reset_on_close(self, *, is_enabled: bool) -> None:
+        """A linger time of 0 resets the connection, and discards what the kernel has not sent."""
+        if not (self._is_disconnected or self._transport.is_closing()):
+            linger = struct.pack("ii", is_enabled, 0)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
     def monitor_progress(self) -> None:
         """Until all data is sent, abort if the client accepts none for `SEND_TIMEOUT_SECONDS`."""
@@ -75,6 +86,10 @@ class DrainingTransport:
             self._timer.cancel()
         self._timer = None
 
+    def _close_drained(self) -> None:
+        self._on_drained()
+        self._transport.close()
+
     def _check_progress(self) -> None:
         self._timer = None
         previous_bytes, self._queued_bytes = self._queued_bytes, self._count_queued_bytes()
@@ -83,7 +98,7 @@ class DrainingTransport:
         # One empty sample is not enough: the event loop may have yet to refill the queue.
         if previous_bytes == self._queued_bytes == 0 and not self._is_paused:
             if self._is_closing:
-                self._transport.close()
+                self._close_drained()
         elif self._loop.time() - self._progress_time >= limits.SEND_TIMEOUT_SECONDS:
             _logger.warning("response_aborted", reason="the client accepts no data")
             self._transport.abort()

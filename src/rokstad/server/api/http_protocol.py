@@ -1,8 +1,6 @@
 """One HTTP connection, with a timeout for every stage at which it waits for the client."""
 
 import asyncio
-import socket
-import struct
 from typing import Any, cast
 
 import h11
@@ -23,7 +21,7 @@ class HttpProtocol(H11Protocol):
     _draining_transport: DrainingTransport
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        self._draining_transport = DrainingTransport(transport)
+        self._draining_transport = DrainingTransport(transport, self._handle_drained)
         super().connection_made(cast(asyncio.Transport, self._draining_transport))
         transport.set_write_buffer_limits(_TLS_WRITE_BUFFER_BYTES)
         self.app = self._run_application
@@ -90,28 +88,18 @@ class HttpProtocol(H11Protocol):
 
     async def _run_application(self, scope: Any, receive: Any, send: Any) -> None:
         """An HTTP/1.0 body can end with its connection, so only a reset shows its failure."""
-
-        async def send_message(message: Any) -> None:
-            is_last = message["type"] == "http.response.body" and not message.get("more_body")
-            if is_last:
-                await self.flow.drain()
-                self._set_reset_on_close(is_enabled=False)
-            await send(message)
-
         has_no_chunks = scope["http_version"] < "1.1"
         if has_no_chunks:
             # Set in advance, so that it also applies if the process is killed.
-            self._set_reset_on_close(is_enabled=True)
+            self._draining_transport.set_reset_on_close(is_enabled=True)
         try:
-            await self.config.loaded_app(scope, receive, send_message if has_no_chunks else send)
+            await self.config.loaded_app(scope, receive, send)
         finally:
             if has_no_chunks and self.cycle.response_started and not self.cycle.response_complete:
                 # Unlike `close`, it sends no TLS close_notify, which marks a complete body.
                 self.transport.abort()
 
-    def _set_reset_on_close(self, *, is_enabled: bool) -> None:
-        """A linger time of 0 resets the connection, and discards what the kernel has not sent."""
-        if not self.transport.is_closing():
-            connection = self.transport.get_extra_info("socket")
-            linger = struct.pack("ii", is_enabled, 0)
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+    def _handle_drained(self) -> None:
+        """Until this call, an abort or a crash can discard the end of a complete response."""
+        if self.cycle is not None and self.cycle.response_complete:
+            self._draining_transport.set_reset_on_close(is_enabled=False)
