@@ -16,3 +16,16 @@ A new entry without `--at` is dated at most 60 s before its end, so that an admi
 ## Tests
 
 `test_retirement_that_an_earlier_release_scheduled_can_be_advanced` and the next one, in `tests/control/test_sensor_changes.py`.
+
+## Second find: `add-sensors` after a retirement that 0.1.0 scheduled
+
+Found by a model that tested the fix. `add-sensors` advised `replace-sensors`, which exited with "--at must not precede the
+installation". An end without a log entry counted as scheduled for the advice, but the new start was provisional, and such
+a start cannot be advanced. It is now fixed if that end is after the command's time.
+
+`test_start_after_a_future_end_without_a_log_entry_can_be_advanced` failed before. The finder's script passes.
+
+Not tried: an `add-sensors` that ran before the upgrade. Release 0.2.0 made every such start provisional.
+
+The same script reported wrong values from sensors of 0.1.0 and a51c5a4. It wrote four lines per second, and those releases
+sample one line per second in order unless they get `--latest`. With that option, both runs passed.

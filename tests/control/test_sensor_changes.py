@@ -85,6 +85,20 @@ def test_start_after_a_retirement_of_an_earlier_release_is_fixed_if_that_was_sch
     assert added.links["new"][0].is_start_provisional == is_provisional
 
 
+@pytest.mark.parametrize("action", ["retired", "replaced"])
+def test_start_after_a_future_end_without_a_log_entry_can_be_advanced(action):
+    sensors = [SensorInfo("0/0", "dam", "link-0", "strain")]
+    added = sensor_changes.add_sensors(retire_as_earlier_release(()), sensors, Author("kari", 300))
+    ended = EndInstallations(action, ("0/0",), 400, AUTHOR, is_provisional=True).apply_to(added)
+    assert [each.valid_until for each in list_installations(ended)[:2]] == [400, 400]
+
+
+def test_start_after_a_past_end_without_a_log_entry_is_provisional():
+    sensors = [SensorInfo("0/0", "dam", "new", "strain")]
+    added = sensor_changes.add_sensors(retire_as_earlier_release(()), sensors, Author("kari", 1000))
+    assert added.links["new"][0].is_start_provisional
+
+
 def test_invalid_changes_name_the_value():
     with pytest.raises(InvalidInputError, match="'0/0' is already installed"):
         sensor_changes.add_sensors(BASE, [SensorInfo("0/0", "dam", "new", "strain")])

@@ -48,7 +48,10 @@ def add_sensors(
             valid_from = chain[-1].valid_until
             if valid_from is None:
                 raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
-            is_provisional = not _has_explicit_end(chain[-1])
+            is_provisional = not (
+                _has_explicit_end(chain[-1])
+                or (author and _is_retirement_scheduled(chain[-1], author.recorded_at))
+            )
         sensor = _begin_installation(sensor, valid_from, is_provisional=is_provisional)
         added.append(log_change(sensor, "added", author))
     return _append_installations(configuration, added, radio_key_index)
