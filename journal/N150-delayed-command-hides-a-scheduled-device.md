@@ -23,3 +23,18 @@ device has not stored. They are fewer than the command's delay.
 ## Tests
 
 `tests/delivery/test_preempted_start.py`. The finder's script passes, and so does its control.
+
+## Second find: a reassigned flash hid them again
+
+Found by a model that tested the fix. After the delayed `replace-sensors`, the newest address got the failed device's flash.
+Its start moved back, and the scheduled device's 12 delivered readings became `no_reading`.
+
+The preempted installation has the same `valid_from` as its successor, so `choose_start` never got it as a predecessor.
+The finder suspected the clipping in `_find_overlap`, which it did not reach. Comparing its symbols would not do either:
+the spare's own flash has no conflict with them, and would bring its bench samples into the series.
+
+`choose_start` now gets the whole chain, and no start moves before the stored end of a preempted installation that has begun.
+The failed device's backlog then stays `undecoded`, with the alarm `backlog_wait`, until that device delivers it or it is abandoned.
+
+`test_reassigned_flash_keeps_the_readings_of_a_scheduled_device` failed before in 3 of its 4 cases. The finder's script
+passes, also after a restart.

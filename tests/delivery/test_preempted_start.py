@@ -33,6 +33,22 @@ def test_delayed_command_keeps_the_readings_of_a_scheduled_device(action, abando
     assert register.harness.read_rows(sensors=register.chain) == read_new_stream(register)
 
 
+@pytest.mark.parametrize("link", LINKS)
+@pytest.mark.parametrize("symbol", [10, 20], ids=["flash of the old device", "flash of the spare"])
+def test_reassigned_flash_keeps_the_readings_of_a_scheduled_device(symbol, link):
+    register = Register()
+    register.end_installation(30)
+    register.collect_samples(register.chain[0], 0, 0, 15)
+    register.collect_samples(register.chain[1], 10, 10, 36, 20)
+    register.end_installation(27, link=link, is_provisional=True)
+    expected = get_values(register.read_query())
+    register.collect_samples(register.chain[2], 0, 0, 45, symbol, is_inherited=True)
+    register.redate_installations()
+    assert not register.chain[2].is_start_provisional
+    expected |= dict.fromkeys(range(36, 45), symbol // 10)
+    assert get_values(register.read_query()) == expected
+
+
 def read_new_stream(register):
     consumer = Register()
     consumer.harness = register.harness

@@ -16,7 +16,7 @@ from rokstad.configuration.sensor_commands import AddSensors, EndInstallations
 from rokstad.delivery import reader
 from rokstad.delivery.cursor import Cursor, decode_cursor, encode_cursor
 from rokstad.delivery.redating import choose_start, report_installation
-from rokstad.delivery.selection import Catalog, Selection, get_installed_range, select_device
+from rokstad.delivery.selection import Catalog, Selection, select_device
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.protocol.records import StateRecord
@@ -90,9 +90,8 @@ class Register:
             for each in self.chain
             if each.is_start_provisional or harness.get_series(each).find_hidden_start()
         ]:
-            valid_from = self.configuration.links[link][address].valid_from
-            earlier = [each for each in self.chain if get_installed_range(each)[0] < valid_from]
-            arguments = harness.sources[link], address, earlier, survey_installations, read_symbols
+            source = harness.sources[link]
+            arguments = source, address, self.chain, survey_installations, read_symbols
             if redating := asyncio.run(choose_start(*arguments, link_second)):
                 configuration = sensor_changes.redate_installation(
                     self.configuration, link, address, redating.second, AUTHOR,

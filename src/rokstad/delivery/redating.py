@@ -13,7 +13,12 @@ from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.series import StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
-from rokstad.protocol.inventory import SensorInfo, is_collectable, is_new_instrument
+from rokstad.protocol.inventory import (
+    SensorInfo,
+    get_preempted_start,
+    is_collectable,
+    is_new_instrument,
+)
 from rokstad.protocol.ranges import Range
 
 # One read compares this many seconds.
@@ -38,6 +43,9 @@ class InstallationReport(msgspec.Struct, frozen=True, array_like=True):
     first_undelivered: int
     # Whether it has an end, and streams would wait for its device after that.
     has_backlog: bool
+
+
+SurveyInstallations = Callable[[Sequence[SensorInfo], int], Awaitable[list[InstallationReport]]]
 
 
 class Redating(NamedTuple):
@@ -92,23 +100,24 @@ def report_installation(series: StoredSeries, start: int = MIN_SECOND) -> Instal
 async def choose_start(
     source: LinkSource,
     address: int,
-    predecessors: Sequence[SensorInfo],
-    survey_installations: Callable[
-        [Sequence[SensorInfo], int], Awaitable[list[InstallationReport]]
-    ],
+    chain: Sequence[SensorInfo],
+    survey_installations: SurveyInstallations,
     read_symbols: ReadSymbols,
     link_second: int | None,
 ) -> Redating | None:
     """Return how to fix the start of `address`, or None to leave it as it is for now.
 
-    A start that is already fixed moves back only to that of a restored backup.
+    `chain` has the installations of its sensor id. A start that is already fixed moves back only
+    to that of a restored backup.
     """
     series = source.get_series(address)
     valid_from, start = get_installed_range(series.sensor)[0], series.first_sample
+    predecessors = [each for each in chain if get_installed_range(each)[0] < valid_from]
     is_movable = not series.sensor.is_abandoned or _may_predate_restore(series)
     if not series.sensor.is_start_provisional:
         start = series.find_hidden_start()
     if start is not None and start < valid_from and is_movable:
+        start = await _skip_preempted_readings(chain, start, valid_from, survey_installations)
         reports = await survey_installations(predecessors, start)
         pairs = list(zip(predecessors, reports, strict=True))
         is_spare = await _has_samples_of_spare(source, address, pairs, read_symbols)
@@ -123,6 +132,25 @@ async def choose_start(
         each.is_end_provisional or each.link != series.sensor.link for each in predecessors
     )
     return Redating(valid_from) if has_effect and not series.may_start_earlier() else None
+
+
+async def _skip_preempted_readings(
+    chain: Sequence[SensorInfo],
+    start: int,
+    valid_from: int,
+    survey_installations: SurveyInstallations,
+) -> int:
+    """Return `start`, or the later end of a preempted installation that has begun all the same.
+
+    Its installed range is empty, so a start that moves across it would hide all its readings.
+    """
+    for sensor in chain:
+        scheduled_start = get_preempted_start(sensor)
+        if scheduled_start is not None and get_installed_range(sensor)[0] <= valid_from:
+            (report,) = await survey_installations([sensor], start)
+            if report.stored_end > scheduled_start:
+                start = max(start, report.stored_end)
+    return start
 
 
 async def _has_samples_of_spare(

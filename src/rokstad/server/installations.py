@@ -229,13 +229,11 @@ class InstallationService:
         return list(changes.values()), expects_more
 
     async def _choose_start(self, served: ServedLink, sensor: SensorInfo) -> Redating | None:
-        valid_from = get_installed_range(sensor)[0]
         chain = (await self._delivery.get_catalog()).chains.get(sensor.sensor_id, ())
-        earlier = [each for each in chain if get_installed_range(each)[0] < valid_from]
         return await choose_start(
             served.source,
             sensor.address,
-            earlier,
+            chain,
             self._survey_predecessors,
             self._read_symbols,
             served.owned.second,
