@@ -12,6 +12,11 @@ to notice the death.
 has merged from a majority, and the other members have been silent for 2 s. It still asks the other nodes, which may hold a restored
 copy. A restart or damage ends that knowledge.
 
+**Regression.** A model that tested the fix restored a backup from before a link, and added it again while the only node with its
+readings was down. The link counted as new, and a query answered 200 without those readings. The same happened when restored nodes
+adopted a survivor's configuration, so the configuration's own recovery epoch is no test. A node now counts no link as new once its
+ballots have a recovery epoch. Such a cluster waits for the dead member or `--force`, as before; that has an expected failure.
+
 **What remains.** A new link may still be placed on the dead node, and is rebuilt with the other links. With a single replica it is
 unavailable until that node returns, like the node's other links.
 

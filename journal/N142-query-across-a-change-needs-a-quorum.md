@@ -13,3 +13,7 @@ fixed, and a query by address, keep the whole range.
 needs a recovered majority, like any other gap.
 
 **Test.** `test_range_across_a_change_of_device_is_fully_covered_once_the_end_is_fixed`.
+
+**Open.** A model that tested the fix retired a sensor. Without a successor no final end is recorded, since a reading that an absent
+replica holds would extend the series. So the 503 is safe, but it lasts for every later query that selects that sensor.
+`test_range_after_a_retirement_needs_no_read_barrier` is expected to fail. We did not try a fix.

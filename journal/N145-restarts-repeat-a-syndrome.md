@@ -17,3 +17,6 @@ than 32 s.
 **What remains.** With a restart every 2 s, no collector got an answer to a grant for the block. It is collected once they stop.
 
 **Test.** `test_mispredicted_block_is_collected_although_no_collector_outlasts_its_retries`, whose 2 s case is expected to fail.
+
+**Open.** A model that tested the fix restarted a real gateway every 6 s, with `max_age` 8. All six sensors stalled, so none was behind
+the others, and ages reached 136 s until the restarts ended. With restarts every 10 s, the largest age fell from 116 s to 34 s.

@@ -155,6 +155,11 @@ class ConfigurationCopy:
         epoch = self.configuration.recovery_epoch
         return max(self.acceptor.promised[0], epoch << RECOVERY_EPOCH_SHIFT)
 
+    @property
+    def has_recovery_epoch(self) -> bool:
+        """Whether a restore or a forced recovery is known to have given up any generations."""
+        return self.get_ballot_number() >> RECOVERY_EPOCH_SHIFT > 0
+
     def begin_recovery_epoch(self, wall_time: float) -> None:
         """Promise a ballot of a new recovery epoch, which the other nodes then adopt.
 

@@ -80,13 +80,19 @@ class DataPlane:
         return link not in self._shards or self._shards[link].prepare_ownership()
 
     def apply_configuration(
-        self, configuration: Configuration, owners: Mapping[str, str], freshness: Freshness
+        self,
+        configuration: Configuration,
+        owners: Mapping[str, str],
+        freshness: Freshness,
+        has_recovery_epoch: bool = False,
     ) -> None:
         """Follow `configuration` and the elected owner of each link."""
         runtime = self._runtime
-        # Only a recovered configuration shows that a link did not exist before.
+        # Only a recovered configuration shows that a link did not exist before, and only if no
+        # restore or forced recovery can have undone its creation.
         was_recovered = runtime.configuration_freshness is Freshness.RECOVERED
-        known_links = self._placements if was_recovered else configuration.placements
+        is_history_complete = was_recovered and not has_recovery_epoch
+        known_links = self._placements if is_history_complete else configuration.placements
         runtime.configuration_freshness = freshness
         runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
         self._placements = configuration.placements

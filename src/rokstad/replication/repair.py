@@ -45,7 +45,7 @@ _SMALL_REPAIR_READINGS = 20_000
 _NON_MEMBER_TIMEOUT_SECONDS = 2.0
 # A peer that has sent no summary to a recovering replica for this long is silent.
 _SILENCE_SECONDS = 15.0
-# The same for a new link, whose peers hold records only if a restore has undone its first creation.
+# The same for a new link, whose silent peers hold no committed records.
 _NEW_LINK_SILENCE_SECONDS = 2.0
 
 

@@ -45,6 +45,8 @@ class NodeContext:
     # was fenced by a higher epoch must not pick another epoch unless this returns True.
     has_lease: Callable[[], bool]
     configuration_freshness: Freshness = Freshness.UNCHECKED
+    # See `ConfigurationCopy.has_recovery_epoch`.
+    has_recovery_epoch: bool = False
     # The elected owner of each link that has one.
     owners: Mapping[str, str] = field(default_factory=dict)
     live_nodes: frozenset[str] = frozenset()

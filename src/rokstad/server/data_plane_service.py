@@ -182,7 +182,10 @@ class DataPlaneService:
     def _apply_configuration(self) -> None:
         context = self._context
         self._plane.apply_configuration(
-            context.configuration, context.owners, context.configuration_freshness
+            context.configuration,
+            context.owners,
+            context.configuration_freshness,
+            context.has_recovery_epoch,
         )
 
     def _receive_frame(self, peer: str, frame: bytes) -> None:

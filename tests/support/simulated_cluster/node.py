@@ -153,7 +153,8 @@ class SimulatedNode(Process):
     def apply_view(self, owners: Mapping[str, str]) -> None:
         """Give the data plane `owners` and the node's own copy of the configuration."""
         self.owners = dict(owners)
-        view = self.configuration, self.owners, self.control.copy.freshness
+        copy = self.control.copy
+        view = self.configuration, self.owners, copy.freshness, copy.has_recovery_epoch
         self.apply_input(partial(self.plane.apply_configuration, *view))
 
     def get_owner(self, link: str) -> Owner | None:

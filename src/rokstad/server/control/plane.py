@@ -98,6 +98,7 @@ class ControlPlane:
         if self._settings.name in self._copy.configuration.nodes:
             self.context.configuration = self._copy.configuration
             self.context.configuration_freshness = self._copy.freshness
+            self.context.has_recovery_epoch = self._copy.has_recovery_epoch
             self.context.notify_listeners()
             self._membership.request_refresh()
 
