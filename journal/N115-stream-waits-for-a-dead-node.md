@@ -51,3 +51,9 @@ predecessor without a recorded end, and had no row. An unrecovered owner now let
 
 **Open.** The wait itself, which loses nothing: `test_stream_passes_a_new_end_while_a_replica_is_absent` is expected to fail.
 `test_replica_wait_is_raised_while_a_stream_waits_at_a_change_of_device` covers the wait and the alarm.
+
+**The alarm.** A model that tested it found that it stayed active after the recovery while the link had no gateway, since a finding
+without link time counted as uncertain. The owner that reported the wait now ends it; after a failover it still lasts until the gateway
+connects. The same model had it raised on the old link of a move whose device had not reported. That is open, with
+`test_move_whose_device_has_not_reported_raises_no_replica_wait`. It also measured the ends in a gateway's messages: 7 to 8 kB/s each
+way with 3,861 ends, against 0.3 to 0.5 kB/s in 0.2.0.

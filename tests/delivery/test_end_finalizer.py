@@ -13,7 +13,7 @@ from rokstad.replication.events import OwnershipStarted
 from rokstad.server import replica_waits
 from rokstad.server.delivery.service import DeliveryService
 from tests.server.test_data_plane_service import LINK, run_services, wait_until
-from tests.support.delivery import create_block, list_rows
+from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 
 def replace_sensor(configuration):
@@ -94,6 +94,10 @@ def test_replica_wait_is_raised_while_a_stream_waits_at_a_change_of_device(
                     assert await read_values(service, old_end) == [1] * old_end
                     with pytest.raises(TimeoutError):
                         await read_values(service, old_end + 1, 1)
+                    # The alarm clears with the recovery, although the link has no gateway.
+                    assert owned.second is None
+                    monkeypatch.setattr(replica_waits, "has_undecided_change", lambda *_: False)
+                    await wait_until(lambda: waits.get_findings(owned) == [])
                 task.cancel()
 
     asyncio.run(run_test())
@@ -111,3 +115,18 @@ def test_stream_passes_a_new_end_while_a_replica_is_absent(tmp_path):
                 assert await read_values(service, 20, 2) == [1] * 10 + [2] * 10
 
     asyncio.run(run_test())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N115: the old link cannot tell if the device reports",
+)
+def test_move_whose_device_has_not_reported_raises_no_replica_wait():
+    old = create_sensor("a", "x", 0, valid_until=10)
+    harness = DeliveryHarness(
+        [old, create_sensor("a", "y", 0, valid_from=10, is_start_provisional=True)]
+    )
+    harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 10))
+    harness.commit_records("x", harness.get_series(old).build_final_end(1))
+    assert not replica_waits.has_undecided_change(harness.sources["x"], harness.catalog, 100)

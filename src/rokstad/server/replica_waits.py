@@ -27,6 +27,8 @@ class ReplicaWaits:
         self._delivery = delivery
         # By checked link: the monotonic time and the link time at which its wait began, if any.
         self._wait_starts: dict[str, tuple[float, int] | None] = {}
+        # The links for which such a wait has been reported, but not yet its end.
+        self._reported_links: set[str] = set()
 
     async def run(self) -> None:
         """Check the owned links until cancelled."""
@@ -40,6 +42,7 @@ class ReplicaWaits:
                 ):
                     start = previous.get(link) or (time.monotonic(), second)
                 self._wait_starts[link] = start
+            self._reported_links &= self._wait_starts.keys()
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
 
     def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
@@ -48,9 +51,13 @@ class ReplicaWaits:
         if findings or owned.link not in self._wait_starts:
             return findings or None
         if (start := self._wait_starts[owned.link]) is None:
-            return findings
+            # That wait ends without link time too, unlike the one of `findings`.
+            was_reported = owned.link in self._reported_links
+            self._reported_links.discard(owned.link)
+            return [] if was_reported and owned.second is None else findings
         if time.monotonic() - start[0] < _MIN_WAIT_SECONDS:
             return None
+        self._reported_links.add(owned.link)
         message = (
             "Streams wait at a change of a device, since no majority of the link's replicas has "
             f"recovered. That can also need a node without a replica. {_REMEDY}"
