@@ -20,7 +20,7 @@ from rokstad.server.delivery import calls
 from rokstad.storage.summary import copy_summary, list_end_revocations
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_register_commands import AUTHOR, LINKS, SENSOR_ID, Register, get_values
-from tests.support.delivery import create_block
+from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 
 
 def read_new_stream(register, **options):
@@ -217,3 +217,17 @@ def test_late_readings_replace_no_delivered_lost_row():
     delivered = register.read_stream()
     register.collect_samples(outdated, 0, 5, 10)
     assert register.read_query() == delivered
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N146: a new flash's start is trusted without a quorum",
+)
+def test_stream_delivers_an_earlier_start_that_only_an_absent_replica_held():
+    harness = DeliveryHarness([create_sensor("a", "x", 0)])
+    harness.commit_records("x", SeriesStart(0, 10), create_block(0, 10, [2] * 5))
+    stream = OrderedStream(Cursor(Selection()), harness.catalog)
+    rows = harness.drain_stream(stream, has_read_quorum=False)
+    harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 10))
+    assert len(rows + harness.drain_stream(stream)) == len(harness.read_rows()) == 15
