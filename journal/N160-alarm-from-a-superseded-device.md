@@ -19,3 +19,13 @@ collects. They are not withdrawn, as the rows of a stream are not (N77).
 
 **Tests.** `tests/alarms/test_series_ends.py`. On real processes, one run each: a peak of 999 before the fix, and 19.98 with the expected
 four occurrences after it.
+
+## A preempted installation was not evaluated
+
+**Found by** a model that tested this fix. A regression: after a delayed command, queries returned two readings of 500 that raised no alarm.
+
+**Cause.** The feed had its own copy of the rule for a series' end, without `resolve_preemption`, which had been added in the meantime.
+
+**Fix.** Both use `StoredSeries.end_limit`. That limit grows with the first reading after the preempted start, so the feed then reads the omitted ones from the store.
+
+**Test.** `test_preempted_installation_is_evaluated_once_it_has_begun`.

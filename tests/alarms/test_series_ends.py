@@ -1,5 +1,6 @@
 """An owner with an earlier configuration has collected a replaced device beyond its end."""
 
+import itertools
 from unittest.mock import AsyncMock
 
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from rokstad.alarms.rules import LimitRule
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
+from rokstad.protocol.inventory import Change, FieldChange
 from rokstad.protocol.records import Block, LinkSummary, NewestReading
 from rokstad.storage.summary import create_final_end
 from tests.support.alarm_owner import run_owners
@@ -70,5 +72,28 @@ def test_returning_rule_is_not_compared_with_a_reading_after_the_final_end(tmp_p
         owner.copy_records([FINAL_END])
         await owner.take_over(2)
         assert list_peaks(owner) == []
+
+    run_owners(tmp_path, run_scenario)
+
+
+@pytest.mark.parametrize(
+    ("block_ends", "expected_peaks"), [([8], []), ([11], [(15, 1)]), ([8, 11], [(15, 1)])]
+)
+def test_preempted_installation_is_evaluated_once_it_has_begun(
+    tmp_path, block_ends, expected_peaks
+):
+    async def run_scenario(owner, _):
+        fields = (FieldChange("valid_from", "1970-01-01T00:00:10Z", "1970-01-01T00:00:03Z"),)
+        change = Change(action="redated", recorded_at=3, user="kari", fields=fields)
+        owner.rules = RULES
+        owner.sensors[0] = replace(
+            owner.sensors[0], valid_from=3, valid_until=3, is_end_redated=True, changes=(change,)
+        )
+        await owner.take_over(1)
+        for start, end in itertools.pairwise([3, *block_ends]):
+            symbols = pack_symbols(quantize_values(np.array(VALUES[start:end], float)))
+            await owner.write_records("link", [Block(0, start, end, symbols)])
+            await owner.run_step()
+        assert list_peaks(owner) == expected_peaks
 
     run_owners(tmp_path, run_scenario)

@@ -97,6 +97,11 @@ class StoredSeries:
         return get_final_end(self._summary, self.sensor.address, self.sensor.valid_until)
 
     @property
+    def end_limit(self) -> int:
+        """The second from which stored readings are not part of the series, or MAX_SECOND."""
+        return get_installed_range(self.sensor)[1] if self.sensor.is_end_redated else self.final_end
+
+    @property
     def is_extensible(self) -> bool:
         """Whether a further block after `valid_until` would extend the series."""
         is_end_fixed = self.sensor.is_end_redated and get_preempted_start(self.sensor) is None
@@ -206,8 +211,7 @@ class StoredSeries:
         Without `is_device_query`, the seconds that other installations provide need no block.
         """
         if not is_device_query:
-            start, valid_until = self.clamp_to_start(start), get_installed_range(self.sensor)[1]
-            end = min(end, valid_until if self.sensor.is_end_redated else self.final_end)
+            start, end = self.clamp_to_start(start), min(end, self.end_limit)
         elif self.first_sample is not None:
             start = max(start, self.first_sample)
         return not find_gaps(self._device_covered, start, end)

@@ -10,6 +10,7 @@ from typing import Generic, TypeVar
 
 import structlog
 
+from rokstad.delivery.series import StoredSeries
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.processes import wait_for_event
@@ -25,7 +26,6 @@ from rokstad.server.link_tasks import (
     wait_for_current_state,
 )
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange, clip_ranges
-from rokstad.storage.summary import get_final_end
 
 # The period of a worker's steps, unless its queue or a request asks for one earlier.
 _TICK_SECONDS = 2.0
@@ -53,6 +53,8 @@ class ReadingFeed:
         self._records: list[SymbolRecord] = []
         # Whether the summary may have readings that are neither evaluated nor queued.
         self.is_behind = True
+        # The last result of `get_series_end` for each ended installation.
+        self._series_ends: dict[int, int] = {}
         self.wakeup, self.wakeup_count = asyncio.Event(), DEFAULT_WAKEUP_COUNT
 
     @cached_property
@@ -64,11 +66,13 @@ class ReadingFeed:
         """Return the second from which a successor supersedes `address`, or MAX_SECOND."""
         # Like the rules, this inventory can be newer than that of the epoch.
         sensors = self._context.configuration.links[self._owned.link]
-        if address >= len(sensors) or (valid_until := sensors[address].valid_until) is None:
+        if address >= len(sensors) or sensors[address].valid_until is None:
             return MAX_SECOND
-        if sensors[address].is_end_redated:
-            return valid_until
-        return get_final_end(self._owned.summary, address, valid_until)
+        end = StoredSeries(sensors[address], self._owned.summary).end_limit
+        # A reading after a preempted start adds the omitted earlier ones to the series.
+        self.is_behind |= end > self._series_ends.get(address, end)
+        self._series_ends[address] = end
+        return end
 
     def list_newest_readings(self) -> list[NewestReading]:
         """Return the stored readings that have arrived ahead of their blocks."""
