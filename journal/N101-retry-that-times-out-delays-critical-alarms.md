@@ -15,3 +15,19 @@
 **Cost.** A warning can still wait for one retry, up to 10 s, and longer if other links' retries time out too.
 
 **Test.** `test_critical_alarm_cancels_the_retry_of_a_refused_event` in `tests/monitoring/test_refusals.py`.
+
+## A critical event that failed its trial waited for each refused one
+
+**Found by** a model that tested these fixes. A regression: 470 s behind ten refused events, after a failure of 15 s.
+
+**Cause.** One failed event was tried again every 30 s, in index order. By reading, each new refused event also postponed that retrial.
+
+**Fix.** A retrial covers up to 32 events, the most urgent first, and new events do not postpone it. Its second event is the least tried one. After 5 s it ends, but not before that second event. The interval is 15 s: with 30 s, every second retry had no retrial, and the event took 56 s.
+
+**Rejected.** One event by urgency: the refused events can be critical too. All events: new ones would wait for every timeout.
+
+**Cost.** Up to 32 requests per retrial instead of one, and two that time out instead of one.
+
+**Tests.** `test_critical_event_that_fails_its_trial_is_in_the_next_retrial` and `test_new_refused_events_do_not_postpone_a_retrial`.
+
+**Open.** First trials are in index order, so each event that times out delays a later critical one, without bound if its alarm flaps (55 to 198 s, measured by that model). Trying the critical event first would let it overtake events that the receiver accepts. No fix was attempted. The xfail is `test_critical_event_does_not_wait_for_each_event_that_times_out`.

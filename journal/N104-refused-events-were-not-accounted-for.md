@@ -13,3 +13,5 @@
 **Cost.** While one event stays refused, a merge repeats all later events of the other branch, under their ids. The ranges take up to about 200 KB per link and channel; beyond 20,000 the oldest are dropped and counted. Older events wait until one of the newest 500 is accepted. An event that arrived early at a repair, and is then both refused and moved out of the 500, loses its copy. With a limit of 3, one of 2,500 random receivers ended with an outdated state, probably for that reason; with 500, none of 2,100.
 
 **Tests.** In `tests/monitoring/test_refusals.py`: `test_refused_event_counts_as_pending_and_as_unsent_in_chunks` and `test_refused_events_beyond_the_checkpoint_limit_are_reloaded_from_the_log`.
+
+**Open.** A model that tested these fixes had `raised` of one outage accepted late, during the link's next outage. The last event was then the copy of the first outage's `cleared`. Each outage has its own log and notifier, so `successors` never has a later outage's event. A fix needs successors across those logs, and was not attempted. The xfail is `test_late_event_of_an_ended_outage_is_followed_by_the_present_outage` in `tests/server/test_watchdog.py`.

@@ -5,6 +5,7 @@ import itertools
 import json
 import re
 import threading
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -594,3 +595,76 @@ def test_refused_event_beyond_the_checkpoint_limit_is_retried_while_the_newest_f
         webhook.get_status = lambda body: 422 if re.search(b'"s[01]"', body) else 200
         asyncio.run(send_alarms())
     assert list_first_arrivals(webhook) == ["raised"]
+
+
+def list_subjects(body):
+    alarms = [event["alarm"] for event in json.loads(body)["events"]]
+    return [f"{alarm['sensor_id']} {alarm['condition']}" for alarm in alarms]
+
+
+def post_critical_alarm(tmp_path, get_status, value, count, on_poll=lambda _link: None):
+    """Raise `count` alarms at `value` and a critical one, and return once an event is accepted."""
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(value, count)
+            link.raise_alarms(CRITICAL_VALUE, 1)
+            await wait_until(lambda: on_poll(link) or webhook.get_events())
+
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        asyncio.run(send_alarms())
+
+
+@pytest.mark.parametrize(("value", "count"), [(WARNING_VALUE, 40), (CRITICAL_VALUE, 10)])
+def test_critical_event_that_fails_its_trial_is_in_the_next_retrial(
+    tmp_path, monkeypatch, value, count
+):
+    def get_status(body):
+        requests.append(ids := list_subjects(body))
+        return 200 if not ids or (ids == [f"s{count} high_high"] and ids in requests[:-1]) else 422
+
+    requests = []
+    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("rokstad.server.alarms.webhooks._MAX_RETRIAL_SECONDS", 3600)
+    post_critical_alarm(tmp_path, get_status, value, count)
+    first, second, *_ = (
+        index for index, ids in enumerate(requests) if ids == [f"s{count} high_high"]
+    )
+    # Each pass begins with the first event.
+    assert requests[first:second].count([requests[0][0]]) == 1
+
+
+def test_new_refused_events_do_not_postpone_a_retrial(tmp_path, monkeypatch):
+    def get_status(body):
+        requests.append(ids := list_subjects(body))
+        return 200 if not ids or (ids == ["s1 high_high"] and ids in requests[:-1]) else 422
+
+    def toggle_alarm(link):
+        second = next(seconds)
+        link.add_values(second, [WARNING_VALUE * (second % 2)], 0)
+        link.raise_alarms(WARNING_VALUE, 0)
+
+    requests, seconds = [], itertools.count(1)
+    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0.3)
+    post_critical_alarm(tmp_path, get_status, WARNING_VALUE, 1, toggle_alarm)
+    assert requests.count(["s1 high_high"]) >= 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N101: first trials keep the order, so each timeout delays a later critical event",
+)
+def test_critical_event_does_not_wait_for_each_event_that_times_out(tmp_path, monkeypatch):
+    def get_status(body):
+        requests.append(ids := list_subjects(body))
+        if ids in (["s1 high"], ["s2 high"]):
+            time.sleep(0.4)
+        return 200 if ids in ([], ["s3 high_high"]) else 422
+
+    requests = []
+    monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 0.2)
+    post_critical_alarm(tmp_path, get_status, WARNING_VALUE, 3)
+    assert ["s2 high"] not in requests[: requests.index(["s3 high_high"])]

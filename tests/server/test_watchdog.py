@@ -6,9 +6,14 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from rokstad.alarms.channels import WebhookChannel
 from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.server.alarms import watchdog
 from rokstad.server.alarms.outage_file import Outage
+from rokstad.server.alarms.senders import NotificationSender
+from tests.monitoring.test_refusals import wait_until
+from tests.support.alarms import create_sensors
+from tests.support.receivers import start_webhook_server
 
 
 def test_copy_from_a_former_watcher_is_dropped_once_another_node_watches(tmp_path, monkeypatch):
@@ -181,3 +186,43 @@ def test_outage_is_sent_after_an_unshelving_that_the_watcher_missed(tmp_path, mo
     asyncio.run(watcher._survey_links())
     [outage] = watcher._create_outage("link", 100).values()
     assert not outage.decode_state().log.get_committed_events()[0].is_silent
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="N104: each outage has its own log, so a late event restates no later outage",
+)
+def test_late_event_of_an_ended_outage_is_followed_by_the_present_outage(tmp_path, monkeypatch):
+    async def report_outages():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        settings = Mock(get_value=lambda: Mock(channels=(hook,)))
+        node = watchdog.LinkWatchdog(context, settings, NotificationSender(), Mock(), dict)
+        async with asyncio.TaskGroup() as group:
+            writer = group.create_task(node._file.run())
+            await node._file.read_outages()
+            [first_id] = first = node._create_outage("link", 100)
+            webhook.get_status = lambda body: (
+                422 if first_id.encode() in body and b'"raised"' in body else 200
+            )
+            node._start_reports(first, group)
+            node._unavailable_links.clear()
+            await wait_until(webhook.get_events)
+            [second_id] = second = node._create_outage("link", 200)
+            node._start_reports(second, group)
+            await wait_until(lambda: webhook.get_events()[-1]["alarm"]["id"] == second_id)
+            webhook.get_status = lambda _: 200
+            await wait_until(lambda: first_id not in node._file.outages)
+            last_event = webhook.get_events()[-1]
+            node._unavailable_links.clear()
+            await wait_until(lambda: not node._file.outages)
+            writer.cancel()
+        return last_event
+
+    context = Mock(settings=Mock(data_directory=tmp_path))
+    context.name, context.configuration = "node-00", Mock(links={"link": create_sensors(1)})
+    monkeypatch.setattr(watchdog, "SURVEY_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(watchdog.AlarmDirectory, "record_outage", AsyncMock())
+    monkeypatch.setattr("rokstad.net.outbound._MAX_RETRY_SECONDS", 0.02)
+    with start_webhook_server() as webhook:
+        assert asyncio.run(report_outages())["alarm"]["is_active"]

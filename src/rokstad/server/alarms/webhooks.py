@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from rokstad.alarms.channels import WebhookChannel
+from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.model import AlarmEvent
 from rokstad.alarms.refused_events import (
     RefusedEvent,
@@ -19,6 +20,7 @@ from rokstad.alarms.refused_events import (
     has_same_subject,
     restate_event,
 )
+from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.alarms.views import EventView, create_event_view
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
@@ -47,8 +49,12 @@ _MAX_FAILED_PROBE_COUNT = 6
 _MAX_DEFERRAL_COUNT = 4
 # The first limit of the retries of one request whose failure says nothing about its content.
 _INITIAL_RETRY_LIMIT = 3
-# Once all later events have failed, one of them is tried again at this interval.
-_RETRIAL_INTERVAL_SECONDS = 30.0
+# The later events that have failed are tried again after this time, up to this many. It is the
+# lower bound of the longest retry delay, so that each such delay is followed by a retrial.
+_RETRIAL_INTERVAL_SECONDS = 15.0
+_MAX_RETRIAL_COUNT = 32
+# Of those, only the first two may begin after this time, since new events wait meanwhile.
+_MAX_RETRIAL_SECONDS = 5.0
 # A receiver that was repaired has this time to accept an overtaken event before a critical one.
 _MIN_RECHECK_SECONDS = 2.0
 # The trials that one commit covers. A failover among them causes up to this many needless copies.
@@ -198,7 +204,8 @@ class WebhookPoster:
         """Confirm that the first event causes `error`, and then try each later one once."""
         if isinstance(error, RefusalError):
             self._record_refusal(events[0], error)
-        indices = self._select_trials(events)
+        untried = [i for i in range(1, len(events)) if not self._trial_counts[events[i].id]]
+        indices = untried + self._select_retrials(events)
         if not indices and events[0].id in self.refused_ids:
             raise error
         if await self._repeat_event(events[0], sensors, error):
@@ -206,7 +213,12 @@ class WebhookPoster:
         self._content_error = str(error)
         self._record_refusal(events[0], error)
         successors = find_successor_sequences(events)
+        deadline = 0.0
         for position, index in enumerate(indices):
+            if position == len(untried):
+                deadline = time.monotonic() + _MAX_RETRIAL_SECONDS
+            elif position > len(untried) + 1 and time.monotonic() > deadline:
+                break
             if (
                 sequence := events[index].sequence
             ) in successors and sequence not in self._early_sequences:
@@ -217,8 +229,9 @@ class WebhookPoster:
                 await self._save_early_sequences(self._early_sequences | successors)
                 return await self._set_aside_events(events[:index], events[index], sensors, error)
             self._record_refusal(events[index], failure)
+            if position >= len(untried) or not self._trial_counts:
+                self._retrial_time = time.monotonic() + _RETRIAL_INTERVAL_SECONDS
             self._trial_counts[events[index].id] += 1
-            self._retrial_time = time.monotonic() + _RETRIAL_INTERVAL_SECONDS
         await self._save_early_sequences(self._restated_sequences)
         raise error
 
@@ -228,13 +241,17 @@ class WebhookPoster:
             self._early_sequences |= sequences
             await self._callbacks.save_state()
 
-    def _select_trials(self, events: Sequence[AlarmEvent]) -> list[int]:
-        """Return the indices of the untried later events, or of one whose retrial is due."""
+    def _select_retrials(self, events: Sequence[AlarmEvent]) -> list[int]:
+        """Return the indices of the failed later events that are due, the most urgent first.
+
+        The second is the one with the fewest trials, so that urgent events starve no other.
+        """
         counts = {index: self._trial_counts[events[index].id] for index in range(1, len(events))}
-        untried = [index for index, count in counts.items() if not count]
-        if untried or not counts or time.monotonic() < self._retrial_time:
-            return untried
-        return [min(counts, key=counts.__getitem__)]
+        tried = sorted(filter(counts.__getitem__, counts), key=counts.__getitem__)
+        if not tried or time.monotonic() < self._retrial_time:
+            return []
+        ranked = sorted(tried, key=lambda index: -SEVERITY_RANKS[get_urgency(events[index])])
+        return list(dict.fromkeys([ranked[0], tried[0], *ranked]))[:_MAX_RETRIAL_COUNT]
 
     async def _repeat_event(
         self, event: AlarmEvent, sensors: Sequence[SensorInfo], error: NotificationError
