@@ -33,3 +33,7 @@ the two cases apart.
 
 **Not investigated.** In one run, Python's `http.client` over HTTP/1.0 raised no error for the
 truncated results for which curl reported the reset.
+
+**Open.** A model that tested that change had a client half-close its connection before reading. asyncio then closes
+the socket itself, with the reset still set, so a complete response fails visibly. We kept the change, since the earlier
+fault was silent. `test_complete_response_reaches_a_consumer_that_has_half_closed` is expected to fail.

@@ -8,6 +8,7 @@ import uvicorn
 from uvicorn.server import ServerState
 
 from rokstad.server.api.http_protocol import HttpProtocol
+from tests.server.test_data_plane_service import wait_until
 
 # It fits the sender's kernel buffer, but not the receiver's.
 BODY = b"x" * 10_000
@@ -68,3 +69,34 @@ def test_abort_resets_a_connection_whose_complete_response_is_still_buffered():
         asyncio.run(serve_request())
         with pytest.raises(ConnectionResetError), client.makefile("rb") as response:
             response.read()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ConnectionResetError, reason="L15: asyncio closes with the reset still set"
+)
+def test_complete_response_reaches_a_consumer_that_has_half_closed():
+    async def serve_request():
+        completed, state = asyncio.Event(), ServerState()
+
+        async def send_body(_scope, _receive, send):
+            await send({"type": "http.response.start", "status": 200, "headers": []})
+            await send({"type": "http.response.body", "body": BODY})
+            completed.set()
+
+        config = uvicorn.Config(send_body, log_config=None)
+        server = await asyncio.get_running_loop().create_server(
+            lambda: HttpProtocol(config, state, {}), "127.0.0.1", 0
+        )
+        async with server, asyncio.timeout(60):
+            client.connect(server.sockets[0].getsockname())
+            client.sendall(b"GET / HTTP/1.0\r\n\r\n")
+            await completed.wait()
+            client.shutdown(socket.SHUT_WR)
+            await wait_until(lambda: not state.connections)
+
+    with socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+        client.settimeout(60)
+        asyncio.run(serve_request())
+        with client.makefile("rb") as response:
+            assert response.read().endswith(BODY)
