@@ -17,9 +17,11 @@ class InstrumentLink(VirtualLink):
 
     def __init__(self, reader, writer):
         self.writer, self.next_line_us = writer, 130_000
+        self.is_polling = True
         self.input = LiveInput(reader, lambda: self.monotonic_us, refuses_recordings=True)
         super().__init__(1)
         self.host._get_arrival_us = lambda: self.input.arrival_us
+        self.host._poll_input = self.input.poll_lines
 
     def read_sample(self, sample_us, until_us):
         if not self.has_input:
@@ -35,7 +37,8 @@ class InstrumentLink(VirtualLink):
         while self.has_input and self.next_line_us <= self.true_us:
             os.write(self.writer, b"%.3f\n" % (self.next_line_us / MICROSECONDS))
             self.next_line_us += PERIOD_US
-        self.input.poll_lines()
+        if self.is_polling:
+            self.input.poll_lines()
         return super()._run_sensor()
 
 
@@ -93,3 +96,19 @@ def test_line_of_a_pause_just_before_a_subscription_gets_no_later_timestamp(link
     link.next_line_us = link.true_us + 5 * MICROSECONDS
     link.run_seconds(20)
     assert link.collect_states().count("lost") <= 4
+
+
+def test_line_of_a_pause_during_a_round_trip_gets_no_earlier_timestamp(link):
+    link.run_seconds(20)
+    link.next_line_us = np.inf
+    link.run_seconds(2)
+    # The input thread's last poll precedes the end of the input, and the subscription follows it.
+    while not link.run_times[-1][0] < link.host._get_input_end() < link.monotonic_us - 100_000:
+        link.run_seconds(0.001)
+    link.is_polling = False
+    link.run_seconds(0.001)
+    link.is_polling = True
+    pause_sensor(link, 4)
+    link.write_lines(1)
+    link.run_seconds(20)
+    assert link.collect_states()[-1] == "lost"

@@ -126,3 +126,21 @@ def test_copy_reports_its_origin_if_that_fits(library, size, age_seconds, has_or
     assert answers == python_sensor.get_answers(second)
     _, report = decode_report(answer.payload, second, grant.terms)
     assert report.origin == (Origin(SERIES_ID ^ 6, START + 2) if has_origin else None)
+
+
+@pytest.mark.parametrize("downtime_seconds", [0, 1, 20, 400, 2000])
+def test_rollback_under_the_same_clock_gives_identical_symbols(library, downtime_seconds):
+    sensor, flash = CSensor(library, OWN), create_memory_flash(random.Random(1))
+    second = 101 + downtime_seconds
+    for each in (sensor, flash):
+        each.append_symbols(100, np.array([1]), 7)
+    library.record_rollback(sensor._flash, c_int64(second))
+    flash.record_rollback(7, second)
+    sensor.reboot_sensor()
+    for each in (sensor, flash):
+        each.append_symbols(second, np.array([2]), 7)
+    library.stamp_samples(sensor._flash, *map(c_int64, (7, 0, START)))
+    flash.stamp_samples(7, 0, START)
+    bounds = START + 100, START + second + 1
+    expected = [1, *[OVERWRITTEN] * downtime_seconds, 2]
+    assert sensor.read_symbols(*bounds) == flash.read_block(*bounds).tolist() == expected

@@ -198,3 +198,34 @@ def test_step_of_link_time_in_an_outage_keeps_the_backlog(
             assert 0 in wait_until(lambda: read_stamped_symbols(1000 + step_seconds), 60)
         finally:
             process.kill()
+
+
+@pytest.mark.parametrize("pause_seconds", [0, 20])
+def test_chmod_in_an_outage_keeps_its_samples_unless_the_clock_paused(
+    start_sensor, gateway_socket, tmp_path, pause_seconds
+):
+    def read_current_symbols(offset_seconds):
+        answer_subscriptions(gateway_socket, 1, offset_seconds)
+        with shutil.copy(path, tmp_path / "copy").open("r+b") as file:
+            flash = Flash(FileDevice(file))
+            if flash.bounds and flash.bounds.next_second > time.monotonic() + offset_seconds - 2:
+                return flash.read_block(*flash.bounds).tolist()
+        return None
+
+    with start_sensor(path := tmp_path / "flash", gateway_socket) as process:
+        try:
+            wait_until(lambda: read_current_symbols(1000), 60)
+            for _ in range(2):
+                answer_subscriptions(gateway_socket, 1, None)
+                process.stdin.write(b"0\n")
+            answer_subscriptions(gateway_socket, 2, None)
+        finally:
+            process.kill()
+    time.sleep(2.1)
+    path.chmod(0o640)
+    with start_sensor(path, gateway_socket) as process:
+        try:
+            symbols = wait_until(lambda: read_current_symbols(1000 + pause_seconds), 60)
+        finally:
+            process.kill()
+    assert OVERWRITTEN in symbols and (0 in symbols) == (not pause_seconds)

@@ -283,6 +283,21 @@ void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symb
     }
 }
 
+void record_rollback(Flash *flash, int64_t local_second) {
+    if (local_second > get_open_end(flash) + SECTOR_CELLS) {
+        /* A cell of no run stands for the missing samples. */
+        open_run(flash, flash->clock_id, local_second);
+        write_cell(flash, OVERWRITTEN);
+        flash->first_index = flash->next_index;
+        commit_head(flash);
+    }
+    while (get_open_end(flash) < local_second) {
+        write_cell(flash, OVERWRITTEN);
+        bool is_last = get_open_end(flash) == local_second;
+        if (is_last || flash->next_index % SECTOR_CELLS == 0) commit_head(flash);
+    }
+}
+
 void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second) {
     if (flash->clock_id == clock_id) {
         stamp_samples_before(flash, flash->start, link_second - local_second);

@@ -63,6 +63,8 @@ void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds);
 void abandon_samples(Flash *flash, int64_t end);
 /* Moves the open run's samples from the second `start` of `clock_id` back to that clock. */
 void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds);
+/* Makes the seconds from the open run, of a local clock, to its `local_second` OVERWRITTEN. */
+void record_rollback(Flash *flash, int64_t local_second);
 /* Makes the gap before the open run OVERWRITTEN, not MISSING. */
 void abandon_downtime(Flash *flash);
 /* Finds the first run whose gap is MISSING and ends after `second`. Returns whether one exists. */

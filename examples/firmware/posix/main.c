@@ -170,15 +170,15 @@ int main(int argument_count, char **arguments) {
     Timer timer = {.clock_id = derive_clock_id(), .has_input = true};
     resume_slew_mark(timer.clock_id);
     timer.local_second = read_monotonic_us() / MICROSECONDS + 1;
-    /* A copy continues no clock. */
-    uint64_t resumed_id = was_replaced ? draw_random_bits() | 1 : timer.clock_id;
-    timer.offset_us = resume_clock_mark(&sensor.flash, resumed_id, timer.local_second);
+    timer.offset_us = resume_clock_mark(&sensor.flash, timer.clock_id, timer.local_second);
     doubt_downtime(&sensor);
     ForkPoint point = {sensor.flash.series_id, sensor.flash.next_index};
-    /* A sample of a clock that never gets link time makes the surrounding gap OVERWRITTEN. */
-    if (was_replaced && sensor.flash.next_index) {
+    if (was_replaced && sensor.flash.clock_id == timer.clock_id) {
+        record_rollback(&sensor.flash, timer.local_second);
+    } else if (was_replaced && sensor.flash.next_index) {
+        /* A sample of a clock that never gets link time makes the surrounding gap OVERWRITTEN. */
         abandon_samples(&sensor.flash, get_open_end(&sensor.flash));
-        append_symbol(&sensor.flash, resumed_id, 0, MISSING);
+        append_symbol(&sensor.flash, draw_random_bits() | 1, 0, MISSING);
     }
     sensor.flash.inherited_count = read_inherited_count();
     sensor.flash.fork_point = read_fork_point();
@@ -199,7 +199,11 @@ int main(int argument_count, char **arguments) {
         }
         if (timer.is_synchronized) transmit_due_packets(&sensor, &timer);
         int64_t due_us = get_input_end(&timer, clock);
-        if (clock->sent_us < due_us && due_us <= read_monotonic_us()) send_subscription();
+        if (clock->sent_us < due_us && due_us <= read_monotonic_us()) {
+            /* The reply verifies no line that arrives later, so those are for the next sample. */
+            poll_input_now();
+            send_subscription();
+        }
         poll_radio(POLL_INTERVAL_MS);
     }
     return 0;

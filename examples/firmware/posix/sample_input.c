@@ -98,6 +98,13 @@ void start_input(void) {
     }
 }
 
+void poll_input_now(void) {
+    if (is_recording()) return;
+    pthread_mutex_lock(&mutex);
+    poll_input();
+    pthread_mutex_unlock(&mutex);
+}
+
 bool read_sample(int64_t sample_us, int64_t until_us, double *value) {
     if (is_recording()) return read_line(value);
     pthread_mutex_lock(&mutex);

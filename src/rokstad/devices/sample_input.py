@@ -73,6 +73,9 @@ class RecordedInput:
             self._lines += self._reader.read_lines()
         return _parse_line(self._lines.popleft()) if self._lines else None
 
+    def poll_lines(self) -> None:
+        """Do nothing, since `read_sample` reads each line."""
+
 
 class LiveInput:
     """A sample is the line whose arrival is nearest to its time. Thread-safe.

@@ -49,6 +49,7 @@ class SensorHost:
     A sample is stored once the round trip that follows it has checked the clock, or timed out.
     `clock_id` is nonzero, and equal for two hosts only if their `now_us` are of the same clock.
     `get_arrival_us` returns the earliest time at which the last sample's line may have arrived.
+    After a call of `poll_input`, no later line may get an arrival time before that call.
     """
 
     def __init__(
@@ -61,10 +62,12 @@ class SensorHost:
         clock_id: int,
         now_us: int,
         get_arrival_us: Callable[[], float] = lambda: math.inf,
+        poll_input: Callable[[], object] = lambda: None,
     ) -> None:
         self._sensor = Sensor(provisioning, flash, rng.getrandbits(BOOT_ID_BITS))
         self._flash = flash
         self._read_sample, self._get_arrival_us = read_sample, get_arrival_us
+        self._poll_input = poll_input
         self._key = derive_datagram_key(provisioning.beacon_key)
         self._airtime = Airtime(provisioning.budget)
         self._clock, self._clock_id = RadioClock(rng, now_us=now_us), clock_id
@@ -109,6 +112,8 @@ class SensorHost:
         """Return the subscription datagram if it is due. Its round trip starts at `now_us`."""
         if not self._clock.sent_us < self._get_due_time() <= now_us:
             return []
+        # The reply verifies no line that arrives later, so those are for the next sample.
+        self._poll_input()
         return [encode_datagram(self._clock.create_subscription(now_us), self._key)]
 
     def receive_datagram(self, data: bytes, *, now_us: int) -> None:

@@ -53,6 +53,7 @@ def drive_sensor(
         clock_id=clock_id,
         now_us=start_us - earlier_slew_us,
         get_arrival_us=lambda: sample_input.arrival_us - earlier_slew_us,
+        poll_input=sample_input.poll_lines,
     )
     _logger.info("waiting for link time", host=gateway[0], port=gateway[1])
     with socket.socket(family, socket.SOCK_DGRAM) as udp_socket:
