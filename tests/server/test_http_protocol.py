@@ -80,7 +80,8 @@ def test_complete_response_reaches_a_consumer_that_has_half_closed():
 
         async def send_body(_scope, _receive, send):
             await send({"type": "http.response.start", "status": 200, "headers": []})
-            await send({"type": "http.response.body", "body": BODY})
+            # A response of up to 16 KiB is closed without waiting for the client.
+            await send({"type": "http.response.body", "body": BODY * 2})
             completed.set()
 
         config = uvicorn.Config(send_body, log_config=None)
@@ -99,4 +100,4 @@ def test_complete_response_reaches_a_consumer_that_has_half_closed():
         client.settimeout(60)
         asyncio.run(serve_request())
         with client.makefile("rb") as response:
-            assert response.read().endswith(BODY)
+            assert response.read().endswith(BODY * 2)
