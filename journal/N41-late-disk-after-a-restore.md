@@ -26,6 +26,10 @@ The first draft assumed that every silent node answers eventually. One late disk
 
 The cost is a wait if one disk from after growth from three nodes to four returns, and the fourth node does not. Its messages are those of two old disks among four nodes. `status` names the remedy.
 
+**A majority waited.** A model that tested that rule restarted three restored nodes of five with one late disk, while the fifth node was dead. All four answered 503, since the dead node counted as a verified rival, and one of those defeated any number of unverified holders. A majority that has the latest change now keeps its copy against an unverified rival. The rows `aaab-` and `aaaab--` of `test_outcome_of_a_fork` show it.
+
+Applying that only while no verified rival answers was rejected, since the silent node's answer could then change the result. Letting the majority defeat verified rivals alone was rejected too: two running nodes would lose their revocation to three diverged disks, and one diverged backup would wait although two of five nodes run. There are two costs. With five or more nodes, a copy with the later change waits where it was discarded, if the silent nodes can still produce that majority. And such a majority defeats a verified rival if an unverified one answers as well, as it already did after a restart of both.
+
 **Removed nodes.** The same model restored five nodes, and started two disks from after the cluster had shrunk to three. They waited although every node answered, since they were a majority of their own set. They now discard their copy if a rival has heard from a majority of the larger set, which takes three disks with that history. Discarding for any rival was rejected: one restored backup of the larger set would have replaced two intact nodes. `test_outcome_of_a_fork_after_two_of_five_nodes_were_removed` shows both.
 
 **The message of `restore`** still said that a backup with a later set of nodes replaces the node's changes, although the node may discard it at its start. The operator then repeated the wrong side's revocations. It now says that either side can prevail. Naming the log event of a discard was not sufficient, since the node can also wait for the operator.

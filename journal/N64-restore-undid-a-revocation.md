@@ -34,6 +34,10 @@ On real processes, that wait left no node that could answer `status`, so the rem
 
 **Limits.** A backup with a later set of nodes can leave its node waiting for them, until the operator deletes its copy. That remedy first failed on real processes, because the node had rewritten the administrator's copy with the unchecked one. If every node with the change is unreachable until the restored node has recovered, the backup prevails. That takes more old disks than a change is promised to survive.
 
+The wait also stopped a majority that agreed, if it faced one late disk and one dead node of five. [N41](N41-late-disk-after-a-restore.md) describes that fix.
+
+**Open.** A model that tested the wait shrank four nodes to three, and gave one the backup of a trial restore from before the removal, with a later change. All three answer 503 until the operator chooses a side. The two intact nodes receive the same messages as two late disks in a cluster that was restored to four nodes, since they never ask the node that they have removed. Keeping their copy would undo that cluster's revocations, so the wait remains. A fix has to query the removed nodes. The row `aab` of `test_outcome_of_a_fork_after_two_of_five_nodes_were_removed` is the expected failure.
+
 **Tests.** `tests/control/test_forks.py`.
 
 ## Both sides written by 0.2.0

@@ -1,6 +1,7 @@
 """A copy that outranks the cluster's configuration, but lacks one of its changes."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 
@@ -12,7 +13,7 @@ from rokstad.configuration.forks import ForkOutcome, resolve_fork
 from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy, CopyUpdate
 from rokstad.configuration.model import Freshness, NodeInfo, format_node_name
 from rokstad.configuration.node_commands import ChangeSettings
-from rokstad.configuration.paxos import update_outdated_nodes
+from rokstad.configuration.paxos import synchronize_copy, update_outdated_nodes
 from rokstad.configuration.requests import CommandRequest
 from rokstad.server.control.configuration_store import NodeConfigurationStore
 from rokstad.server.settings import load_settings
@@ -26,6 +27,17 @@ def apply_user_changes(configuration, change_count, time_ns):
     for _ in range(change_count):
         configuration = advance_generation(configuration, time_ns, is_user_change=True)
     return configuration
+
+
+def add_reports(operation, copy):
+    """Run `operation`, and answer its rounds for `copy`, whose node has no transport."""
+    reports = None
+    with contextlib.suppress(StopIteration):
+        while True:
+            request = operation.send(reports)
+            reports = dict((yield request))
+            if copy.name in request.nodes:
+                reports[copy.name] = copy.create_report(request.update, is_synced=True)
 
 
 @pytest.mark.parametrize(
@@ -77,7 +89,9 @@ def test_abandoned_history_does_not_replace_the_change_of_a_majority(
                 for node in (restored, *others):
                     problem = node.replica.check_files()
                     assert "node-00 waits, since it lacks a change of node-01, node-02" in problem
-                return
+                fourth = ConfigurationCopy("node-03", others[0].replica.copy.configuration)
+                await restored.replica.run_operation(add_reports(synchronize_copy(copy), fourth))
+                assert copy.configuration is not fork
             result = await restored.writer.update_configuration(
                 ChangeSettings(rebuild_after_seconds=5).apply_to
             )
@@ -167,6 +181,13 @@ def test_restarted_majority_replaces_a_running_smaller_cluster_with_a_later_ball
         ("aB--", 3, 0, True, ForkOutcome.UNDECIDED),
         ("aBBaa", 3, 0, True, ForkOutcome.KEEP),
         ("aB-", 1, 0, True, ForkOutcome.KEEP),
+        ("aaab-", 5, 1, True, ForkOutcome.KEEP),
+        ("aaab-", 5, 0, False, ForkOutcome.KEEP),
+        ("aaaab--", 7, 1, False, ForkOutcome.KEEP),
+        ("aaob-", 5, 0, False, ForkOutcome.UNDECIDED),
+        ("aaaB-", 5, 0, False, ForkOutcome.UNDECIDED),
+        ("aaaBB", 5, 0, False, ForkOutcome.DISCARD),
+        ("aBB--", 5, 0, False, ForkOutcome.DISCARD),
         pytest.param(
             *("aB", 1, 0, True, ForkOutcome.DISCARD),
             marks=pytest.mark.xfail(
@@ -210,7 +231,14 @@ def test_no_answer_of_a_silent_node_changes_an_outcome(node_count, is_b_later):
     ("states", "expected"),
     [
         ("aaB", ForkOutcome.DISCARD),
-        ("aab", ForkOutcome.UNDECIDED),
+        pytest.param(
+            *("aab", ForkOutcome.KEEP),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="N64: the intact majority waits, since it may be two late disks",
+            ),
+        ),
         ("aaa", ForkOutcome.KEEP),
     ],
 )
@@ -218,6 +246,20 @@ def test_outcome_of_a_fork_after_two_of_five_nodes_were_removed(states, expected
     configurations = build_fork(3, 5, 0, is_b_later=True)
     configurations["a"] = replace(configurations["a"], next_node_index=5)
     assert resolve_states(configurations, states) is expected
+
+
+def test_majority_includes_a_node_that_lacks_only_an_automatic_generation():
+    configurations = build_fork(5, 5, 1, is_b_later=False)
+    configurations["c"] = configurations["a"]
+    configurations["a"] = advance_generation(configurations["c"], 400, is_user_change=False)
+    assert resolve_states(configurations, "aacb-") is ForkOutcome.KEEP
+
+
+@pytest.mark.parametrize("node_count", [4, 5])
+def test_backup_from_before_a_removal_does_not_replace_the_intact_majority(node_count):
+    configurations = build_fork(3, node_count, 0, is_b_later=True)
+    configurations["a"] = replace(configurations["a"], next_node_index=node_count)
+    assert resolve_states(configurations, "aab") is not ForkOutcome.DISCARD
 
 
 @pytest.mark.xfail(

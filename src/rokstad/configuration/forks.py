@@ -43,16 +43,56 @@ def resolve_fork(copy: ConfigurationCopy, reports: Mapping[str, CopyReport]) -> 
 
     At best, each silent node has the copy. At worst, it is a verified rival if it can be one, and
     otherwise no longer exists. The outcome is certain if it is the same in both cases. A silent
-    node that has verified the copy is not awaited, since it passes the copy on in any case.
+    node that has verified the copy is not awaited, since it passes the copy on in any case. Nor
+    does a majority with the latest change await any node on account of an unverified rival.
     """
     version, rivals = copy.configuration.version, find_rivals(copy, reports)
     if not rivals or any(each.is_verified and each.version >= version for each in reports.values()):
         return ForkOutcome.KEEP
     nodes = copy.configuration.nodes.keys()
-    possible_rivals = _list_possible_rivals(nodes - reports.keys(), rivals)
-    best = _decide_outcome(copy.configuration, nodes, rivals)
+    silent_nodes = nodes - reports.keys()
+    holders = _list_change_holders(copy.configuration, reports, rivals)
+    if _can_outvote_rivals(copy.configuration, holders, rivals, silent_nodes=()):
+        return ForkOutcome.KEEP
+    if _can_outvote_rivals(copy.configuration, holders, rivals, silent_nodes):
+        best = ForkOutcome.KEEP
+    else:
+        best = _decide_outcome(copy.configuration, nodes, rivals)
+    possible_rivals = _list_possible_rivals(silent_nodes, rivals)
     worst = _decide_outcome(copy.configuration, reports, rivals | possible_rivals)
     return best if best is worst else ForkOutcome.UNDECIDED
+
+
+def _list_change_holders(
+    configuration: Configuration,
+    reports: Mapping[str, CopyReport],
+    rivals: Mapping[str, CopyReport],
+) -> list[str]:
+    """Return the nodes that have the latest user change of `configuration` and outrank `rivals`."""
+    own, rival_version = get_user_change(configuration), max(r.version for r in rivals.values())
+    return [
+        name
+        for name, each in reports.items()
+        if each.user_change == own and each.version > rival_version
+    ]
+
+
+def _can_outvote_rivals(
+    configuration: Configuration,
+    holders: Collection[str],
+    rivals: Mapping[str, CopyReport],
+    silent_nodes: Collection[str],
+) -> bool:
+    """Return whether a majority with the latest change can face an unverified rival.
+
+    Each of `silent_nodes` can be that rival, or one more of `holders`.
+    """
+    if _has_later_change(configuration, rivals):
+        return False
+    candidates = {*holders, *silent_nodes}
+    if all(each.is_verified for each in rivals.values()):
+        return any(configuration.is_majority(candidates - {name}) for name in silent_nodes)
+    return configuration.is_majority(candidates)
 
 
 def _list_possible_rivals(
@@ -97,14 +137,18 @@ def _decide_outcome(
 
 def _is_abandoned(configuration: Configuration, rivals: Mapping[str, CopyReport]) -> bool:
     """Return whether the cluster appears to have continued with the history of `rivals`."""
-    own = get_user_change(configuration)
     if any(rivals[name].is_verified for name in rivals.keys() - configuration.abandoned_nodes):
         return True
     # Without a recorded change, a rival can be an ancestor that was written with a fast clock.
-    recorded = {
-        name: each.user_change for name, each in rivals.items() if each.user_change.user_generation
-    }
-    return configuration.is_majority(recorded) or any(
+    recorded = [name for name, each in rivals.items() if each.user_change.user_generation]
+    return configuration.is_majority(recorded) or _has_later_change(configuration, rivals)
+
+
+def _has_later_change(configuration: Configuration, rivals: Mapping[str, CopyReport]) -> bool:
+    """Return whether one of `rivals` has recorded a later user change than `configuration`."""
+    own = get_user_change(configuration)
+    return any(
         (change.recovery_epoch, change.time_ns) > (own.recovery_epoch, own.time_ns)
-        for change in recorded.values()
+        for change in (each.user_change for each in rivals.values())
+        if change.user_generation
     )
