@@ -30,7 +30,7 @@ The cost is a wait if one disk from after growth from three nodes to four return
 
 Applying that only while no verified rival answers was rejected, since the silent node's answer could then change the result. Letting the majority defeat verified rivals alone was rejected too: two running nodes would lose their revocation to three diverged disks, and one diverged backup would wait although two of five nodes run. There are two costs. With five or more nodes, a copy with the later change waits where it was discarded, if the silent nodes can still produce that majority. And such a majority defeats a verified rival if an unverified one answers as well, as it already did after a restart of both.
 
-**Removed nodes.** The same model restored five nodes, and started two disks from after the cluster had shrunk to three. They waited although every node answered, since they were a majority of their own set. They now discard their copy if a rival has heard from a majority of the larger set, which takes three disks with that history. Discarding for any rival was rejected: one restored backup of the larger set would have replaced two intact nodes. `test_outcome_of_a_fork_after_two_of_five_nodes_were_removed` shows both.
+**Removed nodes.** The same model restored five nodes, and started two disks from after the cluster had shrunk to three. They waited although every node answered, since they were a majority of their own set. Discarding for any rival was rejected: one restored backup of the larger set would have replaced two intact nodes. Discarding for a rival that has heard from a majority of the larger set was tried and undone. A review suspected, and real processes showed, that old disks of one member and two removed nodes form that majority. After `--force` and one change among those, both intact nodes discarded their copy, and a revoked token was valid on all three. The reports are the same in both situations, so the nodes wait until the operator chooses a side. Until then, the old disks still accept a token that only the waiting nodes have revoked. `test_disk_from_before_a_removal_does_not_replace_the_intact_majority` shows that nothing is discarded, and the row `aaB` of `test_outcome_of_a_fork_after_two_of_five_nodes_were_removed` is the expected failure.
 
 **The message of `restore`** still said that a backup with a later set of nodes replaces the node's changes, although the node may discard it at its start. The operator then repeated the wrong side's revocations. It now says that either side can prevail. Naming the log event of a discard was not sufficient, since the node can also wait for the operator.
 

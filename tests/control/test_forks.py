@@ -230,7 +230,15 @@ def test_no_answer_of_a_silent_node_changes_an_outcome(node_count, is_b_later):
 @pytest.mark.parametrize(
     ("states", "expected"),
     [
-        ("aaB", ForkOutcome.DISCARD),
+        ("aBB", ForkOutcome.DISCARD),
+        pytest.param(
+            *("aaB", ForkOutcome.DISCARD),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="N41: two late disks wait, since they may be the intact majority",
+            ),
+        ),
         pytest.param(
             *("aab", ForkOutcome.KEEP),
             marks=pytest.mark.xfail(
@@ -256,10 +264,11 @@ def test_majority_includes_a_node_that_lacks_only_an_automatic_generation():
 
 
 @pytest.mark.parametrize("node_count", [4, 5])
-def test_backup_from_before_a_removal_does_not_replace_the_intact_majority(node_count):
+@pytest.mark.parametrize("states", ["aab", "aaB", "aB-"])
+def test_disk_from_before_a_removal_does_not_replace_the_intact_majority(node_count, states):
     configurations = build_fork(3, node_count, 0, is_b_later=True)
     configurations["a"] = replace(configurations["a"], next_node_index=node_count)
-    assert resolve_states(configurations, "aab") is not ForkOutcome.DISCARD
+    assert resolve_states(configurations, states) is not ForkOutcome.DISCARD
 
 
 @pytest.mark.xfail(

@@ -128,9 +128,8 @@ def _decide_outcome(
     other_voters = configuration.voters.intersection(nodes).difference(rivals)
     if rival_count <= len(other_voters):
         return ForkOutcome.KEEP
-    # The unlisted nodes exist if a rival has heard from its majority. One backup does not show it.
-    has_rival_majority = any(each.freshness >= Freshness.CURRENT for each in rivals.values())
-    if has_rival_majority or not configuration.is_majority(other_voters):
+    # Even a verified rival may owe its majority to old disks of nodes that have been removed.
+    if not configuration.is_majority(other_voters):
         return ForkOutcome.DISCARD
     return ForkOutcome.UNDECIDED
 
