@@ -16,8 +16,8 @@ from tests.support.cluster import start_cluster
 from tests.support.consumer import BackgroundConsumer
 
 
-def is_refused(credentials, host, port):
-    """Return whether the server answers the client's certificate with a TLS alert or a reset."""
+def is_answered(credentials, host, port):
+    """Return whether the server answers a request that is sent with `credentials`."""
     context = credentials.create_context(is_server=False)
     try:
         with (
@@ -25,11 +25,17 @@ def is_refused(credentials, host, port):
             context.wrap_socket(connection, server_hostname=host) as stream,
         ):
             stream.sendall(b"GET /version HTTP/1.0\r\n\r\n")
-            return not stream.recv(1)
-    except ConnectionRefusedError:
-        return False
+            return bool(stream.recv(1))
     except (ssl.SSLError, ConnectionError):
-        return True
+        return False
+
+
+def wait_for_refusal(cluster, refused, accepted, address):
+    """A restarting etcd answers nobody, so a refusal counts only between answers."""
+    clients = accepted, refused, accepted, refused, accepted
+    cluster.wait_until(
+        lambda: all(is_answered(each, *address) == (each is accepted) for each in clients)
+    )
 
 
 def test_certificates_are_replaced_with_no_restart_and_no_gap(scenario, tmp_path):
@@ -58,9 +64,7 @@ def test_certificates_are_replaced_with_no_restart_and_no_gap(scenario, tmp_path
             credentials = Credentials(directory / node.name)
             served = ssl.get_server_certificate((node.host, node.api_port))
             assert served.encode() == extract_certificate(credentials.identity_file.read_bytes())
-            address = node.host, node.etcd_client_port
-            cluster.wait_until(lambda address=address: is_refused(leaked, *address))
-            assert not is_refused(credentials, *address)
+            wait_for_refusal(cluster, leaked, credentials, (node.host, node.etcd_client_port))
 
         # A failover needs new connections among the nodes, etcd, the gateway and the consumer.
         cluster.wait_until_healthy()
