@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,7 +10,7 @@ from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sen
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.records import SeriesStart
-from rokstad.replication.events import OwnershipStarted
+from rokstad.replication.events import OwnedLink, OwnershipStarted
 from rokstad.server import replica_waits
 from rokstad.server.delivery.service import DeliveryService
 from tests.server.test_data_plane_service import LINK, run_services, wait_until
@@ -130,3 +131,12 @@ def test_move_whose_device_has_not_reported_raises_no_replica_wait():
     harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 10))
     harness.commit_records("x", harness.get_series(old).build_final_end(1))
     assert not replica_waits.has_undecided_change(harness.sources["x"], harness.catalog, 100)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N115: only the owner that raised it ends the alarm"
+)
+def test_new_owner_ends_a_replica_wait_without_link_time():
+    waits = replica_waits.ReplicaWaits(Mock())
+    waits._wait_starts[LINK] = None
+    assert waits.get_findings(OwnedLink(LINK, Mock(), Mock(), has_read_quorum=True)) == []

@@ -414,3 +414,19 @@ def test_replies_of_a_gateway_without_voters_verify_samples():
         nonce = clock.create_subscription(now_us).nonce
         clock.receive_reply(TimeReply(nonce, now_us, min(now_us, 5 * MICROSECONDS)), now_us)
     assert clock.voted_us == clock.sent_us
+
+
+@pytest.mark.parametrize(
+    "pause_seconds",
+    [0, pytest.param(20, marks=pytest.mark.xfail(strict=True, reason="N148: no offset is saved"))],
+)
+def test_pause_after_a_start_in_an_outage_shifts_no_timestamp(pause_seconds):
+    link = VirtualLink()
+    link.run_seconds(20)
+    link.run_seconds(5, is_sensor_stopped=True, downlink_delay=np.inf)
+    link.reboot_sensor(keeps_clock=True)
+    run_outage(link, 10)
+    pause_sensor(link, pause_seconds)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert "hidden" not in link.collect_states()
