@@ -668,3 +668,31 @@ def test_critical_event_does_not_wait_for_each_event_that_times_out(tmp_path, mo
     monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 0.2)
     post_critical_alarm(tmp_path, get_status, WARNING_VALUE, 3)
     assert ["s2 high"] not in requests[: requests.index(["s3 high_high"])]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N149: retrials have no backoff, and use up a quota"
+)
+def test_retrials_of_refused_warnings_leave_a_request_quota_for_a_critical_event(
+    tmp_path, monkeypatch
+):
+    def get_status(body):
+        requests.append(ids := list_subjects(body))
+        return 422 if ids else 200
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 16)
+            await wait_until(lambda: ["s15 high"] in requests)
+            requests.clear()
+            deadline = time.monotonic() + 30
+            await wait_until(lambda: len(requests) > quota or time.monotonic() > deadline)
+
+    # Doubling intervals would give each event 8 retrials before the deadline.
+    requests, quota = [], 150
+    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0.2)
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        asyncio.run(send_alarms())
+    assert len(requests) <= quota
