@@ -2,6 +2,7 @@
 
 import time
 
+from rokstad.delivery.overview import build_sensor_list
 from rokstad.delivery.times import format_time
 from tests.support.cluster import run_command, start_cluster
 from tests.support.delivery import create_sensor
@@ -23,3 +24,12 @@ def test_sensor_does_not_depend_on_its_future_link(tmp_path):
             listing = client.get("/api/v1/sensors?sensor=weir")
             assert listing.is_success and listing.json()["sensors"][0]["link"] == "x", listing.text
             assert client.get("/api/v1/drift/series?sensor=weir").status_code == 200
+
+
+def test_scheduled_move_is_not_listed_as_present_while_no_owner_answers():
+    second = int(time.time()) + 86_400
+    sensors = [
+        create_sensor("weir", "x", 0, valid_until=second),
+        create_sensor("weir", "y", 0, valid_from=second),
+    ]
+    assert [each.link for each in build_sensor_list(sensors, {}, 60).sensors] == ["x"]

@@ -87,7 +87,9 @@ def _omit_future_installations(
         if report and (has_readings or sensor.sensor_id not in link_seconds):
             link_seconds[sensor.sensor_id] = report.link_second
         second, start = link_seconds.get(sensor.sensor_id), sensor.valid_from
-        if has_readings or start is None or second is None or start <= second + 1:
+        if second is None:
+            second = int(time.time())  # No owner has answered with its link time.
+        if has_readings or start is None or start <= second + 1:
             units[sensor.sensor_id] = sensor.unit
         elif sensor.sensor_id in units and is_scheduled(sensor, second):
             continue
