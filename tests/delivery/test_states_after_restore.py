@@ -2,6 +2,9 @@
 
 import pytest
 
+from rokstad.collector.undone_starts import UNDONE_STARTS_KEY, UndoneStarts
+from rokstad.protocol.open_grants import OpenGrants
+from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.storage.summary import RESTORE_RECORD
 from tests.delivery.test_register_commands import LINKS, Register, get_values
 from tests.delivery.test_restore import apply_changes, collect_readings, redate_installations
@@ -35,23 +38,57 @@ def test_seconds_without_a_reading_keep_their_state_across_a_restore():
     assert read_states(restored) == read_states(original)
 
 
+def restore_before_replacement(second, *, has_gateway_restarted=False, **options):
+    """Return a register whose restore has undone a replacement at `second`."""
+    original, restored = Register(), Register()
+    original.end_installation(second, **options)
+    starts = UndoneStarts(original.configuration.links[LINKS[0]], LinkSummary(), None)
+    grants = (
+        None if has_gateway_restarted else OpenGrants(0, 0, 0, (0, 0), b"", starts.encoded_starts)
+    )
+    starts = UndoneStarts(restored.configuration.links[LINKS[0]], LinkSummary(), grants)
+    record = StateRecord(UNDONE_STARTS_KEY, (1, 1), starts.save_if_changed() or b"")
+    restored.harness.commit_records(LINKS[0], RESTORE_RECORD, record)
+    return restored
+
+
 @pytest.mark.parametrize(
-    "has_original_time",
+    ("has_original_time", "has_gateway_restarted"),
     [
-        True,
+        (True, True),
+        (False, False),
         pytest.param(
             False,
+            True,
             marks=pytest.mark.xfail(
-                strict=True, reason="the --at of a command that a restore undoes is in no backup"
+                strict=True, reason="only the gateway keeps the --at of an undone command"
             ),
         ),
     ],
 )
-def test_repeated_scheduled_replacement_omits_the_bench_samples(has_original_time):
-    register = Register()
-    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+def test_repeated_scheduled_replacement_omits_the_bench_samples(
+    has_original_time, has_gateway_restarted
+):
+    register = restore_before_replacement(30, has_gateway_restarted=has_gateway_restarted)
     register.end_installation(30 if has_original_time else 50, is_provisional=not has_original_time)
     register.collect_samples(register.chain[0], 0, 0, 35)
     register.collect_samples(register.chain[1], 10, 10, 60, 20)
     register.redate_installations()
     assert list(get_values(register.read_query()).values()) == [1] * 30 + [2] * 30
+
+
+@pytest.mark.parametrize(
+    ("second", "is_provisional", "is_inherited", "expected_start"),
+    [(30, True, False, 10), (30, False, True, 10), (5, False, False, 10), (90, False, False, 50)],
+    ids=["without --at", "reassigned flash", "before the first sample", "still in the future"],
+)
+def test_undone_start_limits_only_a_device_that_sampled_before_its_fixed_start(
+    second, is_provisional, is_inherited, expected_start
+):
+    register = restore_before_replacement(second, is_provisional=is_provisional)
+    register.end_installation(50, is_provisional=True)
+    register.collect_samples(register.chain[0], 0, 0, 10)
+    register.collect_samples(register.chain[1], 10, 10, 60, 20, is_inherited=is_inherited)
+    register.redate_installations()
+    successor = register.chain[1]
+    assert (successor.valid_from, successor.is_start_provisional) == (expected_start, False)

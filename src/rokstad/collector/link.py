@@ -39,6 +39,7 @@ from rokstad.collector.slot_matching import SlotMatcher
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.collector.statistics import LinkStatistics
 from rokstad.collector.status import LinkStatus, SensorStatus
+from rokstad.collector.undone_starts import UNDONE_STARTS_KEY, UndoneStarts
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import Beacon, RateCommand, encode_beacon
@@ -157,6 +158,7 @@ class LinkCollector:
             config.sensors, summary, open_grants, has_complete_history=has_complete_history,
             block_length=length, second=second,
         )  # fmt: skip
+        self._undone_starts = UndoneStarts(config.sensors, summary, open_grants)
         self._guard: BacklogGuard | None = None
         if not has_complete_history:
             saved = summary.states.get(DEFERRED_BACKLOGS_KEY)
@@ -258,7 +260,11 @@ class LinkCollector:
     def get_open_grants(self) -> OpenGrants:
         """Return what the beacons so far leave in force."""
         grants = self.scheduler.get_open_grants(self._rate_revision)
-        return replace(grants, inventory_ends=self._inventory_guard.encoded_ends)
+        return replace(
+            grants,
+            inventory_ends=self._inventory_guard.encoded_ends,
+            fixed_starts=self._undone_starts.encoded_starts,
+        )
 
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""
@@ -534,6 +540,8 @@ class LinkCollector:
             self._records.append(StateRecord(DEFERRED_BACKLOGS_KEY, self._get_revision(), deferred))
         if (ends := self._inventory_guard.save_if_changed()) is not None:
             self._records.append(StateRecord(ENDS_KEY, self._get_revision(), ends))
+        if (starts := self._undone_starts.save_if_changed()) is not None:
+            self._records.append(StateRecord(UNDONE_STARTS_KEY, self._get_revision(), starts))
         duplicates = tuple(self._unbound.list_duplicates())
         memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
         if memory != self._memory:

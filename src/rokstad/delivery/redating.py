@@ -117,6 +117,7 @@ async def choose_start(
     if not series.sensor.is_start_provisional:
         start = series.find_hidden_start()
     if start is not None and start < valid_from and is_movable:
+        start = _skip_samples_before_service(series, start)
         start = await _skip_preempted_readings(chain, start, valid_from, survey_installations)
         reports = await survey_installations(predecessors, start)
         pairs = list(zip(predecessors, reports, strict=True))
@@ -132,6 +133,17 @@ async def choose_start(
         each.is_end_provisional or each.link != series.sensor.link for each in predecessors
     )
     return Redating(valid_from) if has_effect and not series.may_start_earlier() else None
+
+
+def _skip_samples_before_service(series: StoredSeries, start: int) -> int:
+    """Return `start`, or the later start of the installation that a repeated command recreates.
+
+    A reassigned flash is exempt, since it may be the only source of a predecessor's backlog.
+    """
+    if series.has_inherited_samples or not series.sensor.is_start_provisional:
+        return start
+    undone_start = series.find_undone_start()
+    return start if undone_start is None else max(start, undone_start)
 
 
 async def _skip_preempted_readings(

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from rokstad.collector.coverage import resolve_preemption
 from rokstad.collector.identity import get_inheritance_key
+from rokstad.collector.undone_starts import get_undone_start
 from rokstad.delivery.messages import GapReport, LinkGaps
 from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
@@ -118,6 +119,10 @@ class StoredSeries:
         start = get_restored_start(self._summary, self.sensor.address)
         first = self._device_covered[0][0] if self._device_covered else MAX_SECOND
         return start if max(start, first) < get_installed_range(self.sensor)[0] else None
+
+    def find_undone_start(self) -> int | None:
+        """Return the `valid_from` that this installation had until a restore, if it is known."""
+        return get_undone_start(self._summary, self.sensor)
 
     def clamp_to_start(self, second: int) -> int:
         """Return the first second from `second` on that the series has, or may have."""

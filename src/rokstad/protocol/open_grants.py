@@ -11,6 +11,7 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
     Addresses below `sensor_count` can use their standing grants before the second `lease_end`.
     `rate_revision` is that of the newest durable rate record, which a current rate table has.
     `inventory_ends` encodes the ends and abandonments that a current inventory has.
+    `fixed_starts` encodes the starts of installations, which a restore can undo.
     """
 
     free_second: int
@@ -18,3 +19,4 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
     sensor_count: int
     rate_revision: Revision
     inventory_ends: bytes = b""
+    fixed_starts: bytes = b""
