@@ -93,5 +93,9 @@ address are deferred. Tests: `test_only_the_seconds_after_a_hidden_end_wait_for_
 directory the epoch of the later end.
 
 **Fix.** The update lifts the end in the backup, by the rule of a restore. The node's coverage comes from its manifests and from the log
-that the update copies anyway. An update that is interrupted between the copy and that write does not lift it.
+that the update copies anyway.
 `tests/storage/test_restored_final_ends.py` has this case, and one in which the end must stay.
+
+That write first followed the copy. An update that was interrupted between the two left the backup with the node's epoch, so no later
+update lifted the end. It now precedes the copy, which costs a second pass over the log in each update.
+`test_interrupted_update_of_a_backup_lifts_a_final_end` failed before.

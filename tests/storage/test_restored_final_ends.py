@@ -4,6 +4,7 @@ import pytest
 
 from rokstad.protocol.rates import Epoch
 from rokstad.storage.coverage import MAX_SECOND
+from rokstad.storage.store import Store
 from rokstad.storage.summary import create_final_end, get_final_end
 from tests.support.storage import LINK, START
 
@@ -80,3 +81,25 @@ def test_updated_backup_keeps_a_final_end_whose_later_readings_the_node_has(node
     node.restore_backup(tmp_path / "backup")
     with node.open_store() as store:
         assert get_final_end(store.get_summary(LINK), 0, START + 10) == START + 10
+
+
+@pytest.mark.parametrize("node", ["current"], indirect=True)
+def test_interrupted_update_of_a_backup_lifts_a_final_end(node, tmp_path, monkeypatch):
+    def interrupt_update(*_):
+        raise KeyboardInterrupt
+
+    node.collect_readings(0, 20)
+    with node.open_store() as store:
+        store.write({}, {LINK: Epoch(3, 0)})
+    node.create_backup(tmp_path / "backup")
+    node.erase_disk()
+    node.collect_readings(0, 10)
+    write_final_end(node, 10, 5)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        # This call follows the copy of the log, which has the node's epoch and final end.
+        patch.setattr(Store, "rewrite_metadata", interrupt_update)
+        node.create_backup(tmp_path / "backup")
+    node.create_backup(tmp_path / "backup")
+    node.restore_backup(tmp_path / "backup")
+    with node.open_store() as store:
+        assert get_final_end(store.get_summary(LINK), 0, START + 10) >= START + 20

@@ -44,7 +44,7 @@ from rokstad.storage.identities import (
     is_prefix,
     map_addresses,
 )
-from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, RecordLog
+from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
 from rokstad.storage.readdressing import (
     ChunkInspector,
     complete_transfer,
@@ -96,7 +96,7 @@ class MergeInventories:
 
 @dataclass
 class _LogMetadata:
-    """The highest epoch, the metadata records and the coverage of a source's log, by link."""
+    """The highest epoch and the metadata records of a source's log, by link."""
 
     epochs: dict[str, Epoch] = field(default_factory=dict)
     summaries: dict[str, LinkSummary] = field(default_factory=lambda: defaultdict(LinkSummary))
@@ -189,11 +189,8 @@ class _Merge:
                 losses += describe_missing_contents(store, {link: listed})
                 write_contents(store, previous_contents, excluded_link=link)
                 readdress_link(store, link, target, self._inventories.inspect_chunk, now)
-        previous = {
-            link: (store.get_summary(link), store.get_epoch(link)) for link in store.get_links()
-        }
+        self._lift_final_ends(store)
         self._copy_links(store, lambda _: True)
-        self._lift_final_ends(store, previous)
         losses += describe_missing_contents(store, previous_contents)
         self.report.damage += [
             f"{loss}, which the backup has lost and the node does not hold; to accept that, "
@@ -202,16 +199,24 @@ class _Merge:
         ]
         write_contents(store, previous_contents)
 
-    def _lift_final_ends(
-        self, store: Store, previous: dict[str, tuple[LinkSummary, Epoch]]
-    ) -> None:
-        """Lift in a backup the ends that a restore of its `previous` state would have lifted.
+    def _lift_final_ends(self, store: Store) -> None:
+        """Lift in a backup the source's ends that a restore of that backup would lift.
 
-        The backup has adopted the source's epoch and ends, so a restore can no longer tell them.
+        This precedes the copy. After that, even if it is interrupted, the backup may have the
+        source's epoch and ends, and neither a restore nor another update can tell them.
         """
+        if not (sources := {link: LinkSummary() for link in store.get_links()}):
+            return
+        with closing(Database(self._log_path)) as database:
+            entries = itertools.chain(RecordLog(database).replay_entries(), self._salvaged_entries)
+            for entry in (each for each in entries if each.link in sources):
+                if isinstance(entry, BlockEntry):
+                    merge_records(sources[entry.link], unpack_records([entry.batch]))
+                elif isinstance(entry, MetadataEntry):
+                    merge_records(sources[entry.link], entry.records)
         sealed = read_contents(self._source, [])
-        for link in previous.keys() & self._metadata.summaries.keys():
-            (summary, epoch), source = previous[link], self._metadata.summaries[link]
+        for link, source in sources.items():
+            summary, epoch = store.get_summary(link), store.get_epoch(link)
             merge_coverage(source, sealed.get(link, LinkSummary()).covered)
             if records := list_end_revocations(source, summary, summary, epoch.number):
                 store.write({link: records})
@@ -452,9 +457,7 @@ def _merge_log(
             epochs: dict[str, Epoch] = {}
             for entry in batch:
                 if isinstance(entry, BlockEntry):
-                    blocks = list(unpack_records([entry.batch]))
-                    records.setdefault(entry.link, []).extend(blocks)
-                    merge_records(metadata.summaries[entry.link], blocks)
+                    records.setdefault(entry.link, []).extend(unpack_records([entry.batch]))
                 elif isinstance(entry, ChunkEntry):
                     if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
                         records.setdefault(entry.link, []).append(entry.chunk)
