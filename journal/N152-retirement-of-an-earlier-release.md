@@ -25,7 +25,12 @@ a start cannot be advanced. It is now fixed if that end is after the command's t
 
 `test_start_after_a_future_end_without_a_log_entry_can_be_advanced` failed before. The finder's script passes.
 
-Not tried: an `add-sensors` that ran before the upgrade. Release 0.2.0 made every such start provisional.
-
 The same script reported wrong values from sensors of 0.1.0 and a51c5a4. It wrote four lines per second, and those releases
 sample one line per second in order unless they get `--latest`. With that option, both runs passed.
+
+## `add-sensors` before the upgrade
+
+Found from the code. Releases up to 0.2.0 made every such start provisional. After the upgrade it could not be advanced, and it moved
+back over the samples that a spare had taken before it. The link's owner now fixes it, by the condition that `add-sensors` uses.
+
+`test_addition_that_an_earlier_release_scheduled_can_be_advanced` and the next test in `tests/delivery/test_register_commands.py` failed before.

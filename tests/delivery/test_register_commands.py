@@ -19,6 +19,7 @@ from rokstad.delivery.redating import choose_start, report_installation
 from rokstad.delivery.selection import Catalog, Selection, select_device
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
+from rokstad.protocol.inventory import Change
 from rokstad.protocol.records import StateRecord
 from rokstad.storage.summary import (
     HORIZON_KEY,
@@ -418,3 +419,41 @@ def test_early_replacement_takes_the_backlog_only_from_the_failed_devices_flash(
     values = get_values(register.read_query())
     assert list(values) == [*range(20), *range(expected_start, 50)]
     assert values == get_values(register.read_stream()) and values[19] == 1
+
+
+def add_as_earlier_release(retirement_times, addition_time):
+    """Return a register in which 0.2.0 has added the sensor again, after an end at second 1000."""
+    register = Register()
+    first, *others = register.configuration.links[LINKS[0]]
+    changes = tuple(Change("retired", "admin", each) for each in retirement_times)
+    added = replace(
+        first, address=len(others) + 1, valid_from=1000, is_start_provisional=True,
+        changes=(Change("added", "admin", addition_time),),
+    )  # fmt: skip
+    sensors = replace(first, valid_until=1000, changes=changes), *others, added
+    links = register.configuration.links | {LINKS[0]: sensors}
+    register.set_configuration(replace(register.configuration, links=links))
+    return register
+
+
+@pytest.mark.parametrize("retirement_times", [(), (5,)], ids=["0.1.0", "0.2.0"])
+def test_addition_that_an_earlier_release_scheduled_can_be_advanced(retirement_times):
+    register = add_as_earlier_release(retirement_times, 10)
+    register.redate_installations()
+    register.end_installation(400, is_provisional=True)
+    assert [each.valid_until for each in register.chain] == [400, 400, None]
+
+
+@pytest.mark.parametrize(
+    ("retirement_times", "addition_time", "expected_start"),
+    [((), 10, 1000), ((5,), 10, 1000), ((), 1000, 980), ((990,), 10, 980)],
+    ids=["0.1.0", "0.2.0", "after the end", "slow clock"],
+)
+def test_addition_of_an_earlier_release_moves_back_unless_it_was_scheduled(
+    retirement_times, addition_time, expected_start
+):
+    register = add_as_earlier_release(retirement_times, addition_time)
+    register.collect_samples(register.chain[0], 970, 970, 990)
+    register.collect_samples(register.chain[1], 980, 980, 1010, 20)
+    register.redate_installations()
+    assert register.chain[1].valid_from == expected_start

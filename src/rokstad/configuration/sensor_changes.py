@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -113,6 +114,19 @@ def _is_retirement_scheduled(sensor: SensorInfo, second: int) -> bool:
     # Release 0.1.0 logged no retirement, so any future end of that release counts.
     is_explicit = _has_explicit_end(sensor) or _find_retirement(sensor) is None
     return is_explicit and sensor.valid_until is not None and sensor.valid_until > second
+
+
+def is_scheduled_addition(sensor: SensorInfo, chain: Sequence[SensorInfo]) -> bool:
+    """Return whether `sensor` was added while its predecessor in `chain` was scheduled to retire.
+
+    Releases up to 0.2.0 left such a start provisional.
+    """
+    return any(
+        change.action == "added" and _is_retirement_scheduled(predecessor, change.recorded_at)
+        for predecessor, successor in pairwise(chain)
+        if (successor.link, successor.address) == (sensor.link, sensor.address)
+        for change in successor.changes
+    )
 
 
 def find_installed_from(

@@ -8,6 +8,7 @@ import numpy as np
 
 from rokstad.arrays import BoolArray, IntArray
 from rokstad.codec.quantizer import MISSING
+from rokstad.configuration.sensor_changes import is_scheduled_addition
 from rokstad.delivery.batches import LOST, UNDECODED
 from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.series import StoredSeries
@@ -116,6 +117,8 @@ async def choose_start(
     is_movable = not series.sensor.is_abandoned or _may_predate_restore(series)
     if not series.sensor.is_start_provisional:
         start = series.find_hidden_start()
+    elif is_scheduled_addition(series.sensor, chain):
+        return Redating(valid_from)
     if start is not None and start < valid_from and is_movable:
         start = _skip_samples_before_service(series, start)
         start = await _skip_preempted_readings(chain, start, valid_from, survey_installations)
