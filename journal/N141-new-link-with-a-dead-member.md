@@ -21,3 +21,6 @@ ballots have a recovery epoch. Such a cluster waits for the dead member or `--fo
 unavailable until that node returns, like the node's other links.
 
 **Tests.** `tests/cluster/test_new_links.py`.
+
+**The restored cluster.** Not tried: each node could report its stored links, and a link that no member had reported would count as new.
+A stopped node can be restored after its last report, and a query would then answer 200 without its readings, as in the regression above.

@@ -20,3 +20,11 @@ than 32 s.
 
 **Open.** A model that tested the fix restarted a real gateway every 6 s, with `max_age` 8. All six sensors stalled, so none was behind
 the others, and ages reached 136 s until the restarts ended. With restarts every 10 s, the largest age fell from 116 s to 34 s.
+
+**A failed attempt at that.** A collector replicated the start of each overdue block whose syndrome had failed, and its successor
+requested that block self-contained. With a real gateway restarted every 6 s, all six sensors still stalled, and their ages grew as without
+it. In the simulated cluster, even requesting every overdue block self-contained changed nothing with restarts every 4 to 6 s.
+
+A trace of the 6 s case shows why. A restarted gateway does not know its predecessor's grants, so the collector first waits for the longest
+frame, in order that no grants overlap. It then grants the stalled blocks, self-contained, in its last beacon, and ends before the answers.
+The choice of coding is therefore not the cause there. A fix would need the gateway to store its open grants before each beacon, which was not tried.

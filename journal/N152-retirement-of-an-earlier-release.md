@@ -34,3 +34,4 @@ Found from the code. Releases up to 0.2.0 made every such start provisional. Aft
 back over the samples that a spare had taken before it. The link's owner now fixes it, by the condition that `add-sensors` uses.
 
 `test_addition_that_an_earlier_release_scheduled_can_be_advanced` and the next test in `tests/delivery/test_register_commands.py` failed before.
+On real processes after an upgrade from 0.2.0, `replace-sensors` exited with 2 before the fix, and with 0 after it.
