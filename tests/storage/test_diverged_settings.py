@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.configuration.model import NodeInfo, Role, Token
-from rokstad.configuration.token_commands import CreateToken
+from rokstad.configuration.revoked_tokens import compute_token_digest
+from rokstad.configuration.token_commands import CreateToken, RevokeToken
+from rokstad.server.control.revoked_token_store import read_revoked_tokens
 
 pytestmark = pytest.mark.parametrize("node", ["current"], indirect=True)
 
@@ -122,3 +124,21 @@ def test_backup_from_before_the_recorded_ancestors_is_not_reported(node, tmp_pat
     set_retention(node, 2, is_released=True)
     node.edit_configuration(lambda base: base.advance_recovery_epoch(1))
     assert node.restore_backup(tmp_path / "backup") == []
+
+
+def test_revocation_of_an_omitted_configuration_is_restored_and_backed_up(node, tmp_path):
+    token = Token("kari", Role.VIEWER)
+    node.collect_readings(0, 10)
+    node.edit_configuration(CreateToken("hash", token).apply_to)
+    node.create_backup(older := tmp_path / "older")
+    node.edit_configuration(RevokeToken("kari").apply_to)
+    node.create_backup(newer := tmp_path / "newer")
+    node.erase_disk()
+    node.restore_backup(older)
+    set_retention(node, 9)
+    assert "the backup's configuration" in node.restore_backup(newer)[0]
+    assert node.create_backup(latest := tmp_path / "latest") == []
+    node.erase_disk()
+    assert node.restore_backup(latest) == []
+    assert "hash" in node.files.load_configuration().tokens
+    assert read_revoked_tokens(node.data_directory, []) == {compute_token_digest(token)}

@@ -119,6 +119,10 @@ class Token(msgspec.Struct, frozen=True):
     # The only dams that it may read or change. Empty means all.
     dams: tuple[str, ...] = ()
 
+    @property
+    def is_permanent_admin(self) -> bool:
+        return self.role is Role.ADMIN and self.expires_at is None
+
     def is_expired(self, now: float) -> bool:
         return self.expires_at is not None and now >= self.expires_at
 

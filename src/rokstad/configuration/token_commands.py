@@ -3,8 +3,9 @@
 from msgspec.structs import replace
 
 from rokstad.configuration.command import Command
-from rokstad.configuration.model import Configuration, Role, Token, TokenEvent
+from rokstad.configuration.model import Configuration, Token, TokenEvent
 from rokstad.configuration.revocations import begin_revocation
+from rokstad.configuration.revoked_tokens import compute_token_digest, list_revoked_digests
 from rokstad.errors import InvalidInputError
 
 # Expired tokens count until they are revoked.
@@ -26,6 +27,10 @@ class CreateToken(Command, frozen=True):
                 raise InvalidInputError(
                     f"a token with the name {token.name!r} exists; revoke it first"
                 )
+        # A token that is revoked and created again in one second needs another digest.
+        revoked_digests = list_revoked_digests(configuration)
+        while compute_token_digest(token) in revoked_digests:
+            token = replace(token, created_at=token.created_at - 1)
         tokens = _remove_token(configuration, token.name) | {self.secret_hash: token}
         if len(tokens) > MAX_TOKEN_COUNT:
             raise InvalidInputError(
@@ -48,7 +53,7 @@ class RevokeToken(Command, frozen=True):
         if token is None:
             raise InvalidInputError(f"no token has the name {name[:80]!r}")
         tokens = _remove_token(configuration, name)
-        if not any(each.role is Role.ADMIN and each.expires_at is None for each in tokens.values()):
+        if not any(each.is_permanent_admin for each in tokens.values()):
             raise InvalidInputError(
                 f"{name!r} is the last admin token that does not expire; create another one first"
             )

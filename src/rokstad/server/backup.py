@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import structlog
@@ -15,6 +15,7 @@ from rokstad.configuration.ancestry import (
     may_lack_user_change,
 )
 from rokstad.configuration.model import Configuration
+from rokstad.configuration.revoked_tokens import list_revoked_digests
 from rokstad.errors import InvalidInputError
 from rokstad.server.backup_configuration import (
     CONFIGURATION_DIRECTORIES,
@@ -34,6 +35,11 @@ from rokstad.server.control.configuration_store import (
     NodeConfigurationStore,
     create_superseded_backup,
 )
+from rokstad.server.control.revoked_token_store import (
+    REVOKED_TOKENS_NAME,
+    add_revoked_tokens,
+    read_revoked_tokens,
+)
 from rokstad.server.settings import NodeSettings, load_settings, read_radio_key
 from rokstad.server.store_identities import find_highest_address
 from rokstad.storage.backup import MergeInventories, MergeReport, merge_store
@@ -47,7 +53,13 @@ from rokstad.storage.identities import (
 )
 
 # All that a backup's directory may contain.
-_BACKUP_NAMES = {STORE_DIRECTORY, SUPERSEDED_DIRECTORY, *CONFIGURATION_DIRECTORIES, "lost+found"}
+_BACKUP_NAMES = {
+    STORE_DIRECTORY,
+    SUPERSEDED_DIRECTORY,
+    *CONFIGURATION_DIRECTORIES,
+    REVOKED_TOKENS_NAME,
+    "lost+found",
+}
 # An empty file, whose modification time is the start of the last backup that skipped nothing.
 _BACKUP_MARKER = "last-backup"
 _DIVERGENCE_MESSAGE = (
@@ -191,6 +203,9 @@ def restore_backup(
             "the notification channels and the MQTT broker, since the configuration has changed "
             "after a restore without them; set them again"
         )
+    _copy_revocations(
+        backup_directory, settings.data_directory, (current, backup.configuration), report.damage
+    )
     node_store.record_restore(configuration)
     if configuration.version > current.version:
         node_store.copy_configuration(configuration, backup.inventory_store)
@@ -234,6 +249,7 @@ def _copy_node(
     # It is read after the store, so that it has the sensors that were added meanwhile.
     current = read_node_configuration(settings, report.damage)
     chosen = _choose_configuration(current, previous, node_store, report.damage)
+    _copy_revocations(settings.data_directory, backup_directory, (current, previous), report.damage)
     if previous and not (
         chosen.version >= previous.version
         and may_descend_from(chosen, previous)
@@ -242,6 +258,17 @@ def _copy_node(
         save_configuration(create_superseded_backup(backup_directory, previous), previous)
     save_configuration(backup_directory, chosen)
     return report
+
+
+def _copy_revocations(
+    source: Path,
+    destination: Path,
+    configurations: Iterable[Configuration | None],
+    damage: list[str],
+) -> None:
+    """Add the revocations of `source` and of all `configurations`, whichever of them prevails."""
+    logged = map(list_revoked_digests, filter(None, configurations))
+    add_revoked_tokens(destination, read_revoked_tokens(source, damage).union(*logged))
 
 
 def _list_pending_transfers(store_directory: Path) -> set[str]:

@@ -58,6 +58,8 @@ class NodeContext:
     is_etcd_member_joining: Callable[[], bool] = lambda: False
     # The problem and its remedy, while the configuration has an undecided fork.
     check_fork: Callable[[], str | None] = lambda: None
+    # Whether another history has revoked a token, although `configuration` may have it.
+    is_token_revoked: Callable[[Token], bool] = lambda _: False
     _listeners: list[Callable[[], None]] = field(default_factory=list)
 
     @property
@@ -72,7 +74,10 @@ class NodeContext:
     def find_valid_token(self, secret: str) -> Token | None:
         """Return the token with this secret, or None if it is unknown, revoked or expired."""
         token = self.configuration.tokens.get(hash_token(secret))
-        return None if token is None or token.is_expired(time.time()) else token
+        return token if self.is_token_valid(token) else None
+
+    def is_token_valid(self, token: Token | None) -> bool:
+        return not (token is None or token.is_expired(time.time()) or self.is_token_revoked(token))
 
     def may_delete_data(self) -> bool:
         """Return whether the configuration has recovered, and etcd would report a newer one."""

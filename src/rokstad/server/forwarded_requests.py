@@ -1,7 +1,5 @@
 """The checks that a link's owner makes on an API request which another node has forwarded."""
 
-import time
-
 from rokstad.configuration.model import Configuration
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.server.context import NodeContext
@@ -14,10 +12,11 @@ class InvalidTokenError(InvalidInputError):
     """A token became invalid after its request had been authenticated. It has status 401."""
 
 
-def require_valid_token(configuration: Configuration, token_hash: str) -> None:
-    """Raise `InvalidTokenError` unless `configuration` has the token, and it has not expired."""
-    token = configuration.tokens.get(token_hash)
-    if token is None or token.is_expired(time.time()):
+def require_valid_token(
+    context: NodeContext, token_hash: str, configuration: Configuration | None = None
+) -> None:
+    """Raise `InvalidTokenError` unless the token is valid in `configuration`, or the node's."""
+    if not context.is_token_valid((configuration or context.configuration).tokens.get(token_hash)):
         raise InvalidTokenError("the token expired or was revoked during the request")
 
 
@@ -28,7 +27,7 @@ async def authorize_change(context: NodeContext, token_hash: str | None) -> None
     is_confirmed = await context.confirm_configuration(_CONFIRMATION_TIMEOUT_SECONDS)
     if not is_confirmed and token_hash not in context.configuration.tokens:
         raise UnavailableError(f"{context.name} cannot confirm the token with a majority of nodes")
-    require_valid_token(context.configuration, token_hash)
+    require_valid_token(context, token_hash)
 
 
 async def fetch_generation(context: NodeContext, generation: int) -> bool:

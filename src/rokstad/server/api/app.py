@@ -103,7 +103,7 @@ async def _report_refusal(request: Request, error: InvalidInputError) -> JSONRes
     """Report a route's refusal, which can depend on the configuration."""
     try:
         # An owner's refusal of the token loses its type in the transport.
-        require_valid_token(request.app.state.context.configuration, request.state.token_hash)
+        require_valid_token(request.app.state.context, request.state.token_hash)
     except InvalidTokenError as token_error:
         headers = {"WWW-Authenticate": "Bearer"}
         return JSONResponse({"detail": str(token_error)}, status.HTTP_401_UNAUTHORIZED, headers)

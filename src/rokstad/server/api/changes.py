@@ -22,6 +22,7 @@ from rokstad.server.forwarded_requests import require_valid_token
 class _RequestGuard:
     """`inventory` is at most as new as the one against which the route checks the token's dams."""
 
+    context: NodeContext
     token_hash: str
     inventory: Inventory
     request_id: bytes | None
@@ -30,7 +31,7 @@ class _RequestGuard:
 
     def apply_edit(self, edit: ConfigurationEdit, base: Configuration) -> Configuration:
         """Return the result of `edit`, or `base` if another copy of the request has applied it."""
-        require_valid_token(base, self.token_hash)
+        require_valid_token(self.context, self.token_hash, base)
         if dams := base.tokens[self.token_hash].dams:
             self._refuse_moved_sensors(base.links, dams)
         if self.request_id is None:
@@ -57,11 +58,12 @@ async def guard_changes(request: Request) -> AsyncIterator[None]:
         return
     context: NodeContext = request.app.state.context
     body, token_hash = await request.body(), request.state.token_hash
-    require_valid_token(context.configuration, token_hash)
+    require_valid_token(context, token_hash)
     key = request.headers.get(IDEMPOTENCY_HEADER)
     target = request.method, request.scope["path"], request.scope["query_string"]
     request.state.id = _compute_id(token_hash, key or secrets.token_hex(), target, body)
     guard = _RequestGuard(
+        context,
         token_hash,
         context.configuration.links,
         request.state.id if key else None,

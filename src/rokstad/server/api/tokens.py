@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
@@ -10,13 +11,14 @@ from fastapi import APIRouter, Request, Response, status
 
 from rokstad.alarms.rules import Name
 from rokstad.configuration.model import (
+    Configuration,
     Revocation,
     Role,
     Token,
     generate_token_secret,
     hash_token,
 )
-from rokstad.configuration.token_commands import CreateToken, RevokeToken
+from rokstad.configuration.token_commands import CreateToken, RevokeToken, TokenCommand
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime, parse_time
 from rokstad.errors import ConflictError, InvalidInputError
@@ -57,6 +59,7 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
         tokens = [
             _describe_token(token) | {"is_expired": token.is_expired(time.time())}
             for token in sorted(configuration.tokens.values(), key=lambda token: token.name)
+            if not context.is_token_revoked(token)
         ]
         revocations = [
             _describe_revocation(each)
@@ -86,7 +89,8 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
         secret, token = generate_token_secret(), _build_token(body, caller)
         (await delivery.get_catalog()).select_installations(Selection(dams=token.dams))
         command = CreateToken(hash_token(secret), token)
-        if command.secret_hash not in (await context.update_configuration(command.apply_to)).tokens:
+        committed = await context.update_configuration(partial(_apply_command, context, command))
+        if command.secret_hash not in committed.tokens:
             raise ConflictError(
                 f"an earlier copy of this request created token {token.name!r}, and only its "
                 "response had the secret; revoke the token and create it again"
@@ -103,13 +107,30 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
     async def revoke_token(caller: Admin, name: str) -> Response:
         """Revoke a token, which also ends its streams and dashboard sessions."""
         command = RevokeToken(name, caller.name, int(time.time()))
-        await context.update_configuration(command.apply_to)
+        await context.update_configuration(partial(_apply_command, context, command))
         _logger.info("token_revoked", user=caller.name, name=name)
         if revocation := await _wait_for_confirmation(context, name):
             return encode_json_response(_describe_revocation(revocation), status.HTTP_202_ACCEPTED)
         return Response(status_code=status.HTTP_204_NO_CONTENT)
 
     return router
+
+
+def _apply_command(
+    context: NodeContext, command: TokenCommand, base: Configuration
+) -> Configuration:
+    """A token that another history has revoked neither reserves its name nor counts as an admin.
+
+    Its revocation can still be repeated, which adds it to the log.
+    """
+    name = command.name if isinstance(command, RevokeToken) else command.token.name
+    ignored = {key: token for key, token in base.tokens.items() if context.is_token_revoked(token)}
+    if isinstance(command, RevokeToken):
+        ignored = {key: token for key, token in ignored.items() if token.name != name}
+    tokens = {key: token for key, token in base.tokens.items() if key not in ignored}
+    edited = command.apply_to(msgspec.structs.replace(base, tokens=tokens))
+    retained = {key: token for key, token in ignored.items() if token.name != name}
+    return msgspec.structs.replace(edited, tokens=retained | edited.tokens)
 
 
 def _build_token(body: TokenRequest, caller: Token) -> Token:

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar, cast
 
+import msgspec
 import structlog
 from msgspec.structs import replace
 
@@ -14,8 +15,14 @@ from rokstad.configuration.encoding import (
     remove_inventories,
 )
 from rokstad.configuration.local_copy import ConfigurationCopy, CopyReport, CopyUpdate
-from rokstad.configuration.model import Configuration, Freshness
+from rokstad.configuration.model import Configuration, Freshness, Token
 from rokstad.configuration.paxos import Operation, Reports, Round, synchronize_copy
+from rokstad.configuration.revoked_tokens import (
+    TokenDigests,
+    are_all_admins_revoked,
+    compute_token_digest,
+    list_revoked_digests,
+)
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.calls import Call
 from rokstad.net.configuration_calls import GET_CONFIGURATION, GET_INVENTORY, CompressedCall
@@ -23,10 +30,26 @@ from rokstad.net.transport import PeerKind, Transport, get_peer_kind
 from rokstad.server.control.configuration_store import NodeConfigurationStore
 from rokstad.server.control.read_barrier import ReadBarrier
 from rokstad.server.control.removal import NOTIFY_REMOVAL
+from rokstad.server.control.revoked_token_store import RevokedTokenStore
+
+
+class _UpdateRequest(msgspec.Struct, frozen=True, array_like=True):
+    update: CopyUpdate
+    # The sender's `RevokedTokenStore.checksum`, and its digests if a recipient has lacked any.
+    revocation_checksum: bytes
+    revoked_digests: TokenDigests
+
+
+class _UpdateReply(msgspec.Struct, frozen=True, array_like=True):
+    # None if the update was refused. Revocations pass between the sides of a fork all the same.
+    report: CopyReport | None
+    # None if the node's checksum equals the request's.
+    revoked_digests: TokenDigests | None
+
 
 PUT_INVENTORY = Call("inventory.put", bytes, type(None))
 _FORCE_RECOVERY = Call("configuration.force", type(None), type(None))
-_UPDATE_COPY = CompressedCall("configuration.update", CopyUpdate, CopyReport)
+_UPDATE_COPY = CompressedCall("configuration.update", _UpdateRequest, _UpdateReply)
 
 # The node itself waits at most this long for its disk, which may have stalled.
 _LOCAL_SYNC_SECONDS = 3.0
@@ -61,6 +84,11 @@ class ConfigurationReplica:
         self._discarded: Configuration | None = None
         # The `undecided_rivals` of peers that list this node, and the monotonic time of expiry.
         self._peer_forks: dict[str, tuple[frozenset[str], float]] = {}
+        self._revoked_tokens = RevokedTokenStore(
+            store.data_directory, list_revoked_digests(copy.configuration)
+        )
+        # The nodes whose last reply lacked a revocation, until the next request to them.
+        self._peers_lacking_revocations: set[str] = set()
         self._sync_task: asyncio.Task[None] | None = None
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
         self.read_barrier = ReadBarrier(
@@ -80,10 +108,28 @@ class ConfigurationReplica:
     def is_recovered(self) -> bool:
         return self.copy.freshness is Freshness.RECOVERED
 
+    def is_token_revoked(self, token: Token) -> bool:
+        """Return whether any history has revoked `token`, which the copy may still have.
+
+        Only an admin token can create another, so the last ones stay valid once a fork is decided.
+        """
+        if compute_token_digest(token) not in self._revoked_tokens.digests:
+            return False
+        is_required = token.is_permanent_admin and self._are_all_admins_revoked()
+        return not is_required or self.check_fork() is not None
+
+    def _are_all_admins_revoked(self) -> bool:
+        return are_all_admins_revoked(self.copy.configuration, self._revoked_tokens.digests)
+
     def check_files(self) -> str | None:
-        """Return the problem if the copy has an undecided fork, or its last write failed."""
+        """Return the problem if the copy has a fork or revoked admins, or its last write failed."""
         if problem := self.check_fork():
             return problem
+        if self._are_all_admins_revoked():
+            return (
+                "accepts a revoked admin token, since a restore or a rollback has undone the "
+                "creation of its successor; create another admin token, and put it in client.toml"
+            )
         return f"cannot store the configuration: {self._sync_error}" if self._sync_error else None
 
     def check_fork(self) -> str | None:
@@ -139,6 +185,7 @@ class ConfigurationReplica:
                 update = replace(update, configuration=configuration)
             self.copy.merge_update(update)
             if self.copy.configuration is not previous:
+                self._revoked_tokens.add_digests(list_revoked_digests(self.copy.configuration))
                 if update.discarded_version:
                     _logger.warning("configuration_discarded", generation=previous.generation)
                     self._discarded = previous
@@ -176,13 +223,26 @@ class ConfigurationReplica:
 
     async def _perform_round(self, next_round: Round) -> Reports:
         origin = next_round.update.origin or self.copy.create_origin()
-        return await _UPDATE_COPY.gather_replies(
+        revoked, lacking_peers = self._revoked_tokens, self._peers_lacking_revocations
+        request = _UpdateRequest(
+            remove_inventories(replace(next_round.update, origin=origin)),
+            revoked.checksum,
+            frozenset() if lacking_peers.isdisjoint(next_round.nodes) else revoked.digests,
+        )
+        lacking_peers.difference_update(next_round.nodes)
+        replies = await _UPDATE_COPY.gather_replies(
             self._transport,
             next_round.nodes,
-            remove_inventories(replace(next_round.update, origin=origin)),
+            request,
             next_round.timeout_seconds,
-            next_round.is_sufficient,
+            lambda replies: next_round.is_sufficient(_select_reports(replies)),
         )
+        for name, reply in replies.items():
+            if reply.revoked_digests is not None:
+                revoked.add_digests(reply.revoked_digests)
+                if reply.revoked_digests != revoked.digests:
+                    lacking_peers.add(name)
+        return _select_reports(replies)
 
     async def _attach_inventory(self, offered: Configuration, source: str) -> Configuration:
         current = self.copy.configuration
@@ -228,7 +288,15 @@ class ConfigurationReplica:
                 )
         raise UnavailableError(f"no reachable node has the inventory {digest}")
 
-    async def _answer_update(self, peer: str, update: CopyUpdate) -> CopyReport:
+    async def _answer_update(self, peer: str, request: _UpdateRequest) -> _UpdateReply:
+        revoked, report = self._revoked_tokens, None
+        revoked.add_digests(request.revoked_digests)
+        with contextlib.suppress(UnavailableError):
+            report = await self._apply_peer_update(peer, request.update)
+        is_equal = revoked.checksum == request.revocation_checksum
+        return _UpdateReply(report, None if is_equal else revoked.digests)
+
+    async def _apply_peer_update(self, peer: str, update: CopyUpdate) -> CopyReport:
         self._peer_forks.pop(peer, None)
         if update.origin and self.copy.name in (rivals := update.origin.undecided_rivals):
             self._peer_forks[peer] = rivals, time.monotonic() + _PEER_FORK_TIMEOUT_SECONDS
@@ -275,3 +343,7 @@ class ConfigurationReplica:
             if digest and digest == self._adopted_inventory[0]:
                 return self._adopted_inventory[1]
             raise
+
+
+def _select_reports(replies: dict[str, _UpdateReply]) -> Reports:
+    return {name: reply.report for name, reply in replies.items() if reply.report}

@@ -120,6 +120,7 @@ class NodeConfigurationStore(ConfigurationStore):
 
     def __init__(self, settings: NodeSettings) -> None:
         super().__init__(settings.data_directory / CONFIGURATION_DIRECTORY)
+        self.data_directory = settings.data_directory
         self._name = settings.name
         self._acceptor_path = self._directory / "acceptor.bin"
         self._provisioned = ConfigurationStore(settings.directory / CONFIGURATION_DIRECTORY)
@@ -178,7 +179,7 @@ class NodeConfigurationStore(ConfigurationStore):
     def save_superseded(self, configuration: Configuration) -> None:
         """Keep `configuration` as a backup within the data directory, if that is possible."""
         try:
-            directory = create_superseded_backup(self._directory.parent, configuration)
+            directory = create_superseded_backup(self.data_directory, configuration)
             store = ConfigurationStore(directory / CONFIGURATION_DIRECTORY)
             store.copy_configuration(configuration, self)
         except (OSError, RokstadError) as error:

@@ -56,6 +56,7 @@ class ControlPlane:
             confirm_configuration=self._replica.read_barrier.confirm_configuration,
             has_lease=lambda: self._membership.has_lease(),
             check_fork=self._replica.check_fork,
+            is_token_revoked=self._replica.is_token_revoked,
         )
         self.context.health_checks["configuration"] = self._replica.check_files
         lease = Lease(self._create_etcd_client)
