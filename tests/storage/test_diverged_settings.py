@@ -2,12 +2,14 @@
 
 import shutil
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from rokstad.configuration.model import NodeInfo, Role, Token
 from rokstad.configuration.revoked_tokens import compute_token_digest
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
+from rokstad.server.control.configuration_store import ConfigurationStore
 from rokstad.server.control.revoked_token_store import read_revoked_tokens
 
 pytestmark = pytest.mark.parametrize("node", ["current"], indirect=True)
@@ -142,3 +144,23 @@ def test_revocation_of_an_omitted_configuration_is_restored_and_backed_up(node, 
     assert node.restore_backup(latest) == []
     assert "hash" in node.files.load_configuration().tokens
     assert read_revoked_tokens(node.data_directory, []) == {compute_token_digest(token)}
+
+
+def test_backup_has_the_configuration_that_lost_a_fork(node, tmp_path):
+    node.collect_readings(0, 10)
+    documents = {"mqtt": msgspec.msgpack.encode({"broker": "password"})}
+    node.edit_configuration(lambda base: replace(base, retention_days=7, documents=documents))
+    node.files.save_superseded(node.files.load_configuration())
+    set_retention(node, 9)
+    assert node.create_backup(tmp_path / "backup") == []
+    [source] = node.data_directory.glob("superseded/*/configuration/configuration.bin")
+    source.write_bytes(b"damaged")
+    [message] = node.create_backup(tmp_path / "backup")
+    assert str(source.parent) in message
+    [superseded] = tmp_path.glob("backup/superseded/*")
+    stored = ConfigurationStore(superseded / "configuration").read_configuration()
+    assert b"password" not in stored.documents["mqtt"]
+    node.erase_disk()
+    assert node.restore_backup(superseded) == []
+    restored = node.files.load_configuration()
+    assert (restored.retention_days, restored.documents["mqtt"]) == (7, documents["mqtt"])

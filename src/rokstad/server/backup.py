@@ -88,13 +88,15 @@ def create_backup(
         pending_names = _list_pending_transfers(source)
         report = _copy_node(settings, backup_directory, report_progress, verify=verify)
         for directory in list_superseded_backups(settings.data_directory):
+            destination = backup_directory / SUPERSEDED_DIRECTORY / directory.name
             report.damage += merge_store(
                 directory / STORE_DIRECTORY,
-                backup_directory / SUPERSEDED_DIRECTORY / directory.name / STORE_DIRECTORY,
+                destination / STORE_DIRECTORY,
                 now=time.time(),
                 is_backup=True,
                 verify_destination=verify,
             ).damage
+            report.damage += _copy_superseded_configuration(settings, directory, destination)
             if directory.name in pending_names:
                 # The previous merge has reported any damage, and has copied what this one omits.
                 merge_store(
@@ -227,9 +229,7 @@ def _copy_node(
     def save_configuration(directory: Path, configuration: Configuration) -> None:
         origin = backup.inventory_store if configuration is previous else node_store
         # The previous one is written again, since earlier releases did not encrypt credentials.
-        encrypted = encrypt_secrets(configuration, radio_key)
-        for name in CONFIGURATION_DIRECTORIES:
-            ConfigurationStore(directory / name).copy_configuration(encrypted, origin)
+        _save_encrypted_copies(directory, configuration, origin, radio_key)
 
     backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     report = merge_store(
@@ -258,6 +258,28 @@ def _copy_node(
         save_configuration(create_superseded_backup(backup_directory, previous), previous)
     save_configuration(backup_directory, chosen)
     return report
+
+
+def _copy_superseded_configuration(
+    settings: NodeSettings, source: Path, destination: Path
+) -> list[str]:
+    """Copy the configuration that lost a fork, if `source` has one. Return its damage."""
+    if not (source / CONFIGURATION_DIRECTORIES[0]).exists():
+        return []
+    cluster_id = read_node_configuration(settings, []).cluster_id
+    stored = BackupConfiguration(source, cluster_id, NodeConfigurationStore(settings))
+    if stored.configuration:
+        radio_key = read_radio_key(settings.directory)
+        _save_encrypted_copies(destination, stored.configuration, stored.inventory_store, radio_key)
+    return stored.damage
+
+
+def _save_encrypted_copies(
+    directory: Path, configuration: Configuration, origin: ConfigurationStore, radio_key: bytes
+) -> None:
+    encrypted = encrypt_secrets(configuration, radio_key)
+    for name in CONFIGURATION_DIRECTORIES:
+        ConfigurationStore(directory / name).copy_configuration(encrypted, origin)
 
 
 def _copy_revocations(
