@@ -263,6 +263,24 @@ def test_majority_includes_a_node_that_lacks_only_an_automatic_generation():
     assert resolve_states(configurations, "aacb-") is ForkOutcome.KEEP
 
 
+def test_majority_excludes_a_node_that_outranks_the_rival_with_another_change():
+    configurations = build_fork(5, 5, 1, is_b_later=False)
+    configurations["c"] = configurations["a"]
+    configurations["a"] = apply_user_changes(configurations["c"], 1, 400)
+    assert resolve_states(configurations, "aacb-") is ForkOutcome.UNDECIDED
+
+
+def test_majority_excludes_a_node_that_has_the_change_but_would_adopt_the_rival():
+    configurations = build_fork(5, 5, 0, is_b_later=False)
+    configurations["c"] = apply_user_changes(configurations["o"], 1, 200)
+    for name, base, generation_count in ("a", "c", 4), ("b", "b", 2):
+        configurations[name] = configurations[base]
+        for _ in range(generation_count):
+            configurations[name] = advance_generation(configurations[name], 400)
+    assert resolve_states(configurations, "aaab-") is ForkOutcome.KEEP
+    assert resolve_states(configurations, "aacb-") is ForkOutcome.UNDECIDED
+
+
 @pytest.mark.parametrize("node_count", [4, 5])
 @pytest.mark.parametrize("states", ["aab", "aaB", "aB-"])
 def test_disk_from_before_a_removal_does_not_replace_the_intact_majority(node_count, states):
