@@ -17,3 +17,5 @@ address of a later node, and the later nodes send them the configuration while t
 
 The comparison of forks ([N64](N64-restore-undid-a-revocation.md)) does not help either, since it needs an answer from a later node. A rolled-back
 majority that hears from none has the same files and messages as in a run where the cluster never grew, in which it must answer.
+
+**Proof.** In run 1, a majority of the cluster is stopped at time t, and restarted. In run 2, the cluster grows after t, that majority's directories are replaced by their copies from t, and all other nodes and gateways are cut off. The restarted nodes have the same files and get the same messages in both runs. They must answer in run 1, so they answer in run 2. Only state outside those directories could differ, and a snapshot of the machine includes that too. The [set of revoked tokens](N41-late-disk-after-a-restore.md#revocations-accumulate) now keeps their revocations when their changes are given up.

@@ -17,3 +17,5 @@ The first two cost more safety than the fault, which needs three faults on three
 **Review against "catches up before it votes or answers".** The argument holds only while A is unreachable. The read barrier ended at the first majority, so B and C could also outrun an A that was alive and merely replied later, before C had caught up. That part is fixed: a node that has not finished a whole round of its own no longer ends a round early. Requests can wait up to 3 s longer just after a restart with another node silent. `test_barrier_awaits_a_slow_node_until_a_restarted_one_has_caught_up` shows it.
 
 etcd is no witness for the rest, since its log is on the same disks, and B was away.
+
+**Proof.** In run 1, no change is made, A dies, and C restarts. In run 2, A and C confirm a change while B is cut off, A dies, and C restarts with its disk from before the change. B and C have the same files and get the same messages in both, so they answer in both or in neither. Run 1 is one dead node and one restart, which the cluster must serve. The change in run 2 is confirmed by a majority, which must suffice. A gateway, a client's generation header or the [set of revoked tokens](N41-late-disk-after-a-restore.md#revocations-accumulate) is no witness, since run 2 can also cut off or roll back whatever learned of the change.

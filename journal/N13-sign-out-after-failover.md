@@ -31,3 +31,7 @@ The cost is one generation per sign-out, and that an identical browser with the 
 The first attempt refused every session: the longer cookie needs one character of Base64 padding, and the decoder always appended two.
 
 **What remains.** Two sign-ins with different tokens or client addresses, on hosts that share no cookie, give the nodes the same requests as two browsers do. Ending both would sign out other users, so only a visit can link them. Without a majority, a node that the browser and the other nodes cannot reach gets no message at all, and would have to refuse every session while it is cut off ([N20](N20-removed-node-accepts-token.md)).
+
+**Proof.** In run 1, a browser signs in on host A while it reaches only A. It then changes networks, signs in on B while it reaches only B, and signs out there. In run 2, two browsers do one half each. Browsers partition their state by host, so all requests are equal in both runs, and the session on A ends in both or in neither. In run 2 it belongs to somebody else.
+
+The proof does not cover a browser that reaches a majority of the hosts at each sign-in. It could leave an id on each of them, and any two majorities intersect. That was not built: every sign-in would take up to 21 page loads with 40 nodes, and stop at any host that fails meanwhile. `token revoke` ends all sessions.

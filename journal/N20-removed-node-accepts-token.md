@@ -17,3 +17,5 @@
 **A rejecting firewall.** It gave the same `ECONNREFUSED` as a closed port. By default, `iptables` and `nft` reject with ICMP, while a closed port answers with a TCP reset. The probe now reads the socket's error queue, and counts only a reset. `test_node_behind_a_rejecting_firewall_does_not_count_as_stopped` shows it with `nft`.
 
 **Open.** A firewall that is set to send TCP resets produces the packet of a closed port, so no probe can tell them apart. The alternative is to require `--stopped` after the removal of every crashed node, which is the common case. `tests/control/test_known_issues.py` has the expected failure.
+
+**Proof.** In run 1, the node's process has crashed. In run 2, it runs, and its host's firewall resets every connection from and to the cluster and the administrator. The same kernel sends the same resets, on every port, so the cluster completes the revocation in both runs or in neither. The node in run 2 sees what the last live node of a cluster sees, so it refuses its tokens in both of those cases or in neither. Any fix therefore either leaves revocations incomplete after each removal of a crashed node, or takes `status` and the alarms from a last live node.

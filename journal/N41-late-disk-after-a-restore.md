@@ -39,3 +39,22 @@ Applying that only while no verified rival answers was rejected, since the silen
 **Also open.** The late disk prevails if at least as many of its nodes answer without the restored history as with it, and all are a majority, as after growth from one node to two. The messages are then those of N42, where the late nodes are the intact cluster and hold readings of their own. `test_outcome_of_a_fork` has an expected failure for it.
 
 **Test.** `tests/control/test_recovery_epochs.py`.
+
+## Revocations accumulate
+
+Every rule above only chooses a side, and the other side's revocations were lost with it. During a wait, each side accepted the tokens that only the other had revoked.
+
+**Fix.** Each node keeps a grow-only set of revoked tokens beside the configuration, filled from the token log of every configuration that it has had. Each message of the configuration protocol has a checksum of the set. A node with another checksum replies with its set, even if it refuses the update, and gets the sender's with the next request. `backup` and `restore` merge the sets. `forks.py` is unchanged.
+
+A token is identified by its fields in the log, so revocations of earlier releases count too. A token that is revoked and created again within one second is dated a second earlier.
+
+| Rejected | Problem |
+|---|---|
+| The coordinator commits the other side's revocations | The log entry looks like a user's change. After a restore, a surviving disk with the newest configuration would become a rival, and be discarded. It also needs a quorum, which a waiting side lacks. |
+| A file in `data/configuration` | The remedy for a wait deletes that directory. |
+| Revoking every admin token | If the losing side replaced the admin token, the winner lacks its successor, and only an admin token can create one. The last ones are refused during a wait, and then stay valid until another exists. `status` says so. |
+| Accepting the set of a node that the copy has removed | A removed node, which may be compromised, could revoke every token. So a late disk that is a quorum by itself still undoes revocations, until a restored node is backed up and restored to it. |
+
+**Cost.** 16 bytes per message, and one more synced file per revocation. The revocations of a trial restore apply to the cluster if its disk or backup is brought there. Sign-outs and other changes of the losing side are still given up.
+
+**Tests.** `tests/control/test_revoked_tokens.py`, and `test_revocation_of_an_omitted_configuration_is_restored_and_backed_up`. Two tests of `test_forks.py` now cover the conditions of `_list_change_holders`; each fails if its condition is deleted.

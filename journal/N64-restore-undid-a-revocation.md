@@ -36,7 +36,7 @@ On real processes, that wait left no node that could answer `status`, so the rem
 
 The wait also stopped a majority that agreed, if it faced one late disk and one dead node of five. [N41](N41-late-disk-after-a-restore.md) describes that fix.
 
-**Open.** A model that tested the wait shrank four nodes to three, and gave one the backup of a trial restore from before the removal, with a later change. All three answer 503 until the operator chooses a side. The two intact nodes receive the same messages as two late disks in a cluster that was restored to four nodes, since they never ask the node that they have removed. Keeping their copy would undo that cluster's revocations, so the wait remains. A fix has to query the removed nodes. The row `aab` of `test_outcome_of_a_fork_after_two_of_five_nodes_were_removed` is the expected failure.
+**Open.** A model that tested the wait shrank four nodes to three, and gave one the backup of a trial restore from before the removal, with a later change. All three answer 503 until the operator chooses a side. The two intact nodes receive the same messages as two late disks in a cluster that was restored to four nodes, since they never ask the node that they have removed. Querying it would not help. The two cases are one sequence of events: a node is removed, all stop, the earlier set is restored and confirms a change, and two disks from before the restore start with one from after it. Only the operator knows whether that restore was a trial, and either automatic choice gives up a confirmed change. Keeping the copy against a rival that has reached no majority was rejected, since after a power failure the late disks would win by starting first. So the wait remains, but both sides now [refuse all revoked tokens](N41-late-disk-after-a-restore.md#revocations-accumulate). The row `aab` of `test_outcome_of_a_fork_after_two_of_five_nodes_were_removed` is the expected failure.
 
 **Tests.** `tests/control/test_forks.py`.
 

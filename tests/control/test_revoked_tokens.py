@@ -68,6 +68,22 @@ def test_both_sides_of_an_undecided_fork_refuse_the_tokens_that_either_has_revok
     asyncio.run(run_nodes())
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N41: only an admin token can create another"
+)
+def test_last_admin_token_is_refused_after_a_late_disk_has_undone_its_replacement(tmp_path):
+    async def run_nodes():
+        async with start_configuration_nodes(tmp_path, asyncio.Lock()) as (node, *_):
+            initial = node.replica.copy.configuration
+            [admin] = initial.tokens.values()
+            revoked = apply_commands(initial, 300, CreateToken("root", ROOT), RevokeToken("admin"))
+            for configuration in revoked, replace(initial, next_node_index=4):
+                await adopt_configuration(node.replica, configuration, Freshness.RECOVERED)
+            assert node.replica.is_token_revoked(admin)
+
+    asyncio.run(run_nodes())
+
+
 @pytest.mark.parametrize("is_admin_replaced", [False, True])
 def test_revocation_outlives_the_configuration_that_a_late_disk_replaces(
     tmp_path, is_admin_replaced
