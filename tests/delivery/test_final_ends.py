@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -10,11 +11,11 @@ from rokstad.codec.quantizer import MISSING
 from rokstad.collector.inventory_guard import ENDS_KEY, InventoryEnds, encode_ends
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.cursor import LATEST, Cursor
-from rokstad.delivery.messages import ReadRequest
+from rokstad.delivery.messages import ReadRequest, SurveyRequest
 from rokstad.delivery.selection import Selection, select_device
 from rokstad.delivery.stream import OrderedStream
 from rokstad.errors import UnavailableError
-from rokstad.protocol.records import SeriesStart, StateRecord
+from rokstad.protocol.records import DEFERRED_BACKLOGS_KEY, SeriesStart, StateRecord
 from rokstad.replication.events import OwnershipStarted
 from rokstad.server.delivery import calls
 from rokstad.storage.summary import copy_summary, list_end_revocations
@@ -148,6 +149,23 @@ def test_only_the_seconds_after_a_hidden_end_wait_for_the_recovery():
     asyncio.run(run_test())
 
 
+@pytest.mark.parametrize(("start", "is_answered"), [(0, False), (10, True)])
+def test_query_from_before_an_unverified_start_needs_a_read_barrier(start, is_answered):
+    async def run_test():
+        sensor = replace(SENSORS[0], sensor_id="b", address=1)
+        node = Node({"x": "live"}, [SENSORS[0], sensor])
+        owned = node.service.served.links["x"].owned
+        deferral = StateRecord(DEFERRED_BACKLOGS_KEY, (1, 1), b"*\x91\x01")
+        node.harness.commit_records("x", deferral, SeriesStart(1, 10), create_block(1, 10, [1, 1]))
+        owned.sensors = [SENSORS[0], sensor]
+        node.service.served.handle_event(OwnershipStarted("x", owned))
+        node.data_plane.confirm_ownership = AsyncMock(side_effect=UnavailableError("no quorum"))
+        request = SurveyRequest({"x": [1]}, start, 12)
+        assert bool(await calls.EXTENTS.send_request(node, "live", request, 5)) == is_answered
+
+    asyncio.run(run_test())
+
+
 IN_SERIES = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="N116: a link's stream waits for no other link"
 )
@@ -222,7 +240,7 @@ def test_late_readings_replace_no_delivered_lost_row():
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="N146: a new flash's start is trusted without a quorum",
+    reason="N146: without evidence of a loss, the owner's inputs equal those for a new sensor",
 )
 def test_stream_delivers_an_earlier_start_that_only_an_absent_replica_held():
     harness = DeliveryHarness([create_sensor("a", "x", 0)])

@@ -37,10 +37,10 @@ class Node:
             owners=owners,
             store=self.harness.store,
         )
-        data_plane = SimpleNamespace(
+        self.data_plane = SimpleNamespace(
             add_listener=lambda _: None, get_reachable_replicas=lambda _: self.reachable
         )
-        self.service = DeliveryService(context, data_plane)
+        self.service = DeliveryService(context, self.data_plane)
         for link, summary in self.harness.summaries.items():
             owned = OwnedLink(link, Epoch(1, 0), summary, sensors=self.harness.catalog.links[link])
             self.service.served.handle_event(OwnershipStarted(link, owned))

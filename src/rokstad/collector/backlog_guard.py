@@ -4,6 +4,9 @@ A gap in a majority's records was never acknowledged, unless a disk of that majo
 records. Even then, collecting it changes no reading unless another device supplied it. So a gap
 that is long enough for a takeover is held while the sensors report their rates, and is then
 collected. It is deferred until the recovery only on evidence of a loss or of a second device.
+
+After a loss, an absent replica may also hold an earlier flash's readings at an address that has no
+series start. So a start that is first reported then stays unverified until the recovery.
 """
 
 from collections.abc import Sequence
@@ -15,6 +18,13 @@ from rokstad.collector.rate_table import RateEntry, RateState
 from rokstad.protocol.rates import RateVersion
 from rokstad.protocol.records import ALL_BACKLOGS, NO_BACKLOGS
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS
+
+
+def decode_unverified_starts(value: bytes) -> list[int]:
+    """Return the addresses with an unverified start, given a `value` of `DEFERRED_BACKLOGS_KEY`."""
+    if value == ALL_BACKLOGS or not value.startswith(ALL_BACKLOGS):
+        return []
+    return msgspec.msgpack.decode(value.removeprefix(ALL_BACKLOGS), type=list[int])
 
 
 class BacklogGuard:
@@ -47,7 +57,9 @@ class BacklogGuard:
             series[address].held_end = second
         for entry in rates if self._held else ():
             entry.is_doubted = True
-        if saved == ALL_BACKLOGS:
+        unreported_starts = (address for address, each in enumerate(series) if each.start is None)
+        self._unverified_starts = sorted({*unreported_starts, *decode_unverified_starts(saved)})
+        if saved.startswith(ALL_BACKLOGS):
             self.record_loss()
         elif saved != NO_BACKLOGS:
             for address in msgspec.msgpack.decode(saved, type=list[int]):
@@ -107,5 +119,7 @@ class BacklogGuard:
         value = ALL_BACKLOGS
         if not self.has_lost_records:
             value = msgspec.msgpack.encode(sorted(self._deferred))
+        elif self._unverified_starts:
+            value += msgspec.msgpack.encode(self._unverified_starts)
         previous, self._saved = self._saved, value
         return None if value == previous else value

@@ -6,15 +6,23 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.collector.backlog_guard import decode_unverified_starts
 from rokstad.collector.inventory_guard import collect_ends, decode_ends, get_saved_ends
 from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import LinkDelta, LinkPoll, Span
 from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.series import SpanPlan, StoredSeries
-from rokstad.delivery.times import MIN_SECOND
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
-from rokstad.protocol.records import Block, LinkSummary, LostRange, NewestReading, Record
+from rokstad.protocol.records import (
+    DEFERRED_BACKLOGS_KEY,
+    Block,
+    LinkSummary,
+    LostRange,
+    NewestReading,
+    Record,
+)
 from rokstad.storage.summary import get_horizon
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.
@@ -97,6 +105,19 @@ class LinkSource:
             self._hidden_ends = value, ends
         return self._hidden_ends[1]
 
+    def has_unverified_prefix(self, address: int, start: int, end: int = MAX_SECOND) -> bool:
+        """Return whether `[start, end)` has seconds before a first sample that a loss preceded.
+
+        An absent replica may hold readings of an earlier flash for them.
+        """
+        saved = self._summary.states.get(DEFERRED_BACKLOGS_KEY)
+        first_sample = self._summary.series_starts.get(address)
+        if saved is None or first_sample is None:
+            return False
+        valid_from, _ = get_installed_range(self.sensors[address])
+        is_prefix = max(start, valid_from, get_horizon(self._summary)) < min(first_sample, end)
+        return is_prefix and address in decode_unverified_starts(saved.value)
+
     def get_recent_blocks(self, address: int) -> Sequence[Block]:
         """Return the cached blocks of `address`."""
         return self._recent_blocks.get(address, ())
@@ -129,7 +150,8 @@ class LinkSource:
 
         Without a read quorum, the summary may lack acknowledged blocks. Then an installation is
         complete only at a redated or final end, an abandoned one has no lost seconds, and none is
-        read beyond a hidden end. An extensible one is complete only for a predecessor check.
+        read beyond a hidden end or from before an unverified start. An extensible one is complete
+        only for a predecessor check.
         """
         positions = unpack_symbols([poll.positions])[: len(self.sensors)]
         ends = self._series_ends[: positions.size].copy()
@@ -201,6 +223,9 @@ class LinkSource:
         first = series.get_start()
         if first is not None and start < first and series.may_start_earlier():
             delta.waiting[address] = None
+            return None
+        if not has_read_quorum and self.has_unverified_prefix(address, start):
+            delta.waiting[address] = None if start == MIN_SECOND else start
             return None
         start = max(start, get_horizon(self._summary) if first is None else first)
         if start >= end:

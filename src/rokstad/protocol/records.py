@@ -14,7 +14,7 @@ Revision = tuple[int, int]
 # Rate records up to the revision of this empty state record may have successors that are lost.
 UNVERIFIED_RATES_KEY = "collector/unverified/1"
 # The addresses whose backlogs wait for a recovered majority: a MessagePack array, or one of the
-# two values below.
+# two values below. The array of `decode_unverified_starts` may follow `ALL_BACKLOGS`.
 DEFERRED_BACKLOGS_KEY = "collector/deferred/1"
 ALL_BACKLOGS = b"*"
 NO_BACKLOGS = b""

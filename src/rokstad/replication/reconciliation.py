@@ -152,7 +152,8 @@ class Reconciler:
                 return [StateRecord(DEFERRED_BACKLOGS_KEY, revision, NO_BACKLOGS)]
         # If all disks are empty, the link is new unless its gateway or its sensors show otherwise.
         elif nonempty and not is_quorum(recovered | nonempty):
-            return [StateRecord(DEFERRED_BACKLOGS_KEY, (self._epoch_number, 0), ALL_BACKLOGS)]
+            value = saved.value if saved and saved.value.startswith(ALL_BACKLOGS) else ALL_BACKLOGS
+            return [StateRecord(DEFERRED_BACKLOGS_KEY, (self._epoch_number, 0), value)]
         return []
 
     def _finish_merge(self, reports: _Reports, metadata: list[Record], stored: LinkSummary) -> None:

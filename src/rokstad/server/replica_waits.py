@@ -70,6 +70,8 @@ def has_undecided_change(source: LinkSource, catalog: Catalog, second: int) -> b
     if any(end <= second for end in source.find_hidden_ends().values()):
         return True
     for sensor in source.sensors:
+        if source.has_unverified_prefix(sensor.address, MIN_SECOND):
+            return True
         valid_until = get_installed_range(sensor)[1]
         if valid_until > second and not sensor.is_start_provisional:
             continue

@@ -136,10 +136,11 @@ class SurveyHandlers:
         ):
             return None
         if request.is_partial or all(
-            series.is_fully_covered(
+            served.source.get_series(address).is_fully_covered(
                 request.start, request.end, is_device_query=request.is_device_query
             )
-            for series in map(served.source.get_series, addresses)
+            and not served.source.has_unverified_prefix(address, request.start, request.end)
+            for address in addresses
         ):
             return served
         try:

@@ -1,0 +1,81 @@
+"""A sensor reports its first sample to an owner that has no recovered majority."""
+
+import random
+from contextlib import closing
+
+import pytest
+
+from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.selection import Catalog, Selection
+from rokstad.delivery.source import LinkSource
+from rokstad.delivery.stream import OrderedStream
+from rokstad.sensor.flash import create_memory_flash
+from rokstad.server.replica_waits import has_undecided_change
+from tests.cluster.test_rolled_back_devices import exchange_flash
+from tests.support.simulated_cluster.cluster import (
+    LINK,
+    START_SECOND,
+    ClusterOptions,
+    SimulatedCluster,
+)
+
+
+@pytest.fixture
+def cluster():
+    options = ClusterOptions(node_count=3, replica_count=3, sample_count=600)
+    with closing(SimulatedCluster(options)) as cluster:
+        cluster.clients.is_enabled = cluster.site.checks_beacons = False
+        yield cluster
+
+
+def inspect_owner(cluster):
+    """Return a new stream's first seconds by address, the owner's source, and if it has a wait."""
+    owned = cluster.get_owned_link()
+    source, catalog = LinkSource(owned.summary, owned.sensors), Catalog({LINK: owned.sensors}, 1)
+    poll = OrderedStream(Cursor(Selection()), catalog).build_poll(LINK)
+    _, plans, _ = source.plan_poll(poll, 10**6, has_read_quorum=owned.has_read_quorum)
+    starts = {plan.address: plan.start for plan in plans}
+    return starts, source, has_undecided_change(source, catalog, owned.second)
+
+
+@pytest.mark.parametrize("evidence", ["empty_disk", "gateway"])
+def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, evidence):
+    field = cluster.site.fields[LINK]
+    field.devices[0].reboot(START_SECOND + 50)
+    cluster.run_for(40)
+    cluster.kill_nodes("B")
+    snapshot = cluster.nodes["C"].take_snapshot()
+    cluster.run_for(100)
+    expected_starts, _, _ = inspect_owner(cluster)
+    assert 0 in expected_starts
+
+    cluster.kill_nodes("AC")
+    exchange_flash(cluster, create_memory_flash(random.Random(1)))
+    cluster.nodes["C"].replace_disk(None if evidence == "empty_disk" else snapshot)
+    for _ in range(2):
+        cluster.start_nodes("BC")
+        cluster.run_for(70)
+        starts, source, has_wait = inspect_owner(cluster)
+        series = source.get_series(0)
+        assert series.first_sample > expected_starts[0]
+        assert starts == {key: start for key, start in expected_starts.items() if key != 0}
+        assert has_wait
+        assert not source.has_unverified_prefix(0, series.first_sample)
+        cluster.kill_nodes("BC")
+    cluster.start_nodes("ABC")
+    cluster.run_for(30)
+    starts, _, has_wait = inspect_owner(cluster)
+    assert (starts, has_wait) == (expected_starts, False)
+
+
+def test_new_sensor_is_streamed_after_a_restart_without_one_node(cluster):
+    cluster.site.fields[LINK].devices[0].reboot(START_SECOND + 80)
+    cluster.run_for(40)
+    assert 0 not in cluster.get_owned_link().summary.series_starts
+    cluster.kill_nodes("ABC")
+    cluster.start_nodes("BC")
+    cluster.run_for(160)
+    assert not cluster.get_owned_link().has_read_quorum
+    starts, _, has_wait = inspect_owner(cluster)
+    assert 0 in starts
+    assert not has_wait
