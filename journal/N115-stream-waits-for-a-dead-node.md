@@ -53,7 +53,10 @@ predecessor without a recorded end, and had no row. An unrecovered owner now let
 `test_replica_wait_is_raised_while_a_stream_waits_at_a_change_of_device` covers the wait and the alarm.
 
 **The alarm.** A model that tested it found that it stayed active after the recovery while the link had no gateway, since a finding
-without link time counted as uncertain. The owner that reported the wait now ends it; after a failover it still lasts until the gateway
-connects. The same model had it raised on the old link of a move whose device had not reported. That is open, with
-`test_move_whose_device_has_not_reported_raises_no_replica_wait`. It also measured the ends in a gateway's messages: 7 to 8 kB/s each
+without link time counted as uncertain. The owner that reported the wait now ends it, and so does any owner with a recovered majority
+(`test_new_owner_ends_a_replica_wait_without_link_time`). That also ends a wait at an overwritten range, as any failover does, until the
+sensor reports the range again. The same model had it raised on the old link of a move whose device had not reported. The old link
+cannot see that device, so it now counts as awaited only while the successor's owner keeps surveying it to fix the start
+(`test_move_whose_device_has_not_reported_raises_no_replica_wait`,
+`test_replica_wait_is_raised_while_the_owner_of_a_successor_surveys_the_link`). That model also measured the ends in a gateway's messages: 7 to 8 kB/s each
 way with 3,861 ends, against 0.3 to 0.5 kB/s in 0.2.0.

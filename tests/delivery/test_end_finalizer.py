@@ -9,10 +9,12 @@ import pytest
 from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sensors
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
+from rokstad.errors import UnavailableError
 from rokstad.protocol.records import SeriesStart
 from rokstad.replication.events import OwnedLink, OwnershipStarted
 from rokstad.server import replica_waits
 from rokstad.server.delivery.service import DeliveryService
+from rokstad.server.installations import InstallationService, _survey_installations
 from tests.server.test_data_plane_service import LINK, run_services, wait_until
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
@@ -118,11 +120,6 @@ def test_stream_passes_a_new_end_while_a_replica_is_absent(tmp_path):
     asyncio.run(run_test())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N115: the old link cannot tell if the device reports",
-)
 def test_move_whose_device_has_not_reported_raises_no_replica_wait():
     old = create_sensor("a", "x", 0, valid_until=10)
     harness = DeliveryHarness(
@@ -133,9 +130,32 @@ def test_move_whose_device_has_not_reported_raises_no_replica_wait():
     assert not replica_waits.has_undecided_change(harness.sources["x"], harness.catalog, 100)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N115: only the owner that raised it ends the alarm"
-)
+def test_replica_wait_is_raised_while_the_owner_of_a_successor_surveys_the_link(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(replica_waits, "_MIN_WAIT_SECONDS", 0)
+    monkeypatch.setattr(replica_waits, "_CHECK_INTERVAL_SECONDS", 0.05)
+
+    async def run_test():
+        async with run_services(tmp_path / "cluster", lambda each: each, 2) as nodes:
+            context, data_plane = nodes[0][0], nodes[1][0]
+            async with run_delivery(context, data_plane) as service:
+                installations = InstallationService(context, service)
+                waits, owned = replica_waits.ReplicaWaits(service), data_plane.owned_links[LINK]
+                task = asyncio.create_task(waits.run())
+                await _survey_installations(context, owned.sensors[:1])
+                await asyncio.sleep(0.2)
+                assert not waits.get_findings(owned)
+                with pytest.raises(UnavailableError, match="no recovered majority"):
+                    await installations._survey_predecessors(owned.sensors[:1], 5)
+                await wait_until(lambda: waits.get_findings(owned))
+                monkeypatch.setattr(replica_waits, "_SURVEY_EXPIRY_SECONDS", 0)
+                await wait_until(lambda: waits.get_findings(owned) == [])
+                task.cancel()
+
+    asyncio.run(run_test())
+
+
 def test_new_owner_ends_a_replica_wait_without_link_time():
     waits = replica_waits.ReplicaWaits(Mock())
     waits._wait_starts[LINK] = None

@@ -164,6 +164,10 @@ class InstallationService:
         return request.second
 
     async def _answer_survey(self, request: SurveyRequest) -> dict[str, _LinkSurvey]:
+        # Only `_survey_predecessors` sets a start, and it repeats its survey until the recovery.
+        if request.start > MIN_SECOND:
+            for link in request.addresses.keys() & self._delivery.served.links.keys():
+                self._delivery.served.links[link].redating_survey_time = time.monotonic()
         return {
             link: _LinkSurvey(
                 None if served.owned.second is None else served.estimate_second(),

@@ -14,6 +14,8 @@ from rokstad.server.delivery.service import DeliveryService
 # A shorter wait is part of an ordinary recovery.
 _MIN_WAIT_SECONDS = 30
 _CHECK_INTERVAL_SECONDS = 2.0
+# The owner of a successor's link repeats its survey within this time while it waits for this link.
+_SURVEY_EXPIRY_SECONDS = 25
 _REMEDY = (
     "Start the nodes that `rokstad status` shows as down, or if a disk is lost, run "
     "`rokstad cluster replace-node` for it with `--force`."
@@ -37,8 +39,9 @@ class ReplicaWaits:
             previous, self._wait_starts = self._wait_starts, {}
             for link, served in self._delivery.served.links.items():
                 second, start = served.estimate_second(), None
-                if not served.owned.has_read_quorum and has_undecided_change(
-                    served.source, catalog, second
+                is_awaited = time.monotonic() - served.redating_survey_time < _SURVEY_EXPIRY_SECONDS
+                if not served.owned.has_read_quorum and (
+                    is_awaited or has_undecided_change(served.source, catalog, second)
                 ):
                     start = previous.get(link) or (time.monotonic(), second)
                 self._wait_starts[link] = start
@@ -52,9 +55,9 @@ class ReplicaWaits:
             return findings or None
         if (start := self._wait_starts[owned.link]) is None:
             # That wait ends without link time too, unlike the one of `findings`.
-            was_reported = owned.link in self._reported_links
+            has_ended = owned.has_read_quorum or owned.link in self._reported_links
             self._reported_links.discard(owned.link)
-            return [] if was_reported and owned.second is None else findings
+            return [] if has_ended and owned.second is None else findings
         if time.monotonic() - start[0] < _MIN_WAIT_SECONDS:
             return None
         self._reported_links.add(owned.link)
@@ -80,11 +83,7 @@ def has_undecided_change(source: LinkSource, catalog: Catalog, second: int) -> b
             return True
         if sensor.is_abandoned and not series.is_fully_covered(MIN_SECOND, valid_until):
             return True
-        last = catalog.find_last_successor(sensor) if valid_until <= second else None
-        # The owner of another link surveys this one before it fixes a provisional start.
-        if last and (
-            series.is_extensible or (last.is_start_provisional and last.link != sensor.link)
-        ):
+        if valid_until <= second and series.is_extensible and catalog.find_last_successor(sensor):
             return True
     return False
 

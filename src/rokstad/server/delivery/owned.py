@@ -1,6 +1,7 @@
 """The links that this node serves to consumers, kept current from the collection's events."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping
@@ -43,6 +44,8 @@ class ServedLink:
     has_quorum: bool = True
     # None until the link's drift state is loaded.
     drift: DriftVerdicts | None = None
+    # The monotonic time of the last survey by an owner that has to fix a successor's start.
+    redating_survey_time: float = -math.inf
     _sampled_second: int | None = None
     _sampled_at: float = field(default_factory=time.monotonic)
 
