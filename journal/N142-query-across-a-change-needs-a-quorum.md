@@ -14,6 +14,15 @@ needs a recovered majority, like any other gap.
 
 **Test.** `test_range_across_a_change_of_device_is_fully_covered_once_the_end_is_fixed`.
 
-**Open.** A model that tested the fix retired a sensor. Without a successor no final end is recorded, since a reading that an absent
-replica holds would extend the series. So the 503 is safe, but it lasts for every later query that selects that sensor.
-`test_range_after_a_retirement_needs_no_read_barrier` is expected to fail. We did not try a fix.
+**Retirements.** A model that tested the fix retired a sensor. Without a successor no final end is recorded, since a reading that an absent
+replica holds would extend the series. So the 503 was safe, but it lasted for every later query that selected that sensor.
+
+A final end would hide readings that an owner with a rolled-back configuration collects later, although no successor provides those
+seconds. So a recovered majority now records a *confirmed* end, which hides nothing. Queries need no block after it. A later reading
+invalidates it until a recovered majority has confirmed the new end.
+
+A retirement that is made without a recovered majority, or by 0.2.0, is confirmed at the next recovery. A query omits readings after a
+confirmed end only if one rollback has had them collected, and a second one hides them before any recovery.
+
+Tests: `test_range_after_a_retirement_needs_no_read_barrier` and
+`test_owner_confirms_the_end_of_a_retired_sensor_again_after_later_readings`.

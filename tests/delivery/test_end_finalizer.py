@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sensors
+from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sensors, retire_sensors
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
 from rokstad.errors import UnavailableError
@@ -67,6 +67,24 @@ def test_owner_records_a_final_end_that_excludes_later_readings(tmp_path):
                 assert await read_values(service, 20) == [1] * 12 + [2] * 8
                 await data_plane.write_records(LINK, [create_block(0, 12, [1] * 20)])
                 assert await read_values(service, 20) == [1] * 12 + [2] * 8
+
+    asyncio.run(run_test())
+
+
+def test_owner_confirms_the_end_of_a_retired_sensor_again_after_later_readings(tmp_path):
+    def retire_sensor(configuration):
+        return retire_sensors(configuration, ["sensor"], 10)
+
+    async def run_test():
+        async with run_services(tmp_path / "cluster", retire_sensor) as nodes:
+            context, data_plane = nodes[0][0], nodes[1][0]
+            async with run_delivery(context, data_plane) as service:
+                source = service.served.links[LINK].source
+                for end in 10, 12:
+                    block = create_block(0, 0, [1] * end)
+                    await data_plane.write_records(LINK, [SeriesStart(0, 0), block])
+                    await wait_until(lambda end=end: source.get_series(0).confirmed_end == end)
+                    assert await read_values(service, end) == [1] * end
 
     asyncio.run(run_test())
 

@@ -247,9 +247,15 @@ def test_range_across_a_change_of_device_is_fully_covered_once_the_end_is_fixed(
     assert not harness.get_series(sensors[0]).is_fully_covered(12, 15, is_device_query=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N142: a retirement has no final end")
 def test_range_after_a_retirement_needs_no_read_barrier():
     sensor = create_sensor("a", "x", 0, valid_until=10)
     harness = DeliveryHarness([sensor])
     harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 10))
+    assert not harness.get_series(sensor).is_fully_covered(100, 110)
+    harness.commit_records("x", harness.get_series(sensor).build_confirmed_end())
     assert harness.get_series(sensor).is_fully_covered(100, 110)
+    assert harness.get_series(sensor).is_fully_covered(5, 110)
+    # An owner with an earlier configuration has collected the device again.
+    harness.commit_records("x", create_block(0, 10, [1] * 5))
+    assert not harness.get_series(sensor).is_fully_covered(100, 110)
+    assert len(harness.read_rows()) == 15

@@ -23,7 +23,9 @@ from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.storage.coverage import clip_ranges
 from rokstad.storage.summary import (
     RESTORE_RECORD,
+    create_confirmed_end,
     create_final_end,
+    get_confirmed_end,
     get_final_end,
     get_horizon,
     get_restored_start,
@@ -98,6 +100,17 @@ class StoredSeries:
         return get_final_end(self._summary, self.sensor.address, self.sensor.valid_until)
 
     @property
+    def confirmed_end(self) -> int:
+        """The recorded end of an installation without a successor, or MAX_SECOND.
+
+        A later reading, which a rollback or a restore can add, invalidates the record.
+        """
+        if self.sensor.valid_until is None:
+            return MAX_SECOND
+        end = get_confirmed_end(self._summary, self.sensor.address, self.sensor.valid_until)
+        return end if self.get_stored_end() <= end else MAX_SECOND
+
+    @property
     def end_limit(self) -> int:
         """The second from which stored readings are not part of the series, or MAX_SECOND."""
         return get_installed_range(self.sensor)[1] if self.sensor.is_end_redated else self.final_end
@@ -110,9 +123,12 @@ class StoredSeries:
 
     def build_final_end(self, epoch_number: int) -> StateRecord:
         """Return the record that sets `final_end` to the present end of an ended installation."""
-        valid_until = get_installed_range(self.sensor)[1]
-        end = max(valid_until, self.get_stored_end())
+        valid_until, end = self._get_ends()
         return create_final_end(self._summary, self.sensor.address, valid_until, end, epoch_number)
+
+    def build_confirmed_end(self) -> StateRecord:
+        """Return the record that sets `confirmed_end` to that end."""
+        return create_confirmed_end(self.sensor.address, *self._get_ends())
 
     def find_hidden_start(self) -> int | None:
         """Return the `valid_from` of a restored backup, if the present one hides its samples."""
@@ -213,10 +229,11 @@ class StoredSeries:
     def is_fully_covered(self, start: int, end: int, *, is_device_query: bool = False) -> bool:
         """Return whether the answer for `[start, end)` is independent of any further record.
 
-        Without `is_device_query`, the seconds that other installations provide need no block.
+        Without `is_device_query`, the seconds that other installations provide need no block, and
+        neither do those after a confirmed end.
         """
         if not is_device_query:
-            start, end = self.clamp_to_start(start), min(end, self.end_limit)
+            start, end = self.clamp_to_start(start), min(end, self.end_limit, self.confirmed_end)
         elif self.first_sample is not None:
             start = max(start, self.first_sample)
         return not find_gaps(self._device_covered, start, end)
@@ -257,6 +274,11 @@ class StoredSeries:
         """Return whether streams lack stored readings behind a gap that a successor may fill."""
         is_provisional = self.sensor.is_end_provisional
         return is_provisional and self.find_undelivered_second(MIN_SECOND) < self.get_stored_end()
+
+    def _get_ends(self) -> tuple[int, int]:
+        """Return `valid_until`, and the end that includes the readings stored after it."""
+        valid_until = get_installed_range(self.sensor)[1]
+        return valid_until, max(valid_until, self.get_stored_end())
 
     def _get_device_end(self) -> int:
         ends = [ranges[-1][1] for ranges in (self._device_covered, self._lost) if ranges]

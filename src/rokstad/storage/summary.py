@@ -38,6 +38,8 @@ _RESTORED_START_PREFIX = "restore/start/1/"
 # `ADDRESS/VALID_UNTIL` follows it in the key of a final end. The revision is (rank, end), and the
 # value is the number of the epoch that recorded it.
 _FINAL_END_PREFIX = "installation/end/1/"
+# `ADDRESS/VALID_UNTIL` follows it in the key of a confirmed end. The revision is (0, end).
+_CONFIRMED_END_PREFIX = "installation/confirmed-end/1/"
 
 
 def create_restored_start(address: int, second: int) -> StateRecord:
@@ -64,6 +66,20 @@ def create_final_end(
 def get_final_end(summary: LinkSummary, address: int, valid_until: int) -> int:
     """Return the `end` that `create_final_end` has recorded, or MAX_SECOND."""
     record = summary.states.get(_get_final_end_key(address, valid_until))
+    return record.revision[1] if record else MAX_SECOND
+
+
+def create_confirmed_end(address: int, valid_until: int, end: int) -> StateRecord:
+    """Return the record that a recovered majority has no reading of a device from `end` on.
+
+    Unlike a final end, it excludes no later reading from the series. The latest `end` wins.
+    """
+    return StateRecord(f"{_CONFIRMED_END_PREFIX}{address}/{valid_until}", (0, end), b"")
+
+
+def get_confirmed_end(summary: LinkSummary, address: int, valid_until: int) -> int:
+    """Return the `end` that `create_confirmed_end` has recorded, or MAX_SECOND."""
+    record = summary.states.get(f"{_CONFIRMED_END_PREFIX}{address}/{valid_until}")
     return record.revision[1] if record else MAX_SECOND
 
 

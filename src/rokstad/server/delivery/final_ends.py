@@ -1,7 +1,8 @@
 """Records where each superseded installation ends, before any row of its successor is delivered.
 
 An owner with an earlier configuration collects a device beyond `valid_until`. Without the record,
-those readings would replace the successor's rows.
+those readings would replace the successor's rows. The end of an installation without a successor is
+only confirmed, so that queries of later seconds need no recovered majority.
 """
 
 import asyncio
@@ -9,8 +10,10 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from rokstad.delivery.selection import Catalog
+from rokstad.delivery.times import MAX_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import Record
 from rokstad.server.data_plane_service import DataPlaneService
 from rokstad.server.delivery.owned import ServedLink, ServedLinks
 
@@ -18,7 +21,7 @@ _CHECK_INTERVAL_SECONDS = 0.5
 
 
 class EndFinalizer:
-    """Replicates the final ends of the owned links."""
+    """Replicates the final and confirmed ends of the owned links."""
 
     def __init__(
         self,
@@ -48,9 +51,19 @@ class EndFinalizer:
 
     async def _finalize_ends(self, served: ServedLink) -> None:
         owned, sensors = served.owned, await self.list_pending_installations(served)
+        superseded = {sensor.address for sensor in sensors}
+        addresses = [
+            sensor.address
+            for sensor in served.source.list_extensible_installations()
+            if sensor.address in superseded
+            or served.source.get_series(sensor.address).confirmed_end >= MAX_SECOND
+        ]
         with suppress(UnavailableError):
-            if sensors and await self._data_plane.confirm_ownership(owned.link) is owned:
-                series = (served.source.get_series(sensor.address) for sensor in sensors)
-                await self._data_plane.write_records(
-                    owned.link, [each.build_final_end(owned.epoch.number) for each in series]
-                )
+            if addresses and await self._data_plane.confirm_ownership(owned.link) is owned:
+                records: list[Record] = [
+                    series.build_final_end(owned.epoch.number)
+                    if series.sensor.address in superseded
+                    else series.build_confirmed_end()
+                    for series in map(served.source.get_series, addresses)
+                ]
+                await self._data_plane.write_records(owned.link, records)
