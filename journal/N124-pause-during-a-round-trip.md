@@ -6,4 +6,4 @@
 
 **Fix.** Both sensors poll their input just before each subscription. A later line then belongs to the next sample, whose reply shows the pause.
 
-**Test.** `test_line_of_a_pause_during_a_round_trip_gets_no_earlier_timestamp`. The C sensor was checked only by the finder's script, on real processes.
+**Test.** `test_line_of_a_pause_during_a_round_trip_gets_no_earlier_timestamp`. For the C sensor, `test_line_after_a_subscription_belongs_to_a_later_sample`.

@@ -4,4 +4,14 @@
 
 **Cause.** A verified reply clears the clock mark, and only a synchronized sensor creates one. After such a start there is no offset to compare with the next reply's.
 
-**Open.** We have not tried a fix. One to try: keep the last verified offset for the same clock id. After a reboot nothing can show the pause. `test_pause_after_a_start_in_an_outage_shifts_no_timestamp` is expected to fail.
+**Fix.** While all samples are verified, the clock mark saves the offset. The next process of the same boot continues that mark, with its downtime as a stall, so a pause or a jump is handled as in any outage. Three rules keep ordinary starts as they were:
+
+- Without such a fault, all samples get the new offset, since the saved one can be days old.
+- If the first subscription is answered, the saved offset is not compared. Otherwise a pause in the downtime would make the first sample and the downtime `lost`.
+- A step of the system clock in the downtime counts as before the first sample, so a pause that was corrected there costs nothing.
+
+**Cost.** One write per minute. After an uncorrected pause in the downtime, the samples of a start in an outage are `lost`: nothing shows that the pause preceded them.
+
+**Tests.** `test_pause_after_a_start_in_an_outage_shifts_no_timestamp`, `test_jump_after_a_start_in_an_outage_shifts_no_timestamp`, `test_clock_change_before_a_start_makes_no_second_lost`, and for C `test_pause_after_a_start_in_an_outage_makes_its_samples_lost`.
+
+**Open.** If the machine has rebooted since the last reply, no offset of its clock exists.

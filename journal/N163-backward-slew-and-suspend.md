@@ -8,5 +8,5 @@ counts it too. That limit removed any backward slew.
 
 **Fix.** Both sensors subtract the whole suspend. The limit was unnecessary: macOS, whose raw clock continues, measures no suspend.
 
-**Tests.** Two cases of `test_slew_between_two_processes_is_excluded`, for the Python sensor. The C host has the same one-line
-change. No machine was suspended.
+**Tests.** Two cases of `test_slew_between_two_processes_is_excluded`, for the Python sensor. For the C sensor,
+`test_backward_slew_is_excluded_although_the_downtime_had_a_suspend`. No machine was suspended.

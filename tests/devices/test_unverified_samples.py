@@ -416,17 +416,63 @@ def test_replies_of_a_gateway_without_voters_verify_samples():
     assert clock.voted_us == clock.sent_us
 
 
-@pytest.mark.parametrize(
-    "pause_seconds",
-    [0, pytest.param(20, marks=pytest.mark.xfail(strict=True, reason="N148: no offset is saved"))],
-)
-def test_pause_after_a_start_in_an_outage_shifts_no_timestamp(pause_seconds):
-    link = VirtualLink()
+def stop_sensor(downtime_seconds=5, seed=1):
+    """Return a link whose sensor has stopped with all samples verified."""
+    link = VirtualLink(seed)
     link.run_seconds(20)
-    link.run_seconds(5, is_sensor_stopped=True, downlink_delay=np.inf)
+    link.run_seconds(downtime_seconds, is_sensor_stopped=True, downlink_delay=np.inf)
+    return link
+
+
+@pytest.mark.parametrize("has_second_restart", [False, True])
+@pytest.mark.parametrize("downtime_seconds", [5, 600])
+@pytest.mark.parametrize("pause_seconds", [0, 2, 20])
+def test_pause_after_a_start_in_an_outage_shifts_no_timestamp(
+    pause_seconds, downtime_seconds, has_second_restart
+):
+    link = stop_sensor(downtime_seconds)
+    start = len(link.samples)
     link.reboot_sensor(keeps_clock=True)
     run_outage(link, 10)
     pause_sensor(link, pause_seconds)
+    if has_second_restart:
+        link.reboot_sensor(keeps_clock=True)
     run_outage(link, 10)
     link.run_seconds(20)
-    assert "hidden" not in link.collect_states()
+    states = link.collect_states()
+    assert set(states[:start] + states[-15:]) == {"ok"}
+    assert set(states[start : start + 15]) == {"lost" if pause_seconds else "ok"}
+
+
+@pytest.mark.parametrize("jump_seconds", [5, DAY])
+def test_jump_after_a_start_in_an_outage_shifts_no_timestamp(jump_seconds):
+    link = stop_sensor()
+    link.reboot_sensor(keeps_clock=True)
+    run_outage(link, 10)
+    link.sensor_offset_us += jump_seconds * MICROSECONDS
+    run_outage(link, 10)
+    link.run_seconds(20)
+    # The samples next to the jump can share a second, of which the first stays.
+    assert link.collect_states().count("hidden") <= 2
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("event", "outage_seconds"),
+    [("pause", 0), ("corrected pause", 10), ("jump", 10), ("drift", 10), ("cluster reboot", 10)],
+)
+def test_clock_change_before_a_start_makes_no_second_lost(event, outage_seconds, seed):
+    link = stop_sensor(5000 if event == "drift" else 5, seed)
+    if "pause" in event:
+        pause_sensor(link, 20)
+    if event == "corrected pause":
+        link.set_system_clock()
+    link.sensor_offset_us += {"jump": 20 * MICROSECONDS, "drift": -950_000}.get(event, 0)
+    if event == "cluster reboot":
+        step_link_time(link, 30)
+        link.raw_offsets_us = {3: 0, 4: 0}
+    link.reboot_sensor(keeps_clock=True)
+    run_outage(link, outage_seconds)
+    link.run_seconds(20)
+    assert set(link.collect_states()) == {"ok"}
+    assert OVERWRITTEN not in link.flash.read_block(*link.flash.bounds)

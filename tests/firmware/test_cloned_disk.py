@@ -40,7 +40,31 @@ def build_directory(tmp_path_factory):
     return directory
 
 
-@pytest.mark.parametrize("is_c_sensor", [False, True])
+@pytest.fixture(params=["python", "c"])
+def start_sensor(request, build_directory, tmp_path, monkeypatch):
+    def open_on_machine(sysfs_directory, files):
+        """Return the series id after a start on a machine that has `files`."""
+        sysfs_directory.mkdir(exist_ok=True)
+        for name, value in files.items():
+            (sysfs_directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (sysfs_directory / name).write_text(f"{value}\n")
+        if request.param == "python":
+            monkeypatch.setattr(hardware_mark, "SYSFS_DIRECTORY", sysfs_directory)
+            with open_flash(path, Installation("a", "a"), rng) as flash:
+                return flash.series_id
+        with socket.socket(type=socket.SOCK_DGRAM) as gateway:
+            gateway.bind(("127.0.0.1", 0))
+            command = [build_directory / "sensor", build_directory / "sensor-0000.toml", path]
+            command += map(str, gateway.getsockname())
+            # The sensor refuses a piped recording after it has opened its flash.
+            subprocess.run(command, input=b"1\n2\n", cwd=sysfs_directory, timeout=30)
+        with path.open("rb") as file:
+            return Flash(FileDevice(file)).series_id
+
+    path, rng = tmp_path / "flash", random.Random(1)
+    return open_on_machine
+
+
 @pytest.mark.parametrize(
     ("first_files", "second_files", "has_rebooted", "is_clone"),
     [
@@ -55,35 +79,9 @@ def build_directory(tmp_path_factory):
     ],
 )
 def test_only_another_boot_with_another_serial_number_takes_a_new_series_id(
-    build_directory,
-    tmp_path,
-    monkeypatch,
-    is_c_sensor,
-    first_files,
-    second_files,
-    has_rebooted,
-    is_clone,
+    start_sensor, tmp_path, first_files, second_files, has_rebooted, is_clone
 ):
-    def start_sensor(sysfs_directory, files):
-        """Return the series id after a start on a machine that has `files`."""
-        sysfs_directory.mkdir(exist_ok=True)
-        for name, value in files.items():
-            (sysfs_directory / name).parent.mkdir(parents=True, exist_ok=True)
-            (sysfs_directory / name).write_text(f"{value}\n")
-        if not is_c_sensor:
-            monkeypatch.setattr(hardware_mark, "SYSFS_DIRECTORY", sysfs_directory)
-            with open_flash(path, Installation("a", "a"), rng) as flash:
-                return flash.series_id
-        with socket.socket(type=socket.SOCK_DGRAM) as gateway:
-            gateway.bind(("127.0.0.1", 0))
-            command = [build_directory / "sensor", build_directory / "sensor-0000.toml", path]
-            command += map(str, gateway.getsockname())
-            # The sensor refuses a piped recording after it has opened its flash.
-            subprocess.run(command, input=b"1\n2\n", cwd=sysfs_directory, timeout=30)
-        with path.open("rb") as file:
-            return Flash(FileDevice(file)).series_id
-
-    path, rng = tmp_path / "flash", random.Random(1)
+    path = tmp_path / "flash"
     original_id = start_sensor(tmp_path / "first", first_files)
     if has_rebooted:
         change_marked_boot(path)
@@ -91,3 +89,16 @@ def test_only_another_boot_with_another_serial_number_takes_a_new_series_id(
     assert is_copy_id(series_id, original_id) == is_clone
     change_marked_boot(path)
     assert start_sensor(tmp_path / "second", second_files) == series_id
+
+
+@pytest.mark.parametrize("last_uuid", ["a", "b"])
+@pytest.mark.parametrize(("user_files", "reboot_index"), [({}, 0), ({}, 1), ({SERIAL: "c"}, 1)])
+def test_start_without_root_keeps_the_stored_uuid(
+    start_sensor, tmp_path, user_files, reboot_index, last_uuid
+):
+    original_id = start_sensor(tmp_path / "root", {UUID: "a"})
+    for index, files in enumerate([user_files, {UUID: last_uuid}]):
+        if index == reboot_index:
+            change_marked_boot(tmp_path / "flash")
+        series_id = start_sensor(tmp_path / str(index), files)
+    assert is_copy_id(series_id, original_id) == (last_uuid == "b")

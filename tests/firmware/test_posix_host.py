@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from rokstad.codec.quantizer import MISSING, OVERWRITTEN
+from rokstad.devices import slew_mark
 from rokstad.devices.datagram import (
     TimeReply,
     decode_datagram,
@@ -18,9 +19,11 @@ from rokstad.devices.datagram import (
 )
 from rokstad.devices.device_files import write_device_files
 from rokstad.devices.file_flash import FileDevice
+from rokstad.devices.local_clock import ClockState
 from rokstad.gateway.reference_clocks import ClockReference, encode_references
+from rokstad.machine_clocks import read_monotonic_us
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.link import LinkConfig
+from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.sensor.flash import Flash, UnformattedFlashError
 from tests.support.cluster import wait_until
@@ -123,11 +126,16 @@ def test_samples_after_a_suspend_keep_their_distance_from_earlier_ones(start_sen
     assert later_seconds[0] - earlier_seconds[0] >= SUSPEND_SECONDS - 1
 
 
+def open_gateway_socket():
+    gateway_socket = socket.socket(type=socket.SOCK_DGRAM)
+    gateway_socket.bind(("127.0.0.1", 0))
+    gateway_socket.settimeout(30)
+    return gateway_socket
+
+
 @pytest.fixture
 def gateway_socket():
-    with socket.socket(type=socket.SOCK_DGRAM) as gateway_socket:
-        gateway_socket.bind(("127.0.0.1", 0))
-        gateway_socket.settimeout(30)
+    with open_gateway_socket() as gateway_socket:
         yield gateway_socket
 
 
@@ -200,21 +208,23 @@ def test_step_of_link_time_in_an_outage_keeps_the_backlog(
             process.kill()
 
 
+def read_current_symbols(gateway_socket, path, offset_seconds):
+    """Answer one subscription. Return the flash's symbols if they reach the present link time."""
+    answer_subscriptions(gateway_socket, 1, offset_seconds)
+    with shutil.copy(path, path.with_name("copy")).open("r+b") as file:
+        flash = Flash(FileDevice(file))
+        if flash.bounds and flash.bounds.next_second > time.monotonic() + offset_seconds - 2:
+            return flash.read_block(*flash.bounds).tolist()
+    return None
+
+
 @pytest.mark.parametrize("pause_seconds", [0, 20])
 def test_chmod_in_an_outage_keeps_its_samples_unless_the_clock_paused(
     start_sensor, gateway_socket, tmp_path, pause_seconds
 ):
-    def read_current_symbols(offset_seconds):
-        answer_subscriptions(gateway_socket, 1, offset_seconds)
-        with shutil.copy(path, tmp_path / "copy").open("r+b") as file:
-            flash = Flash(FileDevice(file))
-            if flash.bounds and flash.bounds.next_second > time.monotonic() + offset_seconds - 2:
-                return flash.read_block(*flash.bounds).tolist()
-        return None
-
     with start_sensor(path := tmp_path / "flash", gateway_socket) as process:
         try:
-            wait_until(lambda: read_current_symbols(1000), 60)
+            wait_until(lambda: read_current_symbols(gateway_socket, path, 1000), 60)
             for _ in range(2):
                 answer_subscriptions(gateway_socket, 1, None)
                 process.stdin.write(b"0\n")
@@ -223,9 +233,80 @@ def test_chmod_in_an_outage_keeps_its_samples_unless_the_clock_paused(
             process.kill()
     time.sleep(2.1)
     path.chmod(0o640)
+    offset_seconds = 1000 + pause_seconds
     with start_sensor(path, gateway_socket) as process:
         try:
-            symbols = wait_until(lambda: read_current_symbols(1000 + pause_seconds), 60)
+            symbols = wait_until(
+                lambda: read_current_symbols(gateway_socket, path, offset_seconds), 60
+            )
         finally:
             process.kill()
     assert OVERWRITTEN in symbols and (0 in symbols) == (not pause_seconds)
+
+
+def test_pause_after_a_start_in_an_outage_makes_its_samples_lost(
+    start_sensor, gateway_socket, tmp_path
+):
+    with start_sensor(path := tmp_path / "flash", gateway_socket) as process:
+        try:
+            wait_until(lambda: read_current_symbols(gateway_socket, path, 1000), 60)
+            answer_subscriptions(gateway_socket, 1, 1000)
+        finally:
+            process.kill()
+    with start_sensor(path, gateway_socket) as process:
+        try:
+            for _ in range(2):
+                answer_subscriptions(gateway_socket, 1, None)
+                process.stdin.write(b"0\n")
+            answer_subscriptions(gateway_socket, 1, None)
+            symbols = wait_until(lambda: read_current_symbols(gateway_socket, path, 1020), 60)
+        finally:
+            process.kill()
+    assert OVERWRITTEN in symbols and 0 not in symbols
+
+
+def test_line_after_a_subscription_belongs_to_a_later_sample(
+    start_sensor, gateway_socket, tmp_path
+):
+    """The reply to that subscription cannot show a pause before the line."""
+    time.sleep((100_000 - read_monotonic_us()) % MICROSECONDS / MICROSECONDS)
+    first_second = read_monotonic_us() // MICROSECONDS + 1
+    with start_sensor(path := tmp_path / "flash", gateway_socket) as process:
+        try:
+            for symbol in range(1, 6):
+                answer_subscriptions(gateway_socket, 1, None)
+                process.stdin.write(f"{0.0999 * symbol}\n".encode())
+            answer_subscriptions(gateway_socket, 1, None)
+        finally:
+            process.kill()
+    with path.open("r+b") as file:
+        flash = Flash(FileDevice(file))
+        flash.stamp_samples(flash.clock_id, 0, 0)
+        symbols = flash.read_block(*flash.bounds)
+    (indices,) = np.nonzero(~np.isin(symbols, [MISSING, OVERWRITTEN]))
+    assert min(flash.bounds.first_second + indices - symbols[indices]) >= first_second
+
+
+def test_backward_slew_is_excluded_although_the_downtime_had_a_suspend(start_sensor, tmp_path):
+    def run_sensor():
+        with open_gateway_socket() as gateway_socket, start_sensor(path, gateway_socket) as process:
+            try:
+                answer_subscriptions(gateway_socket, 1, None)
+            finally:
+                process.kill()
+
+    path, slew_us, suspend_us = tmp_path / "flash", -3 * MICROSECONDS, 3600 * MICROSECONDS
+    run_sensor()
+    with path.open("r+b") as file:
+        device, elapsed_us = FileDevice(file), 100 * MICROSECONDS
+        clock_id = int.from_bytes(device.read_bytes(0, slew_mark._MARK_OFFSET, 8), "little")
+        now = slew_mark.read_slew_mark(device, clock_id)
+        monotonic_us = now.monotonic_us - elapsed_us - slew_us - suspend_us
+        earlier = ClockState(
+            0, monotonic_us, now.raw_us - elapsed_us, now.suspended_us - suspend_us
+        )
+        device.write_mark()
+        slew_mark.save_slew_mark(device, clock_id, earlier)
+        run_sensor()
+        later = slew_mark.read_slew_mark(device, clock_id)
+    assert later.slew_us == pytest.approx(slew_us, abs=100_000)

@@ -45,13 +45,17 @@ static HardwareMark create_mark(void) {
          read_hardware_id(SYSFS_DIRECTORY "/firmware/devicetree/base/serial-number")}};
 }
 
+/* Returns false if the stored mark's checksum is invalid. */
+static bool read_mark(HardwareMark *stored) {
+    uint8_t bytes[sizeof *stored + 4];
+    read_nor(HARDWARE_MARK_ADDRESS, bytes, sizeof bytes);
+    memcpy(stored, bytes, sizeof *stored);
+    return compute_mark_checksum(stored) == load_little_endian(bytes + sizeof *stored, 4);
+}
+
 bool is_other_machine(void) {
     HardwareMark own = create_mark(), stored;
-    uint8_t bytes[sizeof stored + 4];
-    read_nor(HARDWARE_MARK_ADDRESS, bytes, sizeof bytes);
-    memcpy(&stored, bytes, sizeof stored);
-    bool is_valid = compute_mark_checksum(&stored) == load_little_endian(bytes + sizeof stored, 4);
-    if (!is_valid || stored.clock_id == own.clock_id) return false;
+    if (!read_mark(&stored) || stored.clock_id == own.clock_id) return false;
     bool has_difference = false;
     /* Another user or container can read other ids, so only those of one kind are compared. */
     for (int index = 0; index < ID_COUNT; index++) {
@@ -62,8 +66,14 @@ bool is_other_machine(void) {
     return has_difference;
 }
 
-void write_hardware_mark(void) {
-    HardwareMark own = create_mark();
+void update_hardware_mark(void) {
+    HardwareMark own = create_mark(), stored;
+    if (read_mark(&stored) && !is_other_machine()) {
+        if (!own.ids[0] && !own.ids[1]) return;
+        for (int index = 0; index < ID_COUNT; index++) {
+            if (!own.ids[index]) own.ids[index] = stored.ids[index];
+        }
+    }
     uint8_t bytes[sizeof own + 4];
     memcpy(bytes, &own, sizeof own);
     store_little_endian(bytes + sizeof own, compute_mark_checksum(&own), 4);

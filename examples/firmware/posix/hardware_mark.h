@@ -6,7 +6,7 @@
 
 /* Whether the mark is of another boot, and every id that it and this machine both have differs. */
 bool is_other_machine(void);
-/* Replaces the mark with that of this machine. */
-void write_hardware_mark(void);
+/* Stores this machine's mark, but keeps its ids that only an earlier process could read. */
+void update_hardware_mark(void);
 
 #endif

@@ -68,6 +68,8 @@ static void take_sample(Sensor *sensor, Timer *timer, const RadioClock *clock) {
             int64_t start = select_min(second, find_next_second(timer, clock->voted_us));
             add_unverified_sample(timer->clock_id, start, timer->offset_us,
                                   clock->confirmed_references, second - start);
+        } else {
+            record_restart(second, find_next_second(timer, clock->sent_us));
         }
         if (second >= timer->stall_end && clock->sent_us - until_us > MIN_STALL_US) {
             timer->stall_end = find_next_second(timer, clock->sent_us);
@@ -109,7 +111,7 @@ static void follow_clock(Flash *flash, Timer *timer, const RadioClock *clock) {
                         timer->early_line_end > contradicted_second);
         stamp_samples(flash, timer->clock_id, timer->local_second, link_second);
     }
-    if (clock->has_reply) clear_clock_mark();
+    if (clock->has_reply) save_offset(timer->clock_id, timer->local_second - 1, clock);
     timer->offset_us = clock->offset_us;
     timer->local_second = link_second - compute_shift(clock->offset_us);
 }
@@ -184,7 +186,7 @@ int main(int argument_count, char **arguments) {
     sensor.flash.fork_point = read_fork_point();
     if (was_replaced) fork_copy(&sensor.flash, &sensor.settings, point);
     start_write_marks();
-    write_hardware_mark();
+    update_hardware_mark();
     start_input();
     const RadioClock *clock = get_radio_clock();
     while (timer.has_input || !is_acknowledged(&sensor)) {

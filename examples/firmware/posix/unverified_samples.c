@@ -14,12 +14,15 @@
 #define MAX_LINK_STEP_US (5 * MICROSECONDS + MAX_ROUND_TRIP_US)
 /* The `trusted_end` while the samples are stored with link time. */
 #define NO_END (INT64_C(1) << 62)
+/* A saved offset is rewritten at this age, or after a larger change. */
+#define MAX_SAVED_AGE_SECONDS 60
+#define MAX_UNSAVED_CHANGE_US 100000
 
 /* The clock mark of docs/flash.md, in the machine's byte order. A `clock_id` of 0 means none. */
 typedef struct {
     uint64_t clock_id;
     int64_t offset_us, start, trusted_end, stall_start, stall_seconds, other_stall_seconds;
-    int64_t confirmed_count, system_offset_us, system_start;
+    int64_t confirmed_count, system_offset_us, system_start, restart_end;
     uint8_t references[REFERENCES_BYTES];
 } ClockMark;
 
@@ -42,6 +45,24 @@ static void save_mark(void) {
     saved_mark = mark;
 }
 
+static void clear_clock_mark(void) {
+    mark = (ClockMark){0};
+    save_mark();
+}
+
+static void create_mark(uint64_t clock_id, int64_t start, int64_t offset_us,
+                        const uint8_t *references) {
+    mark = (ClockMark){.clock_id = clock_id, .offset_us = offset_us, .start = start,
+                       .trusted_end = NO_END, .system_offset_us = system_offset_us,
+                       .system_start = system_start, .restart_end = -NO_END};
+    memcpy(mark.references, references, REFERENCES_BYTES);
+}
+
+static bool has_unverified_samples(void) { return mark.clock_id && mark.restart_end != NO_END; }
+
+/* Whether the mark's offset is only for comparison, since no sample from its start has used it. */
+static bool is_saved_offset(void) { return mark.restart_end != -NO_END; }
+
 int64_t compute_shift(int64_t offset_us) {
     return divide_floor(offset_us + MICROSECONDS / 2, MICROSECONDS);
 }
@@ -58,7 +79,7 @@ int64_t resume_clock_mark(Flash *flash, uint64_t clock_id, int64_t second) {
         system_start = mark.system_start;
         unstamp_unverified_samples(flash);
         if (flash->clock_id == clock_id) record_stall(get_open_end(flash) - 1, second + 1);
-        return mark.offset_us;
+        return is_saved_offset() ? 0 : mark.offset_us;
     }
     if (flash->clock_id == mark.clock_id) {
         stamp_samples_before(flash, mark.trusted_end, compute_shift(mark.offset_us));
@@ -69,11 +90,31 @@ int64_t resume_clock_mark(Flash *flash, uint64_t clock_id, int64_t second) {
 
 void add_unverified_sample(uint64_t clock_id, int64_t start, int64_t offset_us,
                            const uint8_t *references, int64_t confirmed_count) {
-    if (mark.clock_id) return;
-    mark = (ClockMark){.clock_id = clock_id, .offset_us = offset_us, .start = start,
-                       .trusted_end = NO_END, .confirmed_count = confirmed_count,
-                       .system_offset_us = system_offset_us, .system_start = system_start};
-    memcpy(mark.references, references, REFERENCES_BYTES);
+    if (has_unverified_samples()) return;
+    create_mark(clock_id, start, offset_us, references);
+    mark.confirmed_count = confirmed_count;
+    save_mark();
+}
+
+void save_offset(uint64_t clock_id, int64_t second, const RadioClock *clock) {
+    if (mark.restart_end == NO_END && second - mark.start < MAX_SAVED_AGE_SECONDS &&
+        compute_magnitude(clock->offset_us - mark.offset_us) <= MAX_UNSAVED_CHANGE_US &&
+        mark.system_offset_us == system_offset_us) {
+        return;
+    }
+    create_mark(clock_id, second, clock->offset_us, clock->confirmed_references);
+    mark.trusted_end = second;
+    mark.restart_end = NO_END;
+    save_mark();
+}
+
+void record_restart(int64_t start, int64_t end) {
+    if (mark.restart_end != NO_END) return;
+    mark.stall_start = mark.start;
+    mark.stall_seconds = start + 1 - mark.start;
+    mark.system_offset_us = system_offset_us;
+    mark.system_start = system_start = select_min(system_start, start);
+    mark.restart_end = end;
     save_mark();
 }
 
@@ -81,7 +122,7 @@ void record_system_offset(int64_t second, int64_t offset_us) {
     if (compute_magnitude(offset_us - system_offset_us) <= MAX_CORRECTION_US) return;
     system_offset_us = offset_us;
     system_start = second;
-    if (!mark.clock_id) return;
+    if (!has_unverified_samples()) return;
     mark.system_offset_us = offset_us;
     mark.system_start = second;
     save_mark();
@@ -90,7 +131,7 @@ void record_system_offset(int64_t second, int64_t offset_us) {
 static bool has_system_step(void) { return mark.clock_id && mark.system_start > mark.start; }
 
 void record_stall(int64_t start, int64_t end) {
-    if (!mark.clock_id) return;
+    if (!has_unverified_samples()) return;
     int64_t shorter_seconds = select_min(mark.stall_seconds, end - start);
     mark.other_stall_seconds = select_max(mark.other_stall_seconds, shorter_seconds);
     if (end - start > mark.stall_seconds) {
@@ -175,7 +216,7 @@ static Offset subtract_link_step(int64_t end, const RadioClock *clock) {
 }
 
 void record_contradiction(int64_t end, const RadioClock *clock) {
-    if (mark.clock_id && !is_steady(end, subtract_link_step(end, clock))) {
+    if (has_unverified_samples() && !is_steady(end, subtract_link_step(end, clock))) {
         mark.trusted_end = mark.start;
     }
     save_mark();
@@ -183,7 +224,7 @@ void record_contradiction(int64_t end, const RadioClock *clock) {
 
 void unstamp_unverified_samples(Flash *flash) {
     bool has_stamped_run = flash->clock_id == LINK_CLOCK_ID && flash->first_second != NO_SECOND;
-    if (!mark.clock_id || !has_stamped_run) return;
+    if (!mark.clock_id || is_saved_offset() || !has_stamped_run) return;
     int64_t shift_seconds = compute_shift(mark.offset_us);
     mark.trusted_end = select_min(mark.trusted_end, get_open_end(flash) - shift_seconds);
     save_mark();
@@ -205,7 +246,7 @@ static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64
 }
 
 void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool has_early_line) {
-    if (!mark.clock_id) return;
+    if (!has_unverified_samples()) return;
     Offset offset = {clock->low_us, clock->high_us}, local = subtract_link_step(end, clock);
     int64_t shift_seconds = compute_shift(mark.offset_us);
     int64_t confirmed_end = mark.start + mark.confirmed_count, gateway_change_us;
@@ -214,7 +255,10 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool ha
     if (compute_distance(offset, mark.system_offset_us) <= TOLERANCE_US) {
         agreed_start = select_max(mark.system_start, confirmed_end);
     }
-    if (is_steady(end, offset)) {
+    if (is_saved_offset() &&
+        (is_steady(end, offset) || is_steady(end, local) || end <= mark.restart_end)) {
+        /* The clock had no fault since the restart, so the new offset applies to all samples. */
+    } else if (is_steady(end, offset)) {
         stamp_steady_samples(flash, end, offset, end);
     } else if (is_steady(end, local)) {
         /* After a longer step back, the earlier time would leave no second for new samples. */
@@ -243,9 +287,4 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool ha
         abandon_samples(flash, has_system_step() ? select_min(agreed_start, lost_end) : lost_end);
     }
     clear_clock_mark();
-}
-
-void clear_clock_mark(void) {
-    mark = (ClockMark){0};
-    save_mark();
 }

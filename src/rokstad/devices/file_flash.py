@@ -18,7 +18,7 @@ from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
 from rokstad.devices.hardware_mark import (
     create_hardware_mark,
     is_other_machine,
-    write_hardware_mark,
+    update_hardware_mark,
 )
 from rokstad.devices.local_clock import read_clock_state
 from rokstad.devices.slew_mark import read_slew, read_slew_mark, save_slew_mark
@@ -217,7 +217,7 @@ def _mount_flash(
         flash.record_rollback(derive_clock_id(), local_us // MICROSECONDS + 1)
         _fork_copy(device, flash, point, rng)
     device.write_mark()
-    write_hardware_mark(device, own_mark)
+    update_hardware_mark(device, own_mark)
     _upgrade_label(device)
     return flash
 

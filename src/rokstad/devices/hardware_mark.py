@@ -45,6 +45,16 @@ def write_hardware_mark(device: NorDevice, mark: HardwareMark) -> None:
     device.overwrite_bytes(0, _MARK_OFFSET, _encode_mark(mark))
 
 
+def update_hardware_mark(device: NorDevice, own: HardwareMark) -> None:
+    """Store `own`, but keep the ids of this machine that only an earlier process could read."""
+    stored = read_hardware_mark(device)
+    if stored is None or is_other_machine(device, own):
+        write_hardware_mark(device, own)
+    elif any(own[1:]):
+        ids = (own_id or stored_id for own_id, stored_id in zip(own[1:], stored[1:], strict=True))
+        write_hardware_mark(device, HardwareMark(own.clock_id, *ids))
+
+
 def is_other_machine(device: NorDevice, own: HardwareMark) -> bool:
     """Return whether the stored mark is of another boot, and every id that both have differs.
 

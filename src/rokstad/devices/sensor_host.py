@@ -85,7 +85,7 @@ class SensorHost:
         self._early_line_end = self._local_second
         self._has_input = True
         self._unverified = UnverifiedSamples(flash, clock_id)
-        if mark := self._unverified.mark:
+        if (mark := self._unverified.mark) and not mark.is_saved_offset:
             self._phase_us = mark.shift_seconds * MICROSECONDS - mark.offset_us
         if flash.clock_id == clock_id:
             self._unverified.record_stall(flash.get_end() - 1, self._local_second + 1)
@@ -197,7 +197,7 @@ class SensorHost:
             )
             self._flash.stamp_samples(self._clock_id, self._local_second, link_second)
         if clock.is_verified:
-            unverified.clear_mark()
+            unverified.save_offset(self._local_second - 1, offset_us, clock.confirmed_references)
         self._shift_seconds = round(offset_us / MICROSECONDS)
         self._local_second = link_second - self._shift_seconds
         self._phase_us = self._shift_seconds * MICROSECONDS - offset_us
@@ -236,6 +236,8 @@ class SensorHost:
             self._unverified.add_sample(
                 start, offset_us, self._clock.confirmed_references, second - start
             )
+        else:
+            self._unverified.record_restart(second, self._find_next_second(sent_us))
         if second >= self._stall_end and sent_us - self._get_due_time() > _MIN_STALL_US:
             self._stall_end = self._find_next_second(sent_us)
             self._unverified.record_stall(second, self._stall_end)

@@ -20,7 +20,7 @@ from rokstad.sensor.nor import CHECKSUM_BYTES, ERASED_BYTE, NorDevice, compute_c
 MAX_REPEATED_SECONDS = 60
 
 # The fields of `ClockMark`.
-_MARK = struct.Struct(f"<Q9q{REFERENCES_BYTES}s")
+_MARK = struct.Struct(f"<Q10q{REFERENCES_BYTES}s")
 # The byte offset of the mark in sector 0.
 _MARK_OFFSET = 3600
 # A timestamp stays if it is certainly within this time of its sample.
@@ -31,6 +31,9 @@ _TOLERANCE_US = 500_000
 _MAX_LINK_STEP_US = 5 * MICROSECONDS + MAX_ROUND_TRIP_US
 # The `trusted_end` while the samples are stored with link time.
 _NO_END = 1 << 62
+# A saved offset is rewritten at this age, or after a larger change.
+_MAX_SAVED_AGE_SECONDS = 60
+_MAX_UNSAVED_CHANGE_US = 100_000
 
 
 class ClockMark(NamedTuple):
@@ -50,8 +53,16 @@ class ClockMark(NamedTuple):
     # System time minus local time, and the second since which it has had that value.
     system_offset_us: int = 0
     system_start: int = -_NO_END
+    # The end of the samples before the first subscription of a process that began with all samples
+    # verified. It is `_NO_END` until such a process samples, and `-_NO_END` for any other mark.
+    restart_end: int = -_NO_END
     # The clock references that `offset_us` was confirmed with.
     references: bytes = b""
+
+    @property
+    def is_saved_offset(self) -> bool:
+        """Whether `offset_us` is only for comparison, since no sample from `start` has used it."""
+        return self.restart_end != -_NO_END
 
     @property
     def has_system_step(self) -> bool:
@@ -87,31 +98,54 @@ class UnverifiedSamples:
 
     def __init__(self, flash: Flash, clock_id: int) -> None:
         self._flash, self._clock_id = flash, clock_id
-        self.mark = read_clock_mark(flash.device)
-        if self.mark and self.mark.clock_id != clock_id:
-            if flash.clock_id == self.mark.clock_id:
-                flash.stamp_samples_before(self.mark.trusted_end, self.mark.shift_seconds)
-            self.clear_mark()
-        self._system_offset_us = self.mark.system_offset_us if self.mark else 0
-        self._system_start = self.mark.system_start if self.mark else -_NO_END
+        self._stored = stored = read_clock_mark(flash.device)
+        if stored and stored.clock_id != clock_id:
+            if flash.clock_id == stored.clock_id:
+                flash.stamp_samples_before(stored.trusted_end, stored.shift_seconds)
+            self._save_mark(None)
+        self._system_offset_us = self._stored.system_offset_us if self._stored else 0
+        self._system_start = self._stored.system_start if self._stored else -_NO_END
         self.unstamp_samples()
+
+    @property
+    def mark(self) -> ClockMark | None:
+        """The stored mark, or None while no sample is unverified."""
+        return self._stored if self._stored and self._stored.restart_end != _NO_END else None
+
+    def save_offset(self, second: int, offset_us: int, references: bytes) -> None:
+        """Declare the samples up to `second` verified, and keep their offset for a restart."""
+        stored = self._stored
+        if (
+            stored is None
+            or self.mark
+            or second - stored.start >= _MAX_SAVED_AGE_SECONDS
+            or abs(offset_us - stored.offset_us) > _MAX_UNSAVED_CHANGE_US
+            or stored.system_offset_us != self._system_offset_us
+        ):
+            mark = self._create_mark(second, offset_us, references)
+            self._save_mark(mark._replace(trusted_end=second, restart_end=_NO_END))
+
+    def record_restart(self, start: int, end: int) -> None:
+        """Note the samples `[start, end)` without link time, and continue any saved offset."""
+        if self._stored and not self.mark:
+            self._system_start = min(self._system_start, start)
+            self._save_mark(
+                self._stored._replace(
+                    stall_start=self._stored.start,
+                    stall_seconds=start + 1 - self._stored.start,
+                    system_offset_us=self._system_offset_us,
+                    system_start=self._system_start,
+                    restart_end=end,
+                )
+            )
 
     def add_sample(
         self, start: int, offset_us: int, references: bytes = b"", confirmed_count: int = 0
     ) -> None:
         """Note an unverified sample, before it is stored. The arguments are those of a new mark."""
-        self._save_mark(
-            self.mark
-            or ClockMark(
-                self._clock_id,
-                offset_us,
-                start,
-                confirmed_count=confirmed_count,
-                system_offset_us=self._system_offset_us,
-                system_start=self._system_start,
-                references=references,
-            )
-        )
+        if not self.mark:
+            mark = self._create_mark(start, offset_us, references)
+            self._save_mark(mark._replace(confirmed_count=confirmed_count))
 
     def record_system_offset(self, second: int, offset_us: int) -> None:
         """Note that system time minus local time was `offset_us` just before `second`."""
@@ -137,7 +171,7 @@ class UnverifiedSamples:
     def unstamp_samples(self) -> None:
         """Move the samples to the local clock, under which the next ones are stored."""
         mark, flash = self.mark, self._flash
-        if mark and flash.bounds and not flash.has_unstamped_samples:
+        if mark and not mark.is_saved_offset and flash.bounds and not flash.has_unstamped_samples:
             end = flash.bounds.next_second - mark.shift_seconds
             self._save_mark(mark._replace(trusted_end=min(mark.trusted_end, end)))
             flash.unstamp_samples(mark.clock_id, mark.start, mark.shift_seconds)
@@ -160,7 +194,11 @@ class UnverifiedSamples:
         agreed_start = _NO_END
         if offset.compute_distance(system) <= _TOLERANCE_US:
             agreed_start = max(mark.system_start, confirmed_end)
-        if _is_steady(mark, end, offset):
+        is_steady = _is_steady(mark, end, offset) or _is_steady(mark, end, local)
+        if mark.is_saved_offset and (is_steady or end <= mark.restart_end):
+            # The clock had no fault since the restart, so the new offset applies to all samples.
+            pass
+        elif _is_steady(mark, end, offset):
             self._stamp_steady_samples(mark, end, offset, end)
         elif _is_steady(mark, end, local):
             # After a longer step back, the earlier time would leave no second for new samples.
@@ -181,11 +219,17 @@ class UnverifiedSamples:
             # An early line may have been written in the pause.
             lost_end = end + 1 if has_early_line else end
             flash.abandon_samples(min(agreed_start, lost_end) if mark.has_system_step else lost_end)
-        self.clear_mark()
-
-    def clear_mark(self) -> None:
-        """Declare all samples verified."""
         self._save_mark(None)
+
+    def _create_mark(self, start: int, offset_us: int, references: bytes) -> ClockMark:
+        return ClockMark(
+            self._clock_id,
+            offset_us,
+            start,
+            system_offset_us=self._system_offset_us,
+            system_start=self._system_start,
+            references=references,
+        )
 
     def _stamp_steady_samples(self, mark: ClockMark, end: int, offset: Offset, limit: int) -> None:
         """Stamp the samples before `limit` for a clock that has drifted to `offset` by `end`."""
@@ -199,9 +243,9 @@ class UnverifiedSamples:
         self._flash.stamp_samples_before(limit, shift_seconds)
 
     def _save_mark(self, mark: ClockMark | None) -> None:
-        if mark != self.mark:
+        if mark != self._stored:
             write_clock_mark(self._flash.device, mark)
-            self.mark = mark
+            self._stored = mark
 
 
 def _subtract_link_step(mark: ClockMark, end: int, offset: Offset, references: bytes) -> Offset:
