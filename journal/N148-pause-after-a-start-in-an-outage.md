@@ -6,7 +6,7 @@
 
 **Fix.** While all samples are verified, the clock mark saves the offset. The next process of the same boot continues that mark, with its downtime as a stall, so a pause or a jump is handled as in any outage. Three rules keep ordinary starts as they were:
 
-- Without such a fault, all samples get the new offset, since the saved one can be days old.
+- Without such a fault, the samples get the new offset, since the saved one can be days old. [N171](N171-drift-after-a-start-in-an-outage.md) corrects their drift.
 - If the first subscription is answered, the saved offset is not compared. Otherwise a pause in the downtime would make the first sample and the downtime `lost`.
 - A step of the system clock in the downtime counts as before the first sample, so a pause that was corrected there costs nothing.
 
@@ -14,4 +14,6 @@
 
 **Tests.** `test_pause_after_a_start_in_an_outage_shifts_no_timestamp`, `test_jump_after_a_start_in_an_outage_shifts_no_timestamp`, `test_clock_change_before_a_start_makes_no_second_lost`, and for C `test_pause_after_a_start_in_an_outage_makes_its_samples_lost`.
 
-**Open.** If the machine has rebooted since the last reply, no offset of its clock exists.
+On real processes, the finder's script gave `lost` for both sensors where the earlier C sensor was 30 s late.
+
+**Open.** If the machine has rebooted since the last reply, no offset of its clock exists. The downtime counts towards the 200 ppm that are taken for drift.

@@ -476,3 +476,46 @@ def test_clock_change_before_a_start_makes_no_second_lost(event, outage_seconds,
     link.run_seconds(20)
     assert set(link.collect_states()) == {"ok"}
     assert OVERWRITTEN not in link.flash.read_block(*link.flash.bounds)
+
+
+@pytest.mark.parametrize("drift_seconds", [-1.55, 1.55])
+def test_drift_after_a_start_in_an_outage_shifts_no_timestamp(drift_seconds):
+    link = stop_sensor()
+    link.reboot_sensor(keeps_clock=True)
+    for _ in range(100):
+        run_outage(link, 80)
+        link.sensor_offset_us += round(drift_seconds * MICROSECONDS / 100)
+    link.run_seconds(20)
+    states = link.collect_states()
+    # A fast clock takes two samples in some seconds, of which the first stays.
+    assert "lost" not in states and states.count("hidden") <= (2 if drift_seconds > 0 else 0)
+
+
+@pytest.mark.parametrize(
+    ("pause_seconds", "errors_seconds"), [(20, (0, 0)), (0, (-20, 0)), (0, (0, -20)), (0, (0, 0))]
+)
+def test_reboot_in_an_outage_loses_samples_only_after_a_corrected_pause(
+    pause_seconds, errors_seconds
+):
+    link = VirtualLink()
+    link.set_system_clock(errors_seconds[0])
+    link.run_seconds(20)
+    run_outage(link, 10)
+    pause_sensor(link, pause_seconds)
+    run_outage(link, 5)
+    link.set_system_clock(errors_seconds[1])
+    run_outage(link, 5)
+    link.reboot_sensor(keeps_clock=False)
+    link.run_seconds(20)
+    assert set(link.collect_states()) == ({"ok", "lost"} if pause_seconds else {"ok"})
+
+
+@pytest.mark.xfail(strict=True, reason="no reply has measured the clock of this boot")
+def test_pause_after_a_reboot_in_an_outage_shifts_no_timestamp():
+    link = stop_sensor(30)
+    link.reboot_sensor(keeps_clock=False)
+    run_outage(link, 10)
+    pause_sensor(link, 20)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert "hidden" not in link.collect_states()

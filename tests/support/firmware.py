@@ -33,7 +33,8 @@ def run_compiler(directory, *arguments):
 def load_library(directory):
     harness, path = ROOT / "tests" / "firmware" / "harness.c", directory / "sensor.so"
     checks = "-fsanitize=undefined", "-fno-sanitize-recover=all"
-    run_compiler(directory, harness, *checks, "-shared", "-fPIC", "-lm", "-o", path)
+    sources = harness, harness.with_name("clock_harness.c")
+    run_compiler(directory, *sources, *checks, "-shared", "-fPIC", "-lm", "-o", path)
     library = ctypes.CDLL(str(path))
     library.receive_beacon.restype, library.get_flash.restype = ctypes.c_bool, c_void_p
     library.get_acknowledged_until.restype = library.read_second.restype = c_int64

@@ -81,6 +81,7 @@ int64_t resume_clock_mark(Flash *flash, uint64_t clock_id, int64_t second) {
         if (flash->clock_id == clock_id) record_stall(get_open_end(flash) - 1, second + 1);
         return is_saved_offset() ? 0 : mark.offset_us;
     }
+    if (mark.trusted_end != NO_END) unstamp_unverified_samples(flash);
     if (flash->clock_id == mark.clock_id) {
         stamp_samples_before(flash, mark.trusted_end, compute_shift(mark.offset_us));
     }
@@ -118,16 +119,6 @@ void record_restart(int64_t start, int64_t end) {
     save_mark();
 }
 
-void record_system_offset(int64_t second, int64_t offset_us) {
-    if (compute_magnitude(offset_us - system_offset_us) <= MAX_CORRECTION_US) return;
-    system_offset_us = offset_us;
-    system_start = second;
-    if (!has_unverified_samples()) return;
-    mark.system_offset_us = offset_us;
-    mark.system_start = second;
-    save_mark();
-}
-
 static bool has_system_step(void) { return mark.clock_id && mark.system_start > mark.start; }
 
 void record_stall(int64_t start, int64_t end) {
@@ -154,6 +145,24 @@ static bool is_steady(int64_t end, Offset offset) {
     bool is_close = mark.offset_us - offset.low_us <= MAX_ERROR_US &&
                     offset.high_us - mark.offset_us <= MAX_ERROR_US;
     return is_close || is_drift(end, offset.low_us - mark.offset_us);
+}
+
+/* Whether a system clock that agreed with link time has stepped as after a pause. */
+static bool is_corrected_pause(int64_t end, int64_t offset_us) {
+    int64_t step_us = offset_us - mark.system_offset_us;
+    bool had_agreed = compute_magnitude(mark.system_offset_us - mark.offset_us) <= TOLERANCE_US;
+    return had_agreed && step_us > MAX_ERROR_US && !is_drift(end, step_us);
+}
+
+void record_system_offset(int64_t second, int64_t offset_us) {
+    if (compute_magnitude(offset_us - system_offset_us) <= MAX_CORRECTION_US) return;
+    system_offset_us = offset_us;
+    system_start = second;
+    if (!has_unverified_samples()) return;
+    if (is_corrected_pause(second, offset_us)) mark.trusted_end = mark.start;
+    mark.system_offset_us = offset_us;
+    mark.system_start = second;
+    save_mark();
 }
 
 /* Whether exactly one stall is long enough to be a forward jump to `offset`. */
@@ -245,6 +254,23 @@ static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64
     stamp_samples_before(flash, limit, shift_seconds);
 }
 
+/* Stamps the samples after a restart, if their share of `drift_us` exceeds half a second. */
+static void stamp_restarted_samples(Flash *flash, int64_t end, Offset offset, int64_t drift_us) {
+    if (!is_drift(end, drift_us)) return;
+    int64_t duration_seconds = end - mark.restart_end;
+    int64_t last_us = (offset.low_us + offset.high_us) / 2;
+    int64_t share_us = drift_us * duration_seconds / (end - mark.start);
+    if (compute_magnitude(share_us) <= TOLERANCE_US) return;
+    /* These samples were taken on whole local seconds, so their offset is rounded. */
+    int64_t first_us = last_us - share_us, direction = share_us > 0 ? 1 : -1;
+    int64_t last_shift = compute_shift(last_us);
+    for (int64_t shift = compute_shift(first_us); shift != last_shift; shift += direction) {
+        int64_t change_us = shift * MICROSECONDS + direction * MICROSECONDS / 2 - first_us;
+        int64_t part_end = mark.restart_end + duration_seconds * change_us / share_us;
+        stamp_samples_before(flash, part_end, shift);
+    }
+}
+
 void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool has_early_line) {
     if (!has_unverified_samples()) return;
     Offset offset = {clock->low_us, clock->high_us}, local = subtract_link_step(end, clock);
@@ -257,7 +283,10 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool ha
     }
     if (is_saved_offset() &&
         (is_steady(end, offset) || is_steady(end, local) || end <= mark.restart_end)) {
-        /* The clock had no fault since the restart, so the new offset applies to all samples. */
+        /* The clock had no fault since the restart. An agreeing system clock rules out drift. */
+        if (select_min(agreed_start, end) > mark.restart_end) {
+            stamp_restarted_samples(flash, end, offset, local.low_us - mark.offset_us);
+        }
     } else if (is_steady(end, offset)) {
         stamp_steady_samples(flash, end, offset, end);
     } else if (is_steady(end, local)) {

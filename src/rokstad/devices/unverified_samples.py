@@ -100,6 +100,8 @@ class UnverifiedSamples:
         self._flash, self._clock_id = flash, clock_id
         self._stored = stored = read_clock_mark(flash.device)
         if stored and stored.clock_id != clock_id:
+            if stored.trusted_end != _NO_END:
+                self.unstamp_samples()
             if flash.clock_id == stored.clock_id:
                 flash.stamp_samples_before(stored.trusted_end, stored.shift_seconds)
             self._save_mark(None)
@@ -151,8 +153,10 @@ class UnverifiedSamples:
         """Note that system time minus local time was `offset_us` just before `second`."""
         if abs(offset_us - self._system_offset_us) > MAX_CORRECTION_US:
             self._system_offset_us, self._system_start = offset_us, second
-            if self.mark:
-                self._save_mark(self.mark._replace(system_offset_us=offset_us, system_start=second))
+            if mark := self.mark:
+                if _is_corrected_pause(mark, second, offset_us):
+                    mark = mark._replace(trusted_end=mark.start)
+                self._save_mark(mark._replace(system_offset_us=offset_us, system_start=second))
 
     def record_stall(self, start: int, end: int) -> None:
         """Note that the samples of `[start, end)` were late, as after a jump of the clock."""
@@ -196,8 +200,9 @@ class UnverifiedSamples:
             agreed_start = max(mark.system_start, confirmed_end)
         is_steady = _is_steady(mark, end, offset) or _is_steady(mark, end, local)
         if mark.is_saved_offset and (is_steady or end <= mark.restart_end):
-            # The clock had no fault since the restart, so the new offset applies to all samples.
-            pass
+            # The clock had no fault since the restart. An agreeing system clock rules out drift.
+            if min(agreed_start, end) > mark.restart_end:
+                self._stamp_restarted_samples(mark, end, offset, local.low_us - mark.offset_us)
         elif _is_steady(mark, end, offset):
             self._stamp_steady_samples(mark, end, offset, end)
         elif _is_steady(mark, end, local):
@@ -242,6 +247,23 @@ class UnverifiedSamples:
                 shift_seconds += 1 if drift_us > 0 else -1
         self._flash.stamp_samples_before(limit, shift_seconds)
 
+    def _stamp_restarted_samples(
+        self, mark: ClockMark, end: int, offset: Offset, drift_us: int
+    ) -> None:
+        """Stamp the samples after a restart, if their share of `drift_us` exceeds half a second."""
+        duration_seconds = end - mark.restart_end
+        share_us = drift_us * duration_seconds // (end - mark.start)
+        if abs(share_us) <= _TOLERANCE_US or not _is_drift(mark, end, drift_us):
+            return
+        # These samples were taken on whole local seconds, so their offset is rounded.
+        first_us, direction = offset.midpoint_us - share_us, 1 if share_us > 0 else -1
+        for shift_seconds in range(
+            round(first_us / MICROSECONDS), round(offset.midpoint_us / MICROSECONDS), direction
+        ):
+            change_us = shift_seconds * MICROSECONDS + direction * MICROSECONDS // 2 - first_us
+            part_end = mark.restart_end + duration_seconds * change_us // share_us
+            self._flash.stamp_samples_before(part_end, shift_seconds)
+
     def _save_mark(self, mark: ClockMark | None) -> None:
         if mark != self._stored:
             write_clock_mark(self._flash.device, mark)
@@ -279,6 +301,13 @@ def _is_drift(mark: ClockMark, end: int, change_us: int) -> bool:
     return (
         abs(change_us) <= compute_max_drift((end - mark.start) * MICROSECONDS) + MAX_ROUND_TRIP_US
     )
+
+
+def _is_corrected_pause(mark: ClockMark, end: int, system_offset_us: int) -> bool:
+    """Return whether a system clock that agreed with link time has stepped as after a pause."""
+    step_us = system_offset_us - mark.system_offset_us
+    had_agreed = abs(mark.system_offset_us - mark.offset_us) <= _TOLERANCE_US
+    return had_agreed and step_us > _MAX_ERROR_US and not _is_drift(mark, end, step_us)
 
 
 def _is_jump(mark: ClockMark, offset: Offset) -> bool:
