@@ -1,5 +1,6 @@
 """Replacement of all certificates and authorities on a running cluster."""
 
+import contextlib
 import shutil
 import socket
 import ssl
@@ -16,25 +17,42 @@ from tests.support.cluster import start_cluster
 from tests.support.consumer import BackgroundConsumer
 
 
-def is_answered(credentials, host, port):
-    """Return whether the server answers a request that is sent with `credentials`."""
+def request_version(credentials, host, port):
+    """Return whether the server answers. A TLS alert or an untrusted server raises `SSLError`."""
     context = credentials.create_context(is_server=False)
     try:
         with (
             socket.create_connection((host, port), timeout=60) as connection,
             context.wrap_socket(connection, server_hostname=host) as stream,
         ):
-            stream.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            # If an alert has closed the connection already, `recv` still reads it.
+            with contextlib.suppress(ssl.SSLEOFError, ConnectionError):
+                stream.sendall(b"GET /version HTTP/1.0\r\n\r\n")
             return bool(stream.recv(1))
-    except (ssl.SSLError, ConnectionError):
+    except (ssl.SSLEOFError, ConnectionError):
+        return False
+
+
+def is_answered(credentials, host, port):
+    try:
+        return request_version(credentials, host, port)
+    except ssl.SSLError:
         return False
 
 
 def wait_for_refusal(cluster, refused, accepted, address):
-    """A restarting etcd answers nobody, so a refusal counts only between answers."""
-    clients = accepted, refused, accepted, refused, accepted
+    """A restarting etcd answers nobody, so a refusal counts only between answers.
+
+    Only a closed connection is retried for `accepted`. A TLS alert fails at once.
+    """
     cluster.wait_until(
-        lambda: all(is_answered(each, *address) == (each is accepted) for each in clients)
+        lambda: (
+            request_version(accepted, *address)
+            and all(
+                not is_answered(refused, *address) and request_version(accepted, *address)
+                for _ in range(2)
+            )
+        )
     )
 
 

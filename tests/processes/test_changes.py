@@ -3,13 +3,14 @@
 import json
 import shutil
 import signal
+from functools import partial
 
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.formats.inventory_file import write_inventory
 from rokstad.net.credentials import Credentials
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.simulation.live.verification import verify_readings
-from tests.processes.test_certificates import wait_for_refusal
+from tests.processes.test_certificates import is_answered
 from tests.support.cluster import run_command, start_cluster, wait_until
 from tests.support.consumer import BackgroundConsumer
 
@@ -46,8 +47,14 @@ def test_stream_has_no_gap_while_sensors_and_nodes_change(scenario, tmp_path):
         wait_until(lambda: len(cluster.call_etcd(EtcdClient.list_members)) == 3)
         member = cluster.read_configuration("node-02").nodes["node-02"]
         accepted = Credentials(cluster.directory / "node-03")
+
+        def is_revoked(address):
+            is_refused = not is_answered(Credentials(removed), *address)
+            assert is_answered(accepted, *address)
+            return is_refused
+
         for port in member.etcd_client_port, member.etcd_peer_port:
-            wait_for_refusal(cluster, Credentials(removed), accepted, (member.host, port))
+            wait_until(partial(is_revoked, (member.host, port)))
         change_cluster("set", "--rebuild-after=1", "--retention-days=100000")
         cluster.signal_nodes(signal.SIGSTOP, "node-01")
 
