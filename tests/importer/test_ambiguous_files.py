@@ -464,3 +464,48 @@ def test_a_column_without_zones_is_not_reported_as_read(tmp_path):
     )
     (note,) = (note for note in result.notes if "utc_offset" in note)
     assert "ignored 'utc_offset'" in note
+
+
+@pytest.mark.parametrize(
+    ("header", "options"),
+    [
+        *((f"Date,a,{name},b", {}) for name in ("Date2", "Date.1", "Date (2)", "date_1", "Date")),
+        ("timestamp,a,timestamp.1,b", {}),
+        ("Time (UTC),a,Time (UTC)2,b", {}),
+        ("Date,a,Date,b", {"time_column": "Date"}),
+    ],
+)
+def test_adjacent_pairs_of_time_and_value_must_share_their_times(import_series, header, options):
+    with pytest.raises(InvalidInputError, match=r"may be the time.*file of their own"):
+        import_series(f"{header}\n{FIRST},1.5,{SECOND},2.5\n", **options)
+    text = f"{header}\n{FIRST},1.5,{FIRST},2.5\n"
+    assert import_series(text, **options) == [{FIRST: 1.5}, {FIRST: 2.5}]
+
+
+def test_a_second_clock_column_is_refused_unless_an_option_selects_the_first(import_series):
+    text = "Date,Time,a,Date2,Time2,b\n2024-03-13,15:00,1.5,2024-03-13,16:00,2.5\n"
+    with pytest.raises(InvalidInputError, match=r"'Time2'.*may be the time"):
+        import_series(text)
+    assert import_series(text, time_column="Time") == [{FIRST: 1.5}, {FIRST: 2.5}]
+
+
+@pytest.mark.parametrize(
+    "cells", [("412,35", "412.365"), ("412.35", "412,365"), ("999", "1.000"), ("999", "1,000")]
+)
+def test_a_possible_thousands_separator_needs_evidence(import_series, cells):
+    with pytest.raises(InvalidInputError, match=f"line 3: .*'{cells[1]}' is ambiguous"):
+        import_series(f"time;a\n{FIRST};{cells[0]}\n{SECOND};{cells[1]}\n")
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        (("1.000,5;1", "1.001;1"), [1000.5, 1001]),
+        (("412.345;1", "412.350;1"), [412.345, 412.35]),
+        (("412;1", "412.345;0.5"), [412, 412.345]),
+        (("0;1", "412.345;1"), [0, 412.345]),
+    ],
+)
+def test_other_cells_settle_a_point_before_three_digits(import_series, rows, expected):
+    series = import_series(f"time;a;b\n{FIRST};{rows[0]}\n{SECOND};{rows[1]}\n")
+    assert list(series[0].values()) == expected

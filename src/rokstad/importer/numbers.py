@@ -17,23 +17,26 @@ from rokstad.protocol.validity import ERROR_CODES
 MISSING_MARKERS = ("", "nan", "-nan", "na", "n/a", "#n/a", "null", "none", "-", "--")
 # Values that loggers write above their range. Unlike `ERROR_CODES`, they can be measurements.
 OVERFLOW_CODES = (6999.0, 7999.0, 9999.0, 99999.0, 2147483647.0, 9.9e37, 9.91e37)
+_AMBIGUITY_MESSAGE = "is ambiguous; pass --decimal comma or --decimal point"
 
 
 def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalSeparator:
     """Return the separator under which more cells are numbers.
 
-    A column is read with thousands separators only if its own cells rule out the alternative.
+    A column is read with thousands separators only if one of its cells with such a separator
+    rules out the alternative.
     """
-    texts = (column.cells for column in columns if column.is_text)
-    if not any(pc.any(pc.match_substring_regex(cells, r",|\..*\.")).as_py() for cells in texts):
+    text_columns = [column for column in columns if column.is_text]
+    if not any(_match_cells(column, r",|\..*\.").any() for column in text_columns):
+        if table.delimiter not in (None, ",") and not table.is_export:
+            _validate_decimal_points(table, text_columns)
         return DecimalSeparator.POINT
     has_point = (pc.any(pc.match_substring(each.cells, ".")).as_py() for each in columns)
     if table.is_export and table.delimiter == ";" and not any(has_point):
         return DecimalSeparator.COMMA
     matches = {
         column: {separator: _match_numbers(column, separator) for separator in DecimalSeparator}
-        for column in columns
-        if column.is_text
+        for column in text_columns
     }
     separator, alternative = sorted(
         DecimalSeparator, key=lambda item: -sum(masks[item].sum() for masks in matches.values())
@@ -41,12 +44,14 @@ def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalS
     for column, masks in matches.items():
         has_group_mark = pc.match_substring(column.cells, separator.group_mark).to_numpy()
         is_grouped = masks[separator] & has_group_mark
-        if is_grouped.any() and masks[alternative][masks[separator]].all():
-            raise table.create_cell_error(
-                column,
-                int(is_grouped.argmax()),
-                "is ambiguous; pass --decimal comma or --decimal point",
-            )
+        if is_grouped.any() and masks[alternative][is_grouped].all():
+            problem = _AMBIGUITY_MESSAGE
+            if not masks[alternative][masks[separator]].all():
+                problem = (
+                    f"is ambiguous; write it with a decimal {separator} like its column, or pass "
+                    f"--decimal {separator} if {separator.group_mark!r} separates thousands"
+                )
+            raise table.create_cell_error(column, int(is_grouped.argmax()), problem)
     if separator is DecimalSeparator.COMMA:
         table.notes.append("read numbers with a decimal comma")
     return separator
@@ -109,5 +114,23 @@ def _list_overflows(table: Table, values: FloatArray) -> list[float]:
     return [code for code in OVERFLOW_CODES if code / 2 > maximum]
 
 
+def _validate_decimal_points(table: Table, columns: Sequence[Column]) -> None:
+    """Refuse a column such as 999 and 1.000, unless a cell shows that the point is decimal."""
+    is_point_number = {each: _match_numbers(each, DecimalSeparator.POINT) for each in columns}
+    if any(
+        (is_number & ~_match_numbers(column, DecimalSeparator.COMMA)).any()
+        for column, is_number in is_point_number.items()
+    ):
+        return
+    for column, is_number in is_point_number.items():
+        is_grouped = is_number & _match_cells(column, r"\.")
+        if is_grouped.any() and _match_cells(column, r"^\D?[1-9]\d{0,2}$").any():
+            raise table.create_cell_error(column, int(is_grouped.argmax()), _AMBIGUITY_MESSAGE)
+
+
 def _match_numbers(column: Column, separator: DecimalSeparator) -> BoolArray:
-    return np.array(pc.match_substring_regex(column.cells, separator.number_pattern))
+    return _match_cells(column, separator.number_pattern)
+
+
+def _match_cells(column: Column, pattern: str) -> BoolArray:
+    return np.array(pc.match_substring_regex(column.cells, pattern))

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rokstad.errors import InvalidInputError
+from rokstad.formats.delimited import normalize_column_name
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import SAMPLED_CELLS, Column, Table, format_names
 from rokstad.importer.time_arrays import parse_numeric_times
@@ -40,6 +41,9 @@ _MERIDIEM_PATTERN = re.compile(r"[ap]\.?m\.?", re.IGNORECASE)
 _WHOLE_SECOND_PATTERN = r"[ T]\d\d?[:.]\d\d[:.]\d\d([.,]0+)?([^.,\d]|$)|^\d{9,10}$"
 # "mS" is a conductance.
 _MILLISECOND_NAME_PATTERN = re.compile(r"ms|(?i:msecs?|millis|milliseconds?)")
+# What a spreadsheet or pandas appends to a repeated name, as in "Date2" and "Date.1".
+_DUPLICATE_SUFFIX_PATTERN = re.compile(r"(?<=[^\d ._(])[ ._(]*\d{1,3}\)?$")
+_SEPARATE_TIMES_REMEDY = "If it dates other columns, import those from a file of their own"
 
 
 def extract_time_parts(
@@ -64,6 +68,8 @@ def extract_time_parts(
     if clock:
         parts.append(clock)
         cells = pc.binary_join_element_wise(dates, _format_clocks(table, clock), " ")
+    for part in parts:
+        _validate_unique_time(table, part, columns, options)
     name, unit = " ".join(part.name for part in parts), " ".join(part.unit for part in parts)
     if meridiem := _select_meridiem_column(table, columns, cells):
         parts.append(meridiem)
@@ -83,6 +89,29 @@ def extract_time_parts(
             milliseconds = following
     table.columns = [column for column in table.columns if column not in (*parts, milliseconds)]
     return Column(name, cells, unit), milliseconds
+
+
+def _validate_unique_time(
+    table: Table, part: Column, columns: list[Column], options: ImportOptions
+) -> None:
+    """Refuse other times under the name of `part`, as in adjacent pairs of time and value."""
+    is_selected = part is table.find_column(options.time_column)
+
+    def get_base_name(column: Column) -> str:
+        name = column.name if is_selected else _DUPLICATE_SUFFIX_PATTERN.sub("", column.name)
+        return normalize_column_name(name)
+
+    for other in columns:
+        if (
+            get_base_name(other) == get_base_name(part)
+            and other.cells != part.cells
+            and (_has_times(table, other) or _may_have_clocks(other))
+        ):
+            problem = (
+                f"may be the time, as may column {part.name!r}. {_SEPARATE_TIMES_REMEDY}; "
+                "otherwise --exclude it under a name of its own"
+            )
+            raise table.create_cell_error(other, 0, problem)
 
 
 def _has_dates(column: Column) -> bool:
@@ -157,7 +186,10 @@ def _select_date_column(table: Table, columns: list[Column]) -> Column:
         raise InvalidInputError(f"{table.path}: found no time column; pass --time-column")
     for other in candidates[1:]:
         if other.cells != candidates[0].cells:
-            problem = f"may be the time, as may column {candidates[0].name!r}; pass --time-column"
+            problem = (
+                f"may be the time, as may column {candidates[0].name!r}. "
+                f"{_SEPARATE_TIMES_REMEDY}; otherwise pass --time-column"
+            )
             raise table.create_cell_error(other, 0, problem)
     return candidates[0]
 

@@ -1,0 +1,11 @@
+# N196: `import` gave a sensor another sensor's timestamps
+
+**Found by** a model that tested the clients.
+
+**Symptom.** Under `Date,PZ-1,Date2,PZ-2`, all readings of PZ-2 got the times of `Date`, with exit status 0.
+
+**Cause.** The digit made `Date2` no name of a reading's time, so `Date` won. `--time-column Date` took the first of two columns of that name, and the error about several time columns advised it.
+
+**Fix.** After the selection, another column with the name of the date or the clock time, apart from a duplicate's suffix, must have the same cells. An option still outranks a column of another name. The errors say to split the file.
+
+**Test.** `test_adjacent_pairs_of_time_and_value_must_share_their_times`.
