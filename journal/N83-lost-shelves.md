@@ -45,4 +45,16 @@ Found by a model that tested the alarm fixes.
 
 **Reverted.** The saved shelf could silence an outage after an unshelving; see N102.
 
-**Open.** A model that tested moved shelves unshelved a cleared alarm's old id after the move, and shelved it again. The next occurrence was sent. The new link stops asking once no shelf remains, since it would otherwise ask for ever. The result is an unwanted notification, not a missed one, and we did not try a fix. `test_shelf_that_is_set_again_*` is expected to fail.
+## A shelf that is set again
+
+**Found by** a model that tested moved shelves. It unshelved a cleared alarm's old id after the move, and shelved it again. The next occurrence was sent.
+
+**Cause.** The old link declared its shelves final once the installation had ended, and the new link stopped asking when none remained. But an open alarm can be shelved at any time.
+
+**Fix.** They are final only when the series has no open alarm on the old link.
+
+**Rejected.** A forced fetch on each shelving: it is lost while the new link has no owner.
+
+**Cost.** The poll, one request per 2 s and pair of links, lasts until the old link's alarms are acknowledged.
+
+**Test.** `test_shelf_that_is_set_again_on_the_original_id_holds_on_the_new_link`.

@@ -191,6 +191,8 @@ def test_shelf_applies_before_the_handover_and_follows_its_original():
         assert [each.shelf for each in new.get_open_alarms()] == [shelf]
     events = [(each.type, each.is_silent) for each in new.state.log.get_committed_events()]
     assert events == [("raised", True), ("shelved", False), ("unshelved", False)]
+    old.acknowledge_alarms()
+    transfer_shelves(old, new)
     assert new.monitor.handovers.create_shelf_request(0) is None
 
 
@@ -223,11 +225,6 @@ def test_old_link_waits_for_the_first_report_until_the_successors_scheduled_end(
     assert not find_moves(configuration, "link-0", 1000).waiting_addresses
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N83: the new link stops asking once no shelf remains",
-)
 def test_shelf_that_is_set_again_on_the_original_id_holds_on_the_new_link():
     old, new, alarm_id = create_shelved_links()
     old.add_values(150, [0] * 10)

@@ -92,6 +92,8 @@ def test_unshelving_an_alarm_ends_its_shelf_on_the_link_to_which_it_moved(cluste
         cluster.wait_until(lambda: any(get_shelves("old").values()))
         shelve_alarm(0)
         assert list(get_shelves("old").values()) == [None]
+        shelve_alarm(3600)
+        assert any(get_shelves("old").values())
 
 
 def test_limited_operators_rule_does_not_follow_its_sensor_to_another_dam(cluster):

@@ -206,10 +206,13 @@ class SeriesHandovers:
     def _export_shelves(self, address: int) -> SeriesShelves:
         update, first = self._update, self._update.series[address][0]
         own = self._progress.moved_shelves.get(first.address, SeriesShelves())
+        # An open alarm can be shelved at any time.
+        alarms = (self._state.table.find_alarm(address, each) for each in _SHELVED_CONDITIONS)
         is_final = (
             has_ended(update.sensors[address], update.second)
             and address not in self._state.waiting_addresses
             and (own.is_final or not self._needs_shelves(first))
+            and not any(alarm and alarm.is_open for alarm in alarms)
         )
         shelves = {
             condition: shelf
