@@ -41,6 +41,7 @@ The seeded test of exact times also showed that backfill under a new threshold c
 
 **Cost.** A rolled-back limit replays the readings of every sensor that has an alarm in the other branch.
 
-**Limit.** A sensor without an alarm in the other branch is not replayed, so a crossing that begins and ends while its limit is rolled back is missed (K7). Repaired readings from before the rule was set are evaluated under it, so a merged alarm can start at an earlier reading beyond the limit than it first did.
+**Limit.** A sensor without an alarm in the other branch is not replayed, so a crossing that begins and ends while its limit is rolled back is missed (K7). 
+**An earlier start is right.** Repaired readings from before the rule was set are evaluated under it, so a merged alarm can start earlier than it first did. A limit applies to every block that is verified after it, and the new owner verifies these then. The new start is that of one pass in time order over the readings, and is what a late block gives without any rollback. The alarm keeps its id and acknowledgement, and the channels get `corrected` (`tests/alarms/test_merged_start.py`). The finder's script requires an unchanged start, which is more than the promises. Checking this found [N175](N175-acknowledgement-of-an-unseen-occurrence.md).
 
 The merge could also withdraw an acknowledgement that was given during the rollback: see [N51](N51-acknowledgement-during-a-rollback.md).

@@ -18,6 +18,8 @@ class AcknowledgementSet:
     def __init__(self) -> None:
         self._merged_headers: set[ChunkHeader] = set()
         self._alarms: dict[tuple[int, Condition], Alarm] = {}
+        # Every acknowledged alarm of each address and condition, by id.
+        self._all_alarms: dict[tuple[int, Condition], dict[str, Alarm]] = {}
 
     def find_unmerged_chunks(
         self, headers: Collection[ChunkHeader], archived_sequence: int
@@ -39,13 +41,29 @@ class AcknowledgementSet:
                 key = entry.alarm.address, entry.alarm.trigger.condition
                 candidates = entry.alarm, self._alarms.get(key, entry.alarm)
                 self._alarms[key] = max(candidates, key=_rank_alarm)
+                by_id = self._all_alarms.setdefault(key, {})
+                candidates = entry.alarm, by_id.get(entry.alarm.id, entry.alarm)
+                by_id[entry.alarm.id] = max(candidates, key=_rank_alarm)
 
     def restore_acknowledgements(self, state: LinkAlarmState) -> None:
         """Acknowledge the alarms of `state` whose occurrences were all acknowledged before."""
         for alarm in state.table.get_alarms() if self._alarms else ():
-            saved = self._alarms.get((alarm.address, alarm.trigger.condition))
-            if saved and saved.acknowledgement and _is_repeat(alarm, saved, state):
+            saved = self._alarms.get(key := (alarm.address, alarm.trigger.condition))
+            if (
+                saved
+                and saved.acknowledgement
+                and _is_repeat(alarm, saved, state)
+                and not _has_unseen_prefix(alarm, saved, self._all_alarms[key].values())
+            ):
                 state.table.restore_acknowledgement(alarm, saved.acknowledgement)
+
+
+def _has_unseen_prefix(alarm: Alarm, saved: Alarm, acknowledged: Iterable[Alarm]) -> bool:
+    """Return whether `alarm` has an occurrence before `saved` that none of `acknowledged` had."""
+    counts = (
+        each.occurrence_count for each in acknowledged if each.last_raise.second >= alarm.started_at
+    )
+    return alarm.started_at < saved.started_at and alarm.occurrence_count > sum(counts)
 
 
 def _is_repeat(alarm: Alarm, saved: Alarm, state: LinkAlarmState) -> bool:
