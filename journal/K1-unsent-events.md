@@ -10,6 +10,12 @@
 - **Test.** `tests/alarms/test_branches.py`. Seed 4111 with only its three rollback faults passes `liveness` and `notifications`.
 
 ## The second id cannot be avoided
-An owner names a crossing from the readings that it has, and must send it before it has the others. Let the first owner have only the reading of second 4, and the second only that of second 9, both beyond the limit. If the seconds between are beyond it too, the two ids must be equal. If one of them clears the alarm, they must differ, or deduplication drops a real crossing. Each owner has the same input in both cases.
+1. Let the first owner have only the reading of second 4, and the second only that of second 9, both beyond the limit. Neither reaches the other's log.
+2. Each must send its crossing without the other readings, which can be unreachable for any time. So its id depends only on that input.
+3. In history X, seconds 5 to 8 are beyond the limit too. There is one crossing, and the two ids must be equal.
+4. In history Y, second 6 clears the alarm. There are two, and the ids must differ, or deduplication drops the second.
+5. Both owners have the same input in X and Y, so they choose the same ids in both, and one history is wrong.
+
+The xfail has the same form: its second owner has seconds 1 to 4 and the first had only second 4. To agree with it, the second would have to know which of its readings beyond the limit the first saw alone, or the first would have to know where the excursion began.
 
 An id from the previous event instead of the sample time, or from a rounded time, makes them equal in both cases. That trades a superfluous notification for a missed one, so it was not built. Waiting for the unreachable copy has no bound. `test_crossing_whose_start_was_corrected_is_raised_once` keeps its expected failure.

@@ -25,7 +25,7 @@
 The message now says that the node reaches no other, and no longer states that the readings are not collected. `tests/server/test_watchdog.py` has the expected failure.
 
 ## No fix is possible
-- **The raise.** A node without replies has the same input whether it is cut off or the last one alive. The last one must report, so both do.
-- **The end.** The cut-off node never learns that the link is served. The majority has the same input whether that node lost power, or was cut off and reported. To end the alarm in the second case, it must send an event for every link whenever a node stops, for an alarm that the receiver never got.
+- **The raise.** In history X, all other nodes lose power at time t. In history Y, the node is cut off from them at t, and they keep serving. In both it receives nothing from the cluster after t, and the receiver's replies are the same. It must report in X within 75 s, so it reports in Y.
+- **The end.** The cut-off node never learns that the link is served. The majority has the same input whether that node lost power at t, or was cut off at t, reported and then died. To end the alarm in the second case, it must send an event for every link whenever a node stops, for an alarm that the receiver never got.
 
 Only a third party that both sides reach could tell them apart. The receiver is the only one, and neither a webhook nor a mail server can be asked.

@@ -10,7 +10,14 @@
 - **Second regression.** Each earlier event got one more attempt, so another model lost 2 of 40 to a single status 500. Giving each the full series of repetitions was wrong too: a third model saw 60 refused warnings delay a critical alarm by 160 s. The first event now gets the series, and the others only once one has succeeded.
 
 ## The early request cannot be avoided
-Take one receiver that refuses event A for good, and one that fails all events until it is repaired just before event B. Their replies are equal until B is sent. The first must get B, so the second gets it too, and then A is either late or lost.
+Let A precede B. Receiver F refuses A for good, and accepts B.
+
+1. A refused event blocks no later one, so F accepts a first request with B, number n. That request lacks A.
+2. Let receiver R answer as F does before request n, and accept everything from then on. R has refused every request with A or B, so it is a receiver that was broken and is repaired.
+3. The sender has the same replies from both, so it sends R the same request n.
+4. R accepts B before A. A is then late or lost.
+
+This holds for any probes and delays, and for a randomized sender with the probability of its likeliest n. Only a receiver that can be asked about an event without accepting it would help.
 
 | Option | Objection |
 |---|---|
