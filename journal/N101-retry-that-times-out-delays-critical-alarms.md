@@ -30,4 +30,18 @@
 
 **Tests.** `test_critical_event_that_fails_its_trial_is_in_the_next_retrial` and `test_new_refused_events_do_not_postpone_a_retrial`.
 
-**Open.** First trials are in index order, so each event that times out delays a later critical one, without bound if its alarm flaps (55 to 198 s, measured by that model). Trying the critical event first would let it overtake events that the receiver accepts. No fix was attempted. The xfail is `test_critical_event_does_not_wait_for_each_event_that_times_out`.
+## Events that time out
+
+**Symptom.** Each delayed a later critical event, without bound if its alarm flapped (55 to 198 s, measured by that model).
+
+**Cause.** Every event got a trial of 10 s, and another before it was set aside, while the alarm had one every 6 s. Also, a critical event that was committed during a pass did not end the retry delay after it.
+
+**Fix.** After a timeout, the events with the same subject, severity and type count as failed without a request (`TimeoutFilter`). They are retried like any other. The delay now ends for every critical event that the pass has not read.
+
+**First attempt.** That filter lasted only until the next accepted event, so each of those still cost several timeouts. The finder's script showed 45, 74 and over 75 s. The filter now lasts while two such events are set aside. Further ones are left out of batches, and set aside at once if another event waits.
+
+**Cost.** If the receiver would have accepted such an event, it arrives late, followed by the copy of its alarm's newest event.
+
+**Tests.** `test_flapping_alarm_whose_requests_time_out_is_tried_once_per_event_type` and `test_critical_event_that_is_committed_during_a_pass_ends_the_retry_delay`.
+
+**One timeout per distinct event remains.** Let A and B precede the critical event C, and let A time out. One receiver accepts B after 9 s, and another never answers it. Their replies are equal until B has been outstanding for 9 s. The first must confirm B before it gets C, so the second cannot get C sooner. By induction each such event costs a timeout. We keep the order, which is a promise, over the 5 s, which are a target. The xfail is `test_critical_event_does_not_wait_for_each_event_that_times_out`.

@@ -14,4 +14,16 @@
 
 **Tests.** In `tests/monitoring/test_refusals.py`: `test_refused_event_counts_as_pending_and_as_unsent_in_chunks` and `test_refused_events_beyond_the_checkpoint_limit_are_reloaded_from_the_log`.
 
-**Open.** A model that tested these fixes had `raised` of one outage accepted late, during the link's next outage. The last event was then the copy of the first outage's `cleared`. Each outage has its own log and notifier, so `successors` never has a later outage's event. A fix needs successors across those logs, and was not attempted. The xfail is `test_late_event_of_an_ended_outage_is_followed_by_the_present_outage` in `tests/server/test_watchdog.py`.
+## A late event of an ended outage
+
+**Found by** a model that tested these fixes. `raised` of one outage was accepted during the link's next outage, and the last event was the copy of the first outage's `cleared`.
+
+**Cause.** Each outage has its own log and notifier, so `successors` never has a later outage's event. A webhook that is down across both outages has the same race without any refusal.
+
+**Fix.** The task of an active outage follows what the link's other outages still owe each channel, in its own file and in the replies to its surveys. When an ended one has had an event confirmed, it queues a copy of its newest event for that webhook.
+
+**Rejected.** Waiting for the earlier outage's events: a refused one would block a critical alarm. A copy in the log: every channel would get it.
+
+**Cost.** The copy follows in a separate request, and can be needless. It is not sent if the watcher restarts in the 3 s before it notices, or cannot reach the node that sent the late event.
+
+**Tests.** `test_late_event_of_an_ended_outage_is_followed_by_the_present_outage` and `test_late_event_from_a_former_watcher_is_detected_once` in `tests/server/test_watchdog.py`.

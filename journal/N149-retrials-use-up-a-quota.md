@@ -4,4 +4,10 @@
 
 **Cause.** `_select_retrials` repeats up to 32 events every 15 to 30 s, however often they have failed. That fixed a wait of 470 s behind ten refused events, which needed no quota, so we kept it.
 
-**Open.** We have not tried a fix. One to try: double each event's interval, except for critical ones. `test_retrials_of_refused_warnings_leave_a_request_quota_for_a_critical_event` is expected to fail.
+**Fix.** Each failed event has its own backoff (`TrialSchedule`), up to 45 s times the number of failed events, so the long-run request rate does not depend on that number. The newest of the most urgent events keeps a short interval, which preserves the fix of N101. An event that is not critical, and is refused with the first event's status, gets one prompt retrial and then the longest backoff.
+
+**Rejected, by calculation.** Doubling for all: 16 warnings would still use 100 requests within five minutes. One retrial per pass: a critical event among refused critical ones would wait for each of them again.
+
+**Cost.** An event that is not the newest of the most urgent waits longer after a transient failure: about as long again as the failure lasted, or the longest backoff if it has low priority. Any accepted later event ends that wait. Retries without end can still exhaust a small enough quota.
+
+**Test.** `test_retrials_of_refused_events_leave_a_request_quota_for_a_critical_event`. It replaces the xfail, which also counted the first event's retries, every 0.02 s in that test, and so could not pass.

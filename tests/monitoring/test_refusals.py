@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from rokstad.alarms.channels import WebhookChannel
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
-from rokstad.server.alarms.senders import NotificationSender
+from rokstad.server.alarms.senders import NotificationError, NotificationSender
 from tests.monitoring import test_email_flood
 from tests.monitoring.test_email_flood import (
     CRITICAL_VALUE,
@@ -655,7 +655,7 @@ def test_new_refused_events_do_not_postpone_a_retrial(tmp_path, monkeypatch):
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="N101: first trials keep the order, so each timeout delays a later critical event",
+    reason="N101: until event 2 times out, the replies equal those of a webhook that accepts it",
 )
 def test_critical_event_does_not_wait_for_each_event_that_times_out(tmp_path, monkeypatch):
     def get_status(body):
@@ -670,29 +670,97 @@ def test_critical_event_does_not_wait_for_each_event_that_times_out(tmp_path, mo
     assert ["s2 high"] not in requests[: requests.index(["s3 high_high"])]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N149: retrials have no backoff, and use up a quota"
-)
-def test_retrials_of_refused_warnings_leave_a_request_quota_for_a_critical_event(
-    tmp_path, monkeypatch
-):
+def test_flapping_alarm_whose_requests_time_out_is_tried_once_per_event_type(tmp_path, monkeypatch):
     def get_status(body):
-        requests.append(ids := list_subjects(body))
-        return 422 if ids else 200
+        requests.append([event["sequence"] for event in json.loads(body)["events"]])
+        return 504 if b'"s1"' in body else 422 if b'"s0"' in body else 200
 
     async def send_alarms():
         hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
         async with start_links(tmp_path, hook) as ((link, *_), _):
-            link.raise_alarms(WARNING_VALUE, 16)
-            await wait_until(lambda: ["s15 high"] in requests)
-            requests.clear()
-            deadline = time.monotonic() + 30
-            await wait_until(lambda: len(requests) > quota or time.monotonic() > deadline)
+            link.raise_alarms(WARNING_VALUE, 2)
+            for second in range(1, 10):
+                link.add_values(second, [0 if second % 2 else WARNING_VALUE], 1)
+                link.commit_state()
+            link.raise_alarms(WARNING_VALUE, 1)
+            await wait_until(link.is_notified)
+            for second in range(10, 14):
+                link.add_values(second, [0 if second % 2 else WARNING_VALUE], 1)
+                link.raise_alarms(WARNING_VALUE, 1)
+            await wait_until(link.is_notified)
+            tried = {sequence for each in requests[requests.index([0]) :] for sequence in each}
+            webhook.get_status = lambda _: 200
+            await wait_until(lambda: not link.log.refused_events["hook"])
+            return tried
 
-    # Doubling intervals would give each event 8 retrials before the deadline.
-    requests, quota = [], 150
-    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0.2)
+    # The retries of the events that are set aside are not counted.
+    async def retry_after_repair(sender, channel, events):
+        if webhook.get_status is get_status:
+            raise NotificationError("timeout")
+        await sender.send_webhook(channel, events)
+
+    requests = []
+    monkeypatch.setattr(NotificationSender, "retry_webhook", retry_after_repair)
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        assert asyncio.run(send_alarms()) == {0, 1, 2, 11, 13, 15, 17, 19}
+    assert {event["sequence"] for event in webhook.get_events()} == set(range(20))
+    assert list_first_arrivals(webhook, "s1")[-1] == "cleared"
+
+
+def test_critical_event_that_is_committed_during_a_pass_ends_the_retry_delay(tmp_path, monkeypatch):
+    def get_status(body):
+        if b'"s0"' in body and link.notifier.failing_channels:
+            is_requested.set()
+            is_committed.wait(30)
+        return 422 if re.search(b'"s[01]"', body) else 200
+
+    async def send_alarms():
+        nonlocal link
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 2)
+            await wait_until(is_requested.is_set)
+            link.raise_alarms(CRITICAL_VALUE, 1)
+            is_committed.set()
+            await wait_until(link.is_notified)
+
+    link, is_requested, is_committed = None, threading.Event(), threading.Event()
+    monkeypatch.setattr(
+        "rokstad.server.alarms.notifier.compute_retry_delay", lambda count: 3600 * (count > 2)
+    )
     with start_webhook_server() as webhook:
         webhook.get_status = get_status
         asyncio.run(send_alarms())
-    assert len(requests) <= quota
+    assert {event["alarm"]["sensor_id"] for event in webhook.get_events()} == {"s2"}
+
+
+@pytest.mark.parametrize(
+    ("value", "status", "max_trial_count"),
+    [(WARNING_VALUE, 422, 3), (WARNING_VALUE, 500, 6), (CRITICAL_VALUE, 422, 6)],
+)
+def test_retrials_of_refused_events_leave_a_request_quota_for_a_critical_event(
+    tmp_path, monkeypatch, value, status, max_trial_count
+):
+    def get_status(body):
+        nonlocal now
+        requests.append(sequences := [each["sequence"] for each in json.loads(body)["events"]])
+        if sequences == [0] and [15] in requests:
+            now += 20
+        return status if sequences else 200
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            # A critical value raises two alarms.
+            link.raise_alarms(value, 8 if value == CRITICAL_VALUE else 16)
+            await wait_until(lambda: now >= 840)
+
+    # Each pass takes 20 s of this clock.
+    requests, now = [], 0
+    monkeypatch.setattr("rokstad.server.alarms.webhooks.time", Mock(monotonic=lambda: now))
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        asyncio.run(send_alarms())
+    assert all(3 <= requests.count([sequence]) <= max_trial_count for sequence in range(1, 15))
+    assert requests.count([15]) >= 20

@@ -7,8 +7,9 @@ import msgspec
 import pytest
 
 from rokstad.alarms.channels import WebhookChannel
-from rokstad.alarms.model import Acknowledgement, Shelf
+from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Shelf
 from rokstad.server.alarms import watchdog
+from rokstad.server.alarms.late_outages import LateEventDetector
 from rokstad.server.alarms.outage_file import Outage
 from rokstad.server.alarms.senders import NotificationSender
 from tests.monitoring.test_refusals import wait_until
@@ -188,11 +189,6 @@ def test_outage_is_sent_after_an_unshelving_that_the_watcher_missed(tmp_path, mo
     assert not outage.decode_state().log.get_committed_events()[0].is_silent
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="N104: each outage has its own log, so a late event restates no later outage",
-)
 def test_late_event_of_an_ended_outage_is_followed_by_the_present_outage(tmp_path, monkeypatch):
     async def report_outages():
         hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
@@ -213,7 +209,9 @@ def test_late_event_of_an_ended_outage_is_followed_by_the_present_outage(tmp_pat
             await wait_until(lambda: webhook.get_events()[-1]["alarm"]["id"] == second_id)
             webhook.get_status = lambda _: 200
             await wait_until(lambda: first_id not in node._file.outages)
-            last_event = webhook.get_events()[-1]
+            await wait_until(lambda: webhook.get_events()[-1]["alarm"]["id"] == second_id)
+            # A receiver drops an event whose id it has seen.
+            last_event = [*{each["id"]: each for each in webhook.get_events()}.values()][-1]
             node._unavailable_links.clear()
             await wait_until(lambda: not node._file.outages)
             writer.cancel()
@@ -226,3 +224,24 @@ def test_late_event_of_an_ended_outage_is_followed_by_the_present_outage(tmp_pat
     monkeypatch.setattr("rokstad.net.outbound._MAX_RETRY_SECONDS", 0.02)
     with start_webhook_server() as webhook:
         assert asyncio.run(report_outages())["alarm"]["is_active"]
+
+
+def test_late_event_from_a_former_watcher_is_detected_once(tmp_path):
+    def find_channels():
+        outages = {alarm_id: Outage("link", state.encode_checkpoint())}
+        return detector.find_channels({"node-01": outages})
+
+    context = Mock(settings=Mock(data_directory=tmp_path), configuration=Mock(links={}))
+    hooks = [WebhookChannel(name=name, url="http://localhost") for name in ("early", "late")]
+    settings = Mock(get_value=lambda: Mock(channels=hooks))
+    node = watchdog.LinkWatchdog(context, settings, Mock(), Mock(), dict)
+    [(alarm_id, outage)] = node._create_outage("link", 100).items()
+    state, detector = outage.decode_state(), LateEventDetector("next outage", "link")
+    assert find_channels() == set()
+    state.log.cursors.update(early=1, late=1)
+    assert find_channels() == set()
+    state.table.clear_alarm(LINK_ADDRESS, "link_unavailable", 150, now=150)
+    assert find_channels() == set()
+    state.log.cursors["early"] = 2
+    assert [find_channels(), find_channels()] == [{"early"}, set()]
+    assert detector.find_channels({"node-01": {}}) == {"late"}

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
@@ -15,7 +16,12 @@ from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
 from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.event_log import EventLog
 from rokstad.alarms.model import Alarm, AlarmEvent, LogEntry
-from rokstad.alarms.refused_events import SpilledEventLoader, spill_oldest_events
+from rokstad.alarms.refused_events import (
+    RefusedEvent,
+    SpilledEventLoader,
+    restate_event,
+    spill_oldest_events,
+)
 from rokstad.alarms.reminders import create_reminders, get_next_reminder_time
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.errors import UnavailableError
@@ -95,6 +101,12 @@ class LinkNotifier:
         for channel in channels - self._followers.keys():
             self._followers[channel] = _ChannelFollower(channel, self._outbox, self._group)
 
+    def restate_newest_event(self, channel_name: str) -> None:
+        """Send a webhook its newest event again, after a late event from another log."""
+        for channel, follower in self._followers.items():
+            if channel.name == channel_name:
+                follower.restate_newest_event()
+
     def notify_commit(self) -> None:
         """Wake the tasks after events were committed."""
         self._outbox.has_committed.set()
@@ -162,6 +174,15 @@ class _ChannelFollower:
             self._refusal = ""
         return self._refusal
 
+    def restate_newest_event(self) -> None:
+        entries = self._log.get_entries(0, self._log.cursors[self._channel.name])
+        owed = {each.event.sequence for each in self._refused_events}
+        for event in self._select_events(entries)[-1:]:
+            if self._retrier and event.sequence not in owed:
+                self._refused_events.append(
+                    RefusedEvent(restate_event(event, secrets.token_hex(8)))
+                )
+
     def cancel_tasks(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
@@ -192,19 +213,25 @@ class _ChannelFollower:
 
     async def _repeat_step(self, step: Callable[[], Coroutine[Any, Any, None]]) -> None:
         while self._tasks:
+            # The step does not read the events that are committed while it runs.
+            start = self._log.committed_sequence
             try:
                 await step()
                 self._failure_counts[step] = 0
             except NotificationError as error:
                 self._failure_counts[step] += 1
-                await self._wait_for_retry(error, self._failure_counts[step])
+                await self._wait_for_retry(error, self._failure_counts[step], start)
 
-    async def _wait_for_retry(self, error: NotificationError, failure_count: int) -> None:
+    async def _wait_for_retry(
+        self, error: NotificationError, failure_count: int, start: int | None = None
+    ) -> None:
+        """After a refusal, a critical event from `start`, or else a new one, ends the delay."""
         name = self._channel.name
         _logger.warning(
             "notification_failed", channel=name, attempt=failure_count, error=str(error)
         )
-        delay, start = compute_retry_delay(failure_count), self._log.committed_sequence
+        delay = compute_retry_delay(failure_count)
+        start = self._log.committed_sequence if start is None else start
         await asyncio.sleep(first_delay := min(delay, compute_retry_delay(1)))
         posters = self._poster, self._email_posters.get(name)
         if any(poster and poster.is_refusing_content for poster in posters):

@@ -59,6 +59,10 @@ class RefusalError(NotificationError):
     """The receiver has refused the content of this notification."""
 
 
+class ResponseTimeoutError(NotificationError):
+    """The receiver, or the backend behind its gateway, has not responded in time."""
+
+
 class RecipientRefusalError(NotificationError):
     """The SMTP server has rejected every recipient."""
 
@@ -109,6 +113,8 @@ class NotificationSender:
                 raise RefusalError(message)
             if response.status_code in _DEFERRAL_STATUSES:
                 raise DeferralError(message)
+            if response.status_code == httpx.codes.GATEWAY_TIMEOUT:
+                raise ResponseTimeoutError(message)
             if not response.is_success:
                 raise NotificationError(message)
 
@@ -153,7 +159,7 @@ class NotificationSender:
                 yield
             result = "sent"
         except TimeoutError:
-            raise NotificationError("the receiver did not respond in time") from None
+            raise ResponseTimeoutError("the receiver did not respond in time") from None
         except _TRANSMISSION_ERRORS as error:
             raise _translate_error(error) from None
         finally:

@@ -22,6 +22,7 @@ from rokstad.configuration.actions import get_queued_actions, remove_logged_acti
 from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.server.alarms.directory import AlarmDirectory
+from rokstad.server.alarms.late_outages import LateEventDetector
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.notifier import LinkNotifier, Outbox
 from rokstad.server.alarms.outage_file import Outage, OutageFile
@@ -88,6 +89,8 @@ class LinkWatchdog:
         self._file = OutageFile(context.settings.data_directory / "outages.bin")
         # The outages of the nodes with lower names that answered last. Older ones may have ended.
         self._copies: dict[str, dict[str, Outage]] = {}
+        # The outages of each other node, from its last reply to a survey of the links.
+        self._surveyed_outages: dict[str, dict[str, Outage]] = {}
         # The outages of the previous process, and whether their links have had time to return.
         self._restored_ids: set[str] = set()
         self._has_finished_startup = False
@@ -185,6 +188,7 @@ class LinkWatchdog:
             self._update_shelves(reply.action_ids, reply.shelves)
             self._end_shelves(reply.ended_shelves)
         others = configuration.nodes.keys() - {self._context.name}
+        self._surveyed_outages |= {name: replies[name].outages for name in others & replies.keys()}
         self._is_isolated = bool(others) and others.isdisjoint(replies)
         return merge_replies(replies)
 
@@ -241,6 +245,9 @@ class LinkWatchdog:
                     self._unavailable_links.add(outage.link)
                 group.create_task(self._report_outage(alarm_id, outage.link, state))
 
+    def _get_known_outages(self) -> dict[str, dict[str, Outage]]:
+        return self._surveyed_outages | {self._context.name: self._file.outages}
+
     async def _report_outage(self, alarm_id: str, link: str, state: LinkAlarmState) -> None:
         context, log, table = self._context, state.log, state.table
 
@@ -261,6 +268,8 @@ class LinkWatchdog:
         )
         async with asyncio.TaskGroup() as group:
             notifier, is_logged = LinkNotifier(outbox, group), False
+            late_events = LateEventDetector(alarm_id, link)
+            late_events.find_channels(self._get_known_outages())
             while not is_logged or any(notifier.count_pending_entries().values()):
                 if link not in self._unavailable_links:
                     table.clear_alarm(
@@ -272,6 +281,8 @@ class LinkWatchdog:
                         shelf = replace(alarm.shelf, expiry_time=0)
                         table.restore_alarm(replace(alarm, shelf=shelf))
                     table.expire_shelves(now=time.time())
+                    for name in late_events.find_channels(self._get_known_outages()):
+                        notifier.restate_newest_event(name)
                 await save_state()
                 notifier.set_channels(self._settings.get_value().channels)
                 log.committed_sequence = log.next_sequence

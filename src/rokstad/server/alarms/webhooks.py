@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 
 from rokstad.alarms.channels import WebhookChannel
-from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.model import AlarmEvent
 from rokstad.alarms.refused_events import (
     RefusedEvent,
@@ -20,7 +19,6 @@ from rokstad.alarms.refused_events import (
     has_same_subject,
     restate_event,
 )
-from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.alarms.views import EventView, create_event_view
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.protocol.inventory import SensorInfo
@@ -31,6 +29,7 @@ from rokstad.server.alarms.senders import (
     NotificationSender,
     RefusalError,
 )
+from rokstad.server.alarms.trials import TimeoutFilter, TrialSchedule
 
 # The size of the events of one request. Common web frameworks refuse a body above 100 KiB.
 MAX_BATCH_BYTES = 60 << 10
@@ -49,11 +48,10 @@ _MAX_FAILED_PROBE_COUNT = 6
 _MAX_DEFERRAL_COUNT = 4
 # The first limit of the retries of one request whose failure says nothing about its content.
 _INITIAL_RETRY_LIMIT = 3
-# The later events that have failed are tried again after this time, up to this many. It is the
-# lower bound of the longest retry delay, so that each such delay is followed by a retrial.
+# The least time between two passes that try failed later events again. It is the lower bound of
+# the longest retry delay, so that each such delay can be followed by a retrial.
 _RETRIAL_INTERVAL_SECONDS = 15.0
-_MAX_RETRIAL_COUNT = 32
-# Of those, only the first two may begin after this time, since new events wait meanwhile.
+# Of the retrials of one pass, only the first two may begin after this time: new events wait.
 _MAX_RETRIAL_SECONDS = 5.0
 # A receiver that was repaired has this time to accept an overtaken event before a critical one.
 _MIN_RECHECK_SECONDS = 2.0
@@ -116,10 +114,12 @@ class WebhookPoster:
         self._has_accepted_probe, self._failed_probe_count = False, 0
         # The message of the error that the repetitions have attributed to an event's content.
         self._content_error = ""
-        # The failed repetitions of the first event by error message, and the later events' by id.
+        # The failed repetitions of the first event by error message.
         self._repeat_counts: Counter[str] = Counter()
-        self._trial_counts: Counter[str] = Counter()
-        self._retrial_time, self._retry_limit = 0.0, _INITIAL_RETRY_LIMIT
+        self._trials = TrialSchedule(_RETRIAL_INTERVAL_SECONDS)
+        self._retry_limit = _INITIAL_RETRY_LIMIT
+        # The timeouts of the events that are set aside, and those of them that have recurred.
+        self._timeouts, self._recurring_timeouts = TimeoutFilter(), TimeoutFilter()
 
     @property
     def is_refusing_content(self) -> bool:
@@ -136,6 +136,35 @@ class WebhookPoster:
 
         Raises `NotificationError` if the call is to be repeated.
         """
+        count = await self._skip_recurring_timeouts(events)
+        count = count or await self._post_first_events(events, sensors)
+        self.refused_ids.clear()
+        self._repeat_counts.clear()
+        self._trials = TrialSchedule(_RETRIAL_INTERVAL_SECONDS)
+        self._early_sequences -= (settled := {each.sequence for each in events[:count]})
+        self._restated_sequences -= settled
+        self._deferral_count, self._consecutive_attempt_count = 0, 2
+        if not self._refused_events:
+            self._failed_probe_count, self._retry_limit = 0, _INITIAL_RETRY_LIMIT
+        return count
+
+    async def _skip_recurring_timeouts(self, events: Sequence[AlarmEvent]) -> int:
+        """Set aside the first `events` that are expected to time out, if another one follows.
+
+        Return their number. The expectation lasts while two events like them are still owed.
+        """
+        owed = [each.event for each in self._refused_events]
+        self._timeouts = self._timeouts.restrict_to(owed, 1)
+        self._recurring_timeouts = timeouts = self._timeouts.restrict_to(owed, 2)
+        if count := next((i for i, e in enumerate(events) if not timeouts.matches_event(e)), 0):
+            successors = find_successor_sequences(events)
+            await self._save_early_sequences(self._early_sequences | successors)
+            self._refused_events += map(self._create_refused_event, events[:count])
+        return count
+
+    async def _post_first_events(
+        self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]
+    ) -> int:
         while True:
             views, count, size = self._create_batch(events, sensors, self._batch_bytes)
             try:
@@ -164,14 +193,6 @@ class WebhookPoster:
             else:
                 self._batch_bytes = min(2 * max(size, self._batch_bytes), MAX_BATCH_BYTES)
                 self._confirm_prefix(events[:count])
-            self.refused_ids.clear()
-            self._repeat_counts.clear()
-            self._trial_counts.clear()
-            self._early_sequences -= (settled := {each.sequence for each in events[:count]})
-            self._restated_sequences -= settled
-            self._deferral_count, self._consecutive_attempt_count = 0, 2
-            if not self._refused_events:
-                self._failed_probe_count, self._retry_limit = 0, _INITIAL_RETRY_LIMIT
             return count
 
     def _create_batch(
@@ -185,7 +206,9 @@ class WebhookPoster:
             if event.sequence in self._restated_sequences:
                 added.append(create_event_view(restate_event(event, self._restatement_id), sensors))
             added_size = sum(len(msgspec.json.encode(each)) for each in added)
-            if views and size + added_size > max_bytes:
+            if views and (
+                size + added_size > max_bytes or self._recurring_timeouts.matches_event(event)
+            ):
                 break
             views += added
             count, size = count + 1, size + added_size
@@ -196,6 +219,7 @@ class WebhookPoster:
         if events[0].id in self.refused_ids:
             self._content_error = ""  # The receiver was repaired, or fails at random.
         confirm_events(self._refused_events, events)
+        self._timeouts.discard_events(events)
         return len(events)
 
     async def _skip_refused_events(
@@ -204,14 +228,15 @@ class WebhookPoster:
         """Confirm that the first event causes `error`, and then try each later one once."""
         if isinstance(error, RefusalError):
             self._record_refusal(events[0], error)
-        untried = [i for i in range(1, len(events)) if not self._trial_counts[events[i].id]]
-        indices = untried + self._select_retrials(events)
+        untried = self._trials.select_untried(events)
+        indices = untried + self._trials.select_retrials(events, now=time.monotonic())
         if not indices and events[0].id in self.refused_ids:
             raise error
         if await self._repeat_event(events[0], sensors, error):
             return self._confirm_prefix(events[:1])
         self._content_error = str(error)
         self._record_refusal(events[0], error)
+        self._trials.timeouts.record_failure(events[0], error)
         successors = find_successor_sequences(events)
         deadline = 0.0
         for position, index in enumerate(indices):
@@ -219,6 +244,9 @@ class WebhookPoster:
                 deadline = time.monotonic() + _MAX_RETRIAL_SECONDS
             elif position > len(untried) + 1 and time.monotonic() > deadline:
                 break
+            if position < len(untried) and self._trials.timeouts.matches_event(events[index]):
+                self._trials.record_failure(events[index], None, now=time.monotonic())
+                continue
             if (
                 sequence := events[index].sequence
             ) in successors and sequence not in self._early_sequences:
@@ -229,9 +257,7 @@ class WebhookPoster:
                 await self._save_early_sequences(self._early_sequences | successors)
                 return await self._set_aside_events(events[:index], events[index], sensors, error)
             self._record_refusal(events[index], failure)
-            if position >= len(untried) or not self._trial_counts:
-                self._retrial_time = time.monotonic() + _RETRIAL_INTERVAL_SECONDS
-            self._trial_counts[events[index].id] += 1
+            self._trials.record_failure(events[index], failure, error, now=time.monotonic())
         await self._save_early_sequences(self._restated_sequences)
         raise error
 
@@ -240,18 +266,6 @@ class WebhookPoster:
             self._early_sequences.clear()
             self._early_sequences |= sequences
             await self._callbacks.save_state()
-
-    def _select_retrials(self, events: Sequence[AlarmEvent]) -> list[int]:
-        """Return the indices of the failed later events that are due, the most urgent first.
-
-        The second is the one with the fewest trials, so that urgent events starve no other.
-        """
-        counts = {index: self._trial_counts[events[index].id] for index in range(1, len(events))}
-        tried = sorted(filter(counts.__getitem__, counts), key=counts.__getitem__)
-        if not tried or time.monotonic() < self._retrial_time:
-            return []
-        ranked = sorted(tried, key=lambda index: -SEVERITY_RANKS[get_urgency(events[index])])
-        return list(dict.fromkeys([ranked[0], tried[0], *ranked]))[:_MAX_RETRIAL_COUNT]
 
     async def _repeat_event(
         self, event: AlarmEvent, sensors: Sequence[SensorInfo], error: NotificationError
@@ -304,6 +318,7 @@ class WebhookPoster:
 
             recheck = run_until_interrupted(recheck, wait_for_interruption())
         index = await recheck
+        self._timeouts.add_filter(self._trials.timeouts)
         self._refused_events += map(self._create_refused_event, failed[:index])
         if index is None:
             return len(failed) + self._confirm_prefix([accepted])
@@ -314,10 +329,14 @@ class WebhookPoster:
     ) -> int | None:
         # A receiver that has no known filter was more probably repaired.
         first_count = 1 if self._refused_events else _REFUSAL_REPEAT_COUNT
+        timeouts = TimeoutFilter()
         for index, event in enumerate(failed):
+            if timeouts.matches_event(event):
+                continue
             for _ in range(1 if index else first_count):
-                if await self._post_event(event, sensors, error) is None:
+                if (failure := await self._post_event(event, sensors, error)) is None:
                     return index
+                timeouts.record_failure(event, failure)
         return None
 
     def _create_refused_event(self, event: AlarmEvent) -> RefusedEvent:
