@@ -40,8 +40,10 @@
 
 **First attempt.** That filter lasted only until the next accepted event, so each of those still cost several timeouts. The finder's script showed 45, 74 and over 75 s. The filter now lasts while two such events are set aside. Further ones are left out of batches, and set aside at once if another event waits.
 
+**Measured** with that script: 8 to 15 s, against 54 s growing beyond 150 s.
+
 **Cost.** If the receiver would have accepted such an event, it arrives late, followed by the copy of its alarm's newest event.
 
 **Tests.** `test_flapping_alarm_whose_requests_time_out_is_tried_once_per_event_type` and `test_critical_event_that_is_committed_during_a_pass_ends_the_retry_delay`.
 
-**One timeout per distinct event remains.** Let A and B precede the critical event C, and let A time out. One receiver accepts B after 9 s, and another never answers it. Their replies are equal until B has been outstanding for 9 s. The first must confirm B before it gets C, so the second cannot get C sooner. By induction each such event costs a timeout. We keep the order, which is a promise, over the 5 s, which are a target. The xfail is `test_critical_event_does_not_wait_for_each_event_that_times_out`.
+**One timeout per distinct event remains.** Let A and B precede the critical event C, and let A time out. One receiver accepts B after 9 s, and another never answers it. Their replies are equal until B has been outstanding for 9 s. The first must confirm B before it gets C, so the second cannot get C sooner. By induction each such event costs a timeout. It costs four if the first event fails otherwise, since one timeout can be chance (216 s for five events). We keep the order, which is a promise, over the 5 s, which are a target. The xfail is `test_critical_event_does_not_wait_for_each_event_that_times_out`.

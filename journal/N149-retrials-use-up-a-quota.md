@@ -6,6 +6,8 @@
 
 **Fix.** Each failed event has its own backoff (`TrialSchedule`), up to 45 s times the number of failed events, so the long-run request rate does not depend on that number. The newest of the most urgent events keeps a short interval, which preserves the fix of N101. An event that is not critical, and is refused with the first event's status, gets one prompt retrial and then the longest backoff.
 
+**Measured** with the finder's script: 4 to 6 requests a minute, and the critical alarm took under 1 s, in two runs. None of 26 repaired webhooks got an event early, against 5 before the fix.
+
 **Rejected, by calculation.** Doubling for all: 16 warnings would still use 100 requests within five minutes. One retrial per pass: a critical event among refused critical ones would wait for each of them again.
 
 **Cost.** An event that is not the newest of the most urgent waits longer after a transient failure: about as long again as the failure lasted, or the longest backoff if it has low priority. Any accepted later event ends that wait. Retries without end can still exhaust a small enough quota.
