@@ -40,6 +40,8 @@
 
 **First attempt.** That filter lasted only until the next accepted event, so each of those still cost several timeouts. The finder's script showed 45, 74 and over 75 s. The filter now lasts while two such events are set aside. Further ones are left out of batches, and set aside at once if another event waits.
 
+**Second attempt.** A run with kills and status 504 then left one alarm outdated. At a repair, an event was accepted early and stayed pending. It was then set aside, and its alarm's older refused events followed without its copy. The early acceptance is now recorded in those at once (`test_early_event_of_an_alarm_with_refused_events_leaves_the_true_state`).
+
 **Measured** with that script: 8 to 15 s, against 54 s growing beyond 150 s.
 
 **Cost.** If the receiver would have accepted such an event, it arrives late, followed by the copy of its alarm's newest event.

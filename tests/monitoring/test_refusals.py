@@ -764,3 +764,43 @@ def test_retrials_of_refused_events_leave_a_request_quota_for_a_critical_event(
         asyncio.run(send_alarms())
     assert all(3 <= requests.count([sequence]) <= max_trial_count for sequence in range(1, 15))
     assert requests.count([15]) >= 20
+
+
+@pytest.mark.parametrize("is_refused_again", [False, True])
+def test_early_event_of_an_alarm_with_refused_events_leaves_the_true_state(
+    tmp_path, monkeypatch, is_refused_again
+):
+    def get_status(body):
+        requests.append(sequences := [each["sequence"] for each in json.loads(body)["events"]])
+        if [7] in requests:
+            return 504 if is_refused_again and 7 in sequences and [7] in requests[:-1] else 200
+        return 504 if b'"s0"' in body else 422 if b'"s2"' in body else 200
+
+    async def retry_after_repair(sender, channel, events):
+        if webhook.get_status is get_status:
+            raise NotificationError("timeout")
+        await sender.send_webhook(channel, events)
+
+    async def send_alarms():
+        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
+        async with start_links(tmp_path, hook) as ((link, *_), _):
+            link.raise_alarms(WARNING_VALUE, 1)
+            for second in range(1, 5):
+                link.add_values(second, [0 if second % 2 else WARNING_VALUE], 0)
+                link.commit_state()
+            link.raise_alarms(WARNING_VALUE, 1)
+            await wait_until(link.is_notified)
+            # Event 6 is refused, and the receiver is repaired at event 7, which clears s0.
+            link.raise_alarms(WARNING_VALUE, 1)
+            link.add_values(5, [0], 0)
+            link.raise_alarms(WARNING_VALUE, 1)
+            await wait_until(link.is_notified)
+            webhook.get_status = lambda _: 200
+            await wait_until(lambda: not link.log.refused_events["hook"])
+
+    requests = []
+    monkeypatch.setattr(NotificationSender, "retry_webhook", retry_after_repair)
+    with start_webhook_server() as webhook:
+        webhook.get_status = get_status
+        asyncio.run(send_alarms())
+    assert list_first_arrivals(webhook)[-1] == "cleared"

@@ -322,6 +322,9 @@ class WebhookPoster:
         self._refused_events += map(self._create_refused_event, failed[:index])
         if index is None:
             return len(failed) + self._confirm_prefix([accepted])
+        # `accepted` stays pending, but the receiver has it whatever becomes of its repeat.
+        confirm_events(self._refused_events, [accepted])
+        self._timeouts.discard_events([accepted])
         return index + self._confirm_prefix([failed[index]])
 
     async def _find_accepted_index(
