@@ -42,7 +42,7 @@
 
 **Second attempt.** A run with kills and status 504 then left one alarm outdated. At a repair, an event was accepted early and stayed pending. It was then set aside, and its alarm's older refused events followed without its copy. The early acceptance is now recorded in those at once (`test_early_event_of_an_alarm_with_refused_events_leaves_the_true_state`).
 
-**Measured** with that script: 8 to 15 s, against 54 s growing beyond 150 s.
+**Measured** with that script: 8 to 17 s, against 54 s growing beyond 150 s.
 
 **Cost.** If the receiver would have accepted such an event, it arrives late, followed by the copy of its alarm's newest event.
 
