@@ -91,7 +91,7 @@ class TrialSchedule:
         def is_due(index: int) -> bool:
             count, last_time, is_low_priority = trials[index]
             limit = (
-                1 + is_low_priority if index == newest else _MAX_INTERVALS_PER_EVENT * len(trials)
+                2 * is_low_priority if index == newest else _MAX_INTERVALS_PER_EVENT * len(trials)
             )
             backoff = limit if is_low_priority and count > 1 else min(1 << count - 1, limit)
             return now >= last_time + backoff * self._interval_seconds
