@@ -2,6 +2,7 @@
  * input has ended and every reading is acknowledged. */
 #include <err.h>
 #include <math.h>
+#include <string.h>
 
 #include "hardware_mark.h"
 #include "nor_file.h"
@@ -138,16 +139,11 @@ static bool is_acknowledged(const Sensor *sensor) {
            sensor->settings.acknowledged_until >= get_next_second(&sensor->flash);
 }
 
-/* Gives up the series id and the admission of the original, which may still be running. */
-static void fork_copy(Flash *flash, Settings *settings, ForkPoint point) {
-    /* The samples of a displaced or never admitted series are stored only if it has taken over
-       since the copy was made. The collector can tell that only by the unchanged series id. */
-    bool is_unadmitted_fork = flash->inherited_count && !settings->rate.admission_id;
-    if (is_unadmitted_fork || settings->admission == ADMISSION_DISPLACED) return;
+/* Inherits all cells, and takes a related series id with the `size` bytes of `settings`. */
+static void fork_series(Flash *flash, const uint8_t *settings, size_t size, bool is_reassigned,
+                        ForkPoint point) {
     uint32_t original_id = flash->series_id;
-    uint32_t reassigned_bit = flash->inherited_count ? original_id & 1 : 0;
-    settings->rate = INITIAL_RATE;
-    settings->admission = ADMISSION_UNKNOWN;
+    uint32_t reassigned_bit = is_reassigned || (flash->inherited_count && original_id & 1);
     flash->inherited_count = flash->next_index;
     flash->fork_point = point;
     write_inherited_count(flash->inherited_count);
@@ -155,20 +151,53 @@ static void fork_copy(Flash *flash, Settings *settings, ForkPoint point) {
     while (!flash->series_id || flash->series_id == original_id) {
         flash->series_id = ((original_id ^ (uint16_t)draw_random_bits()) & ~1u) | reassigned_bit;
     }
+    write_settings(flash, settings, size);
+}
+
+/* Gives up the series id and the admission of the original, which may still be running. */
+static void fork_copy(Flash *flash, Settings *settings, ForkPoint point) {
+    /* The samples of a displaced or never admitted series are stored only if it has taken over
+       since the copy was made. The collector can tell that only by the unchanged series id. */
+    bool is_unadmitted_fork = flash->inherited_count && !settings->rate.admission_id;
+    if (is_unadmitted_fork || settings->admission == ADMISSION_DISPLACED) return;
+    settings->rate = INITIAL_RATE;
+    settings->admission = ADMISSION_UNKNOWN;
     uint8_t bytes[SETTINGS_BYTES];
     pack_settings(settings, bytes);
-    write_settings(flash, bytes, sizeof bytes);
+    fork_series(flash, bytes, sizeof bytes, false, point);
+}
+
+static void mount_sensor(Sensor *sensor, const Provisioning *own) {
+    uint32_t new_series_id = (uint32_t)(draw_random_bits() % UINT32_MAX + 1);
+    boot_sensor(sensor, own, new_series_id, (uint16_t)draw_random_bits());
+    sensor->flash.inherited_count = read_inherited_count();
+    sensor->flash.fork_point = read_fork_point();
+}
+
+static void validate_label(const char *path, LabelMatch match, bool may_reassign) {
+    if (match == LABEL_OTHER_SENSOR) {
+        errx(2, "%s: the flash belongs to another sensor or error_bound; use a new file", path);
+    }
+    if (match == LABEL_OTHER_ADDRESS && !may_reassign) {
+        errx(2, "%s: the flash belongs to another link or address; use a new file, or pass "
+                "--reassign-flash if a restore changed the address", path);
+    }
 }
 
 int main(int argument_count, char **arguments) {
     static Provisioning own;
     static Sensor sensor;
-    if (argument_count != 5) errx(2, "arguments: SENSOR_FILE FLASH_FILE GATEWAY_HOST GATEWAY_PORT");
-    read_provisioning(arguments[1], &own);
+    bool may_reassign = argument_count == 6 && !strcmp(arguments[5], "--reassign-flash");
+    if (argument_count != 5 && !may_reassign) {
+        errx(2, "arguments: SENSOR_FILE FLASH_FILE GATEWAY_HOST GATEWAY_PORT [--reassign-flash]");
+    }
+    Label label;
+    read_provisioning(arguments[1], &own, &label);
     bool was_replaced = open_nor_file(arguments[2]) || is_other_machine();
+    LabelMatch match = compare_label(&label);
+    validate_label(arguments[2], match, may_reassign);
     open_radio(&own, arguments[3], arguments[4]);
-    uint32_t new_series_id = (uint32_t)(draw_random_bits() % UINT32_MAX + 1);
-    boot_sensor(&sensor, &own, new_series_id, (uint16_t)draw_random_bits());
+    mount_sensor(&sensor, &own);
     Timer timer = {.clock_id = derive_clock_id(), .has_input = true};
     resume_slew_mark(timer.clock_id);
     timer.local_second = read_monotonic_us() / MICROSECONDS + 1;
@@ -182,9 +211,16 @@ int main(int argument_count, char **arguments) {
         abandon_samples(&sensor.flash, get_open_end(&sensor.flash));
         append_symbol(&sensor.flash, draw_random_bits() | 1, 0, MISSING);
     }
-    sensor.flash.inherited_count = read_inherited_count();
-    sensor.flash.fork_point = read_fork_point();
     if (was_replaced) fork_copy(&sensor.flash, &sensor.settings, point);
+    bool has_unlabeled_samples = match == LABEL_ABSENT && sensor.flash.next_index;
+    if (match == LABEL_OTHER_ADDRESS || (may_reassign && has_unlabeled_samples)) {
+        fork_series(&sensor.flash, (const uint8_t *)"", 0, true, (ForkPoint){0, 0});
+        mount_sensor(&sensor, &own);
+        doubt_downtime(&sensor);
+    }
+    if (match != LABEL_EQUAL && !write_label(&label)) {
+        errx(2, "%s: the flash has no free slot for a label; use a new file", arguments[2]);
+    }
     start_write_marks();
     update_hardware_mark();
     start_input();

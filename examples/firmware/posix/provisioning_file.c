@@ -58,7 +58,17 @@ static void read_rotation(const Document *document, Provisioning *own) {
     }
 }
 
-void read_provisioning(const char *path, Provisioning *own) {
+/* Ends the string `value` at its closing quote, and returns its content with any escapes. */
+static const char *terminate_string(Document *document, const char *value) {
+    char *end = document->text + (value - document->text) + 1;
+    for (; *end && *end != *value; end++) {
+        if (*end == '\\' && end[1]) end++;
+    }
+    *end = '\0';
+    return value + 1;
+}
+
+void read_provisioning(const char *path, Provisioning *own, Label *label) {
     Document document = {path, "\n"};
     FILE *file = fopen(path, "r");
     if (!file || !fread(document.text + 1, 1, sizeof document.text - 3, file)) err(2, "%s", path);
@@ -80,4 +90,8 @@ void read_provisioning(const char *path, Provisioning *own) {
     if (select_min(own->max_packet_bytes, own->bytes_per_second) > MAX_PACKET_BYTES) {
         errx(2, "%s: max_packet_bytes must be at most %d", path, MAX_PACKET_BYTES);
     }
+    const char *sensor_id = find_value(&document, "sensor_id");
+    const char *link = find_value(&document, "link");
+    sensor_id = terminate_string(&document, sensor_id);
+    *label = create_label(own, sensor_id, terminate_string(&document, link));
 }
