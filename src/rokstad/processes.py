@@ -6,12 +6,10 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Collection, Coroutine, Mapping, Sequence
-from concurrent.futures import Future
-from multiprocessing.pool import ThreadPool
+from collections.abc import Collection, Coroutine, Mapping, Sequence
 from typing import IO, NoReturn, TypeVar
 
-import uvloop
+from rokstad.resolver import run_event_loop
 
 _Result = TypeVar("_Result")
 
@@ -95,7 +93,7 @@ def run_until_signal(coroutine: Coroutine[object, object, _Result]) -> _Result:
         return await task
 
     try:
-        result = uvloop.run(run_task())
+        result = run_event_loop(run_task())
     except asyncio.CancelledError:
         _raise_interrupt()
     interrupt_on_signals()
@@ -130,15 +128,6 @@ async def run_until_first_result(*coroutines: Coroutine[object, object, None]) -
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
-
-
-async def run_in_daemon_thread(function: Callable[[], _Result]) -> _Result:
-    """Like `asyncio.to_thread`, but after a cancellation nothing waits for the thread."""
-    result = Future[_Result]()
-    result.set_running_or_notify_cancel()
-    with ThreadPool(1) as pool:
-        pool.apply_async(function, callback=result.set_result, error_callback=result.set_exception)
-        return await asyncio.wrap_future(result)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:

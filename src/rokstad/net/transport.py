@@ -21,6 +21,7 @@ from rokstad.configuration.model import NodeInfo
 from rokstad.errors import DECODE_ERRORS, InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.connection import MAX_PAYLOAD_BYTES, Connection, Frame, FrameKind
 from rokstad.net.credentials import Credentials
+from rokstad.net.tcp import connect_socket
 
 MessageHandler = Callable[[str, bytes], None]
 RequestHandler = Callable[[str, bytes], Awaitable[bytes]]
@@ -230,8 +231,7 @@ class Transport:
             async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
                 await asyncio.get_running_loop().create_connection(
                     lambda: connection,
-                    node.host,
-                    node.transport_port,
+                    sock=await connect_socket(node.host, node.transport_port),
                     ssl=self._client_context,
                     server_hostname=format_node_host(node.name),
                 )

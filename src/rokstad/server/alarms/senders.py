@@ -18,6 +18,7 @@ from rokstad.alarms.messages import create_email, create_webhook_request
 from rokstad.alarms.views import EventView
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import get_tls_context
+from rokstad.server.alarms.smtp import open_smtp_session
 
 # The timeout of a webhook request, and of each SMTP command.
 SEND_TIMEOUT_SECONDS = 10
@@ -120,7 +121,10 @@ class NotificationSender:
 
     async def send_email(self, channel: EmailChannel, digest: Digest | None) -> list[str]:
         """Send `digest` to at least one recipient. Return those that the server has deferred."""
-        async with self._track_attempt(channel), _create_smtp_client(channel) as client:
+        async with (
+            self._track_attempt(channel),
+            open_smtp_session(channel, SEND_TIMEOUT_SECONDS) as client,
+        ):
             await client.mail(channel.sender)
             codes = {}
             for recipient in channel.recipients:
@@ -176,16 +180,3 @@ def _translate_error(error: Exception) -> NotificationError:
         # The reply's text can quote the rejected content, which would get the alarm rejected too.
         return RefusalError(f"the SMTP server rejected the message with {error.code}")
     return SessionRefusalError(message[:_MAX_REASON_LENGTH])
-
-
-def _create_smtp_client(channel: EmailChannel) -> aiosmtplib.SMTP:
-    return aiosmtplib.SMTP(
-        hostname=channel.host,
-        port=channel.port,
-        username=channel.username,
-        password=channel.password,
-        use_tls=channel.security == "tls",
-        start_tls=channel.security == "starttls",
-        tls_context=get_tls_context(channel.ca_certificate),
-        timeout=SEND_TIMEOUT_SECONDS,
-    )

@@ -13,6 +13,7 @@ from concurrent.futures import Future
 import structlog
 
 from rokstad.errors import UnavailableError
+from rokstad.resolver import run_event_loop
 from rokstad.server.control.etcd_client import EtcdClient
 
 # After the death of the etcd leader, a lease lasts an election (1 to 2 s), the TTL and 1 s more.
@@ -34,7 +35,7 @@ class Lease:
         self._stop_request = Future[None]()
 
     async def run(self) -> None:
-        renewal = asyncio.create_task(asyncio.to_thread(lambda: asyncio.run(self._keep_lease())))
+        renewal = asyncio.create_task(asyncio.to_thread(lambda: run_event_loop(self._keep_lease())))
         try:
             while not renewal.done():
                 self._renewal_deadline = time.monotonic() + _STALL_SECONDS

@@ -1,6 +1,5 @@
 """Stops a removed node, which accepts the tokens of its last configuration while it runs."""
 
-import asyncio
 import socket
 from contextlib import suppress
 from typing import Literal
@@ -8,6 +7,7 @@ from typing import Literal
 from rokstad.configuration.model import NodeInfo
 from rokstad.net.calls import Call
 from rokstad.net.transport import PeerKind
+from rokstad.threads import run_in_daemon_thread
 
 # The administrator may reach a node that is cut off from the other nodes.
 NOTIFY_REMOVAL = Call("node.removed", type(None), type(None), senders=(PeerKind.ADMIN,))
@@ -27,7 +27,7 @@ async def is_node_stopped(node: NodeInfo) -> bool:
 
     A removed node that starts again reaches no majority, so it accepts no token.
     """
-    return await asyncio.to_thread(_is_port_closed, node)
+    return await run_in_daemon_thread(lambda: _is_port_closed(node))
 
 
 def _is_port_closed(node: NodeInfo) -> bool:

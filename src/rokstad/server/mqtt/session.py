@@ -16,6 +16,7 @@ from paho.mqtt.reasoncodes import ReasonCode
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import get_tls_context
 from rokstad.server.mqtt.settings import BrokerSettings
+from rokstad.threads import start_daemon_thread
 
 # The time that the broker has for each acknowledgement.
 _TIMEOUT_SECONDS = 10
@@ -57,12 +58,14 @@ class BrokerSession:
     async def connect(self) -> Properties | None:
         """Return the properties of the broker's CONNACK packet."""
         client, broker = self._client, self._broker
-        self._attempt = self._loop.run_in_executor(None, client.connect, broker.host, broker.port)
+        # The lookup of the host can block for longer than file I/O or a shutdown should wait.
+        attempt = start_daemon_thread(lambda: client.connect(broker.host, broker.port))
+        self._attempt = asyncio.wrap_future(attempt)
         try:
             await asyncio.shield(self._attempt)
         except (OSError, ValueError) as error:
             raise BrokerError(f"cannot connect to the broker: {error}") from error
-        # Set only now, so that no callback runs in the executor's thread.
+        # Set only now, so that no callback runs in that thread.
         client.on_connect = lambda _client, _data, _flags, *reply: self._set_reply(
             _CONNECT_ID, *reply
         )
@@ -85,7 +88,7 @@ class BrokerSession:
         await self._send_message(topic, payload)
 
     def close(self) -> None:
-        """Disconnect, as soon as the executor's thread no longer uses the client."""
+        """Disconnect, as soon as the connecting thread no longer uses the client."""
         if self._attempt is not None and not self._attempt.done():
             self._attempt.add_done_callback(lambda _: self.close())
             return

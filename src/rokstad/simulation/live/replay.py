@@ -22,7 +22,6 @@ from rokstad.net.transport import PeerKind
 from rokstad.processes import (
     interrupt_on_signals,
     run_concurrently,
-    run_in_daemon_thread,
     run_until_first_result,
     run_until_signal,
 )
@@ -34,6 +33,7 @@ from rokstad.simulation.live.driver import FieldDriver
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.outputs import RunWriter
 from rokstad.simulation.summary import RunSummary
+from rokstad.threads import run_in_daemon_thread
 
 _START_TIMEOUT_SECONDS = 300.0
 
