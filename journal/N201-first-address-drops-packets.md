@@ -6,4 +6,6 @@
 
 **Fix.** `net/tcp.py` starts one more attempt every 250 ms (RFC 8305), for SMTP and the transport. A refusal counts as a node's crash only if every address refuses, as before. Webhooks and the etcd client already did this through anyio. MQTT and the Python client have a timeout per address.
 
+A sensor sent only to the first address of its gateway's name. It now sends each subscription to the next address until one replies (`devices/gateway_socket.py`). Sending to all at once would subscribe it twice at a dual-stack gateway.
+
 **Test.** `tests/monitoring/test_host_names.py`.

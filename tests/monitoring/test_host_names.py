@@ -17,8 +17,11 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.channels import EmailChannel, WebhookChannel
+from rokstad.devices.device_files import write_device_files
 from rokstad.net.session import read_addresses
 from rokstad.processes import run_until_signal
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.link import LinkConfig
 from rokstad.server.alarms.senders import NotificationSender
 from rokstad.server.control.etcd_client import EtcdClient
 from rokstad.server.control.lease import Lease
@@ -26,6 +29,7 @@ from rokstad.server.control.removal import is_node_stopped
 from rokstad.server.mqtt.session import BrokerSession
 from rokstad.server.mqtt.settings import BrokerSettings
 from tests.control.test_transport import create_directory, create_transport, start_server
+from tests.support.cluster import ROKSTAD
 from tests.support.receivers import start_smtp_server, start_webhook_server
 
 ROOT = Path(__file__).parents[2]
@@ -102,12 +106,38 @@ async def check_second_node_address(directory):
             assert await send_node_request(directory, "dual.test") == b"node-01"
 
 
+async def check_second_gateway_address(directory):
+    config = LinkConfig("l", (SensorInfo("a", "d", "l", "k", address=0),), bytes(32))
+    (path,) = write_device_files(config, directory / "devices")
+    with socket.socket(type=socket.SOCK_DGRAM) as gateway:
+        gateway.bind(("127.0.0.1", 0))
+        gateway.settimeout(30)
+        command = [*ROKSTAD, "sensor", path, f"--gateway=dual.test:{gateway.getsockname()[1]}"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as sensor:  # noqa: ASYNC220
+            try:
+                subscription, address = gateway.recvfrom(2048)
+                assert subscription
+                gateway.sendto(b"reply", address)
+                # The address that has replied is kept.
+                with socket.socket(type=socket.SOCK_DGRAM) as first:
+                    for _ in range(2):
+                        gateway.recv(2048)
+                    first.bind(("127.0.0.2", gateway.getsockname()[1]))
+                    for _ in range(2):
+                        gateway.recv(2048)
+                    with pytest.raises(BlockingIOError):
+                        first.recv(2048, socket.MSG_DONTWAIT)
+            finally:
+                sensor.kill()
+
+
 @pytest.mark.parametrize(
     ("scenario", "local_name"),
     [
         ("check_lookup_timeouts", "local.timeout.test"),
         ("check_repeated_lookups", "localhost"),
         ("check_second_smtp_address", "localhost"),
+        ("check_second_gateway_address", "localhost"),
         ("check_second_node_address", "localhost"),
     ],
 )

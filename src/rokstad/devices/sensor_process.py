@@ -1,18 +1,15 @@
 """The socket and timer loop of `rokstad sensor`."""
 
 import random
-import select
-import socket
-from contextlib import suppress
+from contextlib import closing
 
 import structlog
 
-from rokstad.devices.datagram import MAX_DATAGRAM_BYTES
+from rokstad.devices.gateway_socket import GatewaySocket
 from rokstad.devices.local_clock import LocalClock
 from rokstad.devices.sample_input import LiveInput, RecordedInput
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.slew_mark import read_slew, save_slew_mark
-from rokstad.errors import RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_system_us
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.flash import Flash
@@ -41,10 +38,7 @@ def drive_sensor(
     def read_local_sample(sample_us: int, until_us: int) -> float | None:
         return sample_input.read_sample(sample_us + earlier_slew_us, until_us + earlier_slew_us)
 
-    try:
-        family, *_, address = socket.getaddrinfo(*gateway, type=socket.SOCK_DGRAM)[0]
-    except (OSError, UnicodeError) as error:
-        raise RokstadError(f"cannot resolve the gateway {gateway[0]!r}: {error}") from error
+    gateway_socket = GatewaySocket(*gateway)
     host = SensorHost(
         provisioning,
         flash,
@@ -56,24 +50,21 @@ def drive_sensor(
         poll_input=sample_input.poll_lines,
     )
     _logger.info("waiting for link time", host=gateway[0], port=gateway[1])
-    with socket.socket(family, socket.SOCK_DGRAM) as udp_socket:
-        udp_socket.setblocking(False)
+    with closing(gateway_socket):
         while not host.is_finished:
             state = clock.state
             state = state._replace(slew_us=earlier_slew_us + state.slew_us)
             save_slew_mark(flash.device, clock_id, state)
             timeout = max(0, host.get_deadline() - read_local_us()) / MICROSECONDS
-            # A network error is a lost packet, from which the link protocol recovers.
-            if select.select([udp_socket], [], [], timeout)[0]:
-                with suppress(OSError):
-                    data = udp_socket.recv(MAX_DATAGRAM_BYTES)
-                    host.receive_datagram(data, now_us=read_local_us())
+            if (data := gateway_socket.receive_datagram(timeout)) is not None:
+                host.receive_datagram(data, now_us=read_local_us())
             was_synchronized, was_displaced = host.is_synchronized, host.is_displaced
             host.record_system_time(read_system_us(), now_us=read_local_us())
-            for create_datagrams in (host.advance_time, host.poll_subscription):
-                for data in create_datagrams(read_local_us()):
-                    with suppress(OSError):
-                        udp_socket.sendto(data, address)
+            for data in host.advance_time(read_local_us()):
+                gateway_socket.send_datagram(data)
+            for data in host.poll_subscription(read_local_us()):
+                gateway_socket.send_datagram(data)
+                gateway_socket.select_next_address()
             if host.is_synchronized != was_synchronized:
                 _log_synchronization(host)
             if host.is_displaced and not was_displaced:
