@@ -6,6 +6,6 @@
 
 **Fix.** `resolver.py` runs each lookup on a daemon thread, and equal lookups share the outstanding one. The event loops of the node, its lease and the gateway use it as `getaddrinfo`. uvloop's `create_connection` bypasses that method, so the transport and SMTP pass it a socket from `net/tcp.py`. MQTT and the probe, which resolve inside blocking calls, get daemon threads. If the node's own name takes over 2 s, `EHLO` names its address.
 
-**Not changed.** The Python client resolves on its caller's thread, so a node whose lookup times out delays one failover by the resolver's timeout. A shorter limit would make every node unreachable behind a slow resolver.
+**Not changed.** The Python client resolves on its caller's thread, so a node whose lookup times out delays one failover by the resolver's timeout. No fix was tried: a limit on the lookup would make every node unreachable behind a slow resolver, such as one whose first name server is down. `tests/client/test_lookup_timeout.py` is its xfail.
 
 **Test.** `tests/monitoring/test_host_names.py`. It replaces `getaddrinfo` with `LD_PRELOAD`, because libuv does not call Python's.
