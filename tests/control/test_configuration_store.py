@@ -1,5 +1,7 @@
 import contextlib
+import errno
 import zlib
+from pathlib import Path
 
 import pytest
 from hypothesis import given, settings
@@ -88,6 +90,27 @@ def test_only_node_never_reverts_to_its_initial_configuration(tmp_path, prefix, 
             store.load_copy()
     else:
         assert store.load_copy().configuration == changed
+
+
+@pytest.mark.parametrize("prefix", ["configuration", "acceptor", "inventory"])
+def test_file_of_another_user_is_not_taken_for_damage(tmp_path, monkeypatch, prefix):
+    create_cluster(tmp_path, BASE.links["link-0"], base_port=10_000, node_count=3)
+    node_settings = load_settings(tmp_path / "node-00")
+    store = NodeConfigurationStore(node_settings)
+    store.copy_configuration(replace(store.load_configuration(), generation=2), store)
+    store.save_acceptor(AcceptorState())
+    (denied_path,) = node_settings.data_directory.glob(f"configuration/{prefix}*")
+    open_path = Path.open
+
+    def open_permitted_path(path, *arguments, **options):
+        # File modes do not restrict root, which may run this test.
+        if path == denied_path:
+            raise PermissionError(errno.EACCES, "Permission denied", str(path))
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_permitted_path)
+    with pytest.raises(RokstadError, match=f"{denied_path.name}: permission denied.*chown"):
+        store.load_copy()
 
 
 def test_node_starts_from_the_administrators_copy_if_its_own_is_older(tmp_path):

@@ -3,10 +3,12 @@
 import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
+from datetime import timedelta
 
 import pytest
 import uvloop
 
+from rokstad.server.admin import certificates
 from rokstad.server.admin.administrator import Administrator
 from rokstad.server.admin.directory import ClusterDirectory
 from tests.support.configuration_nodes import start_configuration_nodes
@@ -58,3 +60,17 @@ def test_repeated_command_completes_an_interrupted_one(tmp_path, monkeypatch):
 
     run_beside_nodes(tmp_path, run_commands)
     assert (tmp_path / "node-03/identity.pem").exists()
+
+
+def test_added_node_warns_before_the_gateways_certificate_expires(tmp_path, monkeypatch):
+    def run_commands():
+        with monkeypatch.context() as patch:
+            patch.setattr(certificates, "_IDENTITY_LIFETIME", timedelta(days=200))
+            ClusterDirectory(tmp_path).renew_certificates([])
+        node_time, gateway_time = (
+            certificates.get_expiry_time((tmp_path / name / "identity.pem").read_bytes())
+            for name in (add_node(tmp_path), "gateway")
+        )
+        assert abs(node_time - gateway_time) < timedelta(hours=1)
+
+    run_beside_nodes(tmp_path, run_commands)

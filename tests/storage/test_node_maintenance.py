@@ -87,7 +87,7 @@ def test_damaged_replicas_are_repaired_from_each_other(cluster):
         cluster.wait_until((cluster.get_data_directory(name) / "store" / "quarantine").exists)
 
 
-def test_one_backup_restores_a_cluster_that_lost_every_disk(cluster, tmp_path):
+def test_one_backup_restores_a_cluster_that_lost_every_disk(cluster, tmp_path, capsys):
     node_directory, backup = cluster.directory / "node-00", tmp_path / "backup"
     run_command("cluster", "set", cluster.directory, "--rebuild-after=12345")
     cluster.wait_until(lambda: cluster.read_configuration("node-00").rebuild_after_seconds == 12345)
@@ -105,6 +105,8 @@ def test_one_backup_restores_a_cluster_that_lost_every_disk(cluster, tmp_path):
     cluster.kill_nodes(*NODES)
     cluster.delete_disks(*NODES)
     run_command("restore", backup, node_directory)
+    change_time = time.gmtime(cluster.read_configuration("node-00").updated_at_ns // 10**9)
+    assert time.strftime("changes up to %Y-%m-%dT%H:%M:%SZ", change_time) in capsys.readouterr().out
     cluster.start_nodes(*NODES)
     cluster.wait_until_healthy()
     check_replicas_and_query(cluster, SYMBOLS[0])

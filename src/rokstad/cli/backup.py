@@ -1,6 +1,7 @@
 """The backup and restore commands."""
 
 from collections.abc import Callable
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -42,8 +43,16 @@ def restore_node(
 ) -> None:
     """Add the data in BACKUP to a stopped node. The node's newer data is kept."""
     from rokstad.server.backup import restore_backup
+    from rokstad.server.control.configuration_store import load_node_configuration
+    from rokstad.server.settings import load_settings
 
     _run_merge(partial(restore_backup, backup_directory, node_directory), backup_directory)
+    if time_ns := load_node_configuration(load_settings(node_directory)).updated_at_ns:
+        change_time = datetime.fromtimestamp(time_ns // 10**9, UTC)
+        typer.echo(
+            f"The node's configuration has the changes up to {change_time:%Y-%m-%dT%H:%M:%SZ}. "
+            "Repeat only those after the latest such time of any node."
+        )
 
 
 def _format_report(report: "MergeReport") -> str:

@@ -26,13 +26,15 @@ def create_authority(purpose: str) -> bytes:
     return _encode_identity(key, builder.sign(key, hashes.SHA256()))
 
 
-def issue_identity(authority: bytes, name: str, hosts: Sequence[str] = ()) -> bytes:
+def issue_identity(
+    authority: bytes, name: str, hosts: Sequence[str] = (), expiry_time: datetime | None = None
+) -> bytes:
     """Return a new client identity, which with `hosts` is also valid for a server."""
     authority_key = _load_key(authority)
     key = ec.generate_private_key(ec.SECP256R1())
     identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
     builder = (
-        _begin_certificate(_build_name(name), key, is_authority=False)
+        _begin_certificate(_build_name(name), key, is_authority=False, expiry_time=expiry_time)
         .issuer_name(x509.load_pem_x509_certificate(authority).subject)
         .add_extension(identifier, critical=False)
     )
@@ -131,9 +133,14 @@ def _build_host_name(host: str) -> x509.GeneralName:
 
 
 def _begin_certificate(
-    subject: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
+    subject: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    *,
+    is_authority: bool,
+    expiry_time: datetime | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
+    lifetime = _AUTHORITY_LIFETIME if is_authority else _IDENTITY_LIFETIME
     usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -152,7 +159,7 @@ def _begin_certificate(
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - _CLOCK_TOLERANCE)
-        .not_valid_after(now + (_AUTHORITY_LIFETIME if is_authority else _IDENTITY_LIFETIME))
+        .not_valid_after(expiry_time or now + lifetime)
         .add_extension(constraints, critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)

@@ -9,6 +9,7 @@ import secrets
 import time
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
+from datetime import datetime
 from pathlib import Path
 
 import msgspec
@@ -35,6 +36,7 @@ from rokstad.server.admin.certificates import (
     constrain_authority,
     create_authority,
     extract_certificate,
+    get_expiry_time,
     issue_identity,
 )
 from rokstad.server.admin.issued_certificates import IssuedCertificates
@@ -127,7 +129,12 @@ class ClusterDirectory:
     def write_nodes(
         self, configuration: Configuration, names: Sequence[str], *, is_local: bool
     ) -> None:
-        """Write the directories of nodes. Local ones listen on the loopback interface only."""
+        """Write the directories of nodes. Local ones listen on the loopback interface only.
+
+        Only nodes warn of an expiry, so their certificates end with the administrator's, which
+        is issued together with the gateways'.
+        """
+        expiry_time = get_expiry_time((self.path / PeerKind.ADMIN / IDENTITY_FILE).read_bytes())
         for name in names:
             node, directory = configuration.nodes[name], self.path / name
             listen_host = node.host if is_local else "::" if ":" in node.host else "0.0.0.0"
@@ -136,7 +143,7 @@ class ClusterDirectory:
             write_private_file(
                 directory / settings.RADIO_KEY_FILE, self._radio_key_path.read_bytes()
             )
-            self._issue_node_identity(node)
+            self._issue_node_identity(node, expiry_time)
         self._write_trust([configuration.nodes[name] for name in names])
 
     def write_configurations(self, configuration: Configuration, inventory_data: bytes) -> None:
@@ -248,10 +255,10 @@ class ClusterDirectory:
     def _get_authority_path(self, purpose: str, stage: str = "current") -> Path:
         return self.path / PeerKind.ADMIN / "authorities" / f"{purpose}-{stage}.pem"
 
-    def _issue_node_identity(self, node: NodeInfo) -> None:
+    def _issue_node_identity(self, node: NodeInfo, expiry_time: datetime | None = None) -> None:
         authority = self._get_authority_path(_NODE_AUTHORITY).read_bytes()
         hosts = [format_node_host(node.name), node.host, *_LOCAL_HOSTS]
-        identity = issue_identity(authority, node.name, hosts)
+        identity = issue_identity(authority, node.name, hosts, expiry_time)
         self._record_current_identity(node.name)
         self._issued.record_identity(node.name, identity)
         write_private_file(self.path / node.name / IDENTITY_FILE, identity)

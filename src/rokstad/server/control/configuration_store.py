@@ -128,6 +128,7 @@ class NodeConfigurationStore(ConfigurationStore):
 
     def load_configuration(self) -> Configuration:
         """Return the stored configuration, unless it is damaged or the provisioned one is newer."""
+        self._validate_permissions()
         provisioned_version = (0, 0), 0, 0
         with contextlib.suppress(*READ_ERRORS):
             provisioned_version = self._provisioned.read_configuration().version
@@ -209,6 +210,20 @@ class NodeConfigurationStore(ConfigurationStore):
             with contextlib.suppress(*READ_ERRORS):
                 return self._provisioned.read_inventory(digest)
             raise
+
+    def _validate_permissions(self) -> None:
+        """A file of another user is intact, so it must not be replaced like a damaged one."""
+        try:
+            for path in [*self.data_directory.iterdir(), *self._directory.iterdir()]:
+                if path.suffix == ".bin":
+                    path.open("rb").close()
+        except PermissionError as error:
+            raise RokstadError(
+                f"{error.filename}: permission denied; the user that runs the node must own all of "
+                f"{self.data_directory}, so run `chown -R` on it after a restore as another user"
+            ) from None
+        except OSError:
+            return
 
     def _read_acceptor(self) -> AcceptorState:
         with contextlib.suppress(*READ_ERRORS):
