@@ -52,6 +52,17 @@ def test_samples_before_the_installation_are_requested_after_its_own():
     assert max(starts[: starts.index(3000)], default=0) < 1500
 
 
+@pytest.mark.parametrize("downtime_seconds", [130, 400])
+def test_backlog_of_an_installation_precedes_the_samples_before_it(downtime_seconds):
+    run = LinkRun(create_values(2, 8000), max_age=20, radio=LOSSLESS)
+    run.field.devices[0].reboot(START + 7000 + downtime_seconds)
+    change_installation(run, valid_from=START + 7000)
+    starts = [block.start - START for block in run.run_to_completion().blocks if not block.address]
+    first_live = next(start for start in starts if start >= 7000 + downtime_seconds)
+    assert max(start for start in [0, *starts[: starts.index(first_live)]] if start < 7000) < 3500
+    assert run.summary.covered[0] == [(START, START + 8000)]
+
+
 @pytest.mark.parametrize("valid_until", [30, 60])
 def test_installation_that_ends_before_the_first_reading_of_its_link_is_collected(valid_until):
     run = LinkRun(create_values(3, 300), max_age=20)

@@ -122,6 +122,20 @@ def test_refused_requests_open_the_sign_in_page_once(page, cluster, urls):
     expect(tab.locator("#banner")).to_contain_text("Not updated since")
 
 
+def test_sign_out_ends_a_stream_of_another_tab(page, cluster, urls):
+    tab, stream_tab = open_tab(page, cluster, urls[0]), page.context.new_page()
+    # Unlike the dashboard, this page does not leave after the sign-out.
+    stream_tab.goto(f"{urls[0]}/dashboard/session.js")
+    status = stream_tab.evaluate("""async () => {
+      const response = await fetch("/api/v1/stream");
+      response.text().catch(() => {}).then(() => document.title = "ended");
+      return response.status;
+    }""")
+    assert status == 200 and stream_tab.title() != "ended"
+    sign_out(tab)
+    expect(stream_tab).to_have_title("ended", timeout=60_000)
+
+
 def test_another_site_cannot_sign_out(cluster, urls):
     with create_http_client(cluster) as http:
         ticket = http.get("/api/v1/session").json()["ticket"]

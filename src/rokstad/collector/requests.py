@@ -47,6 +47,8 @@ class Need(enum.IntEnum):
     PROBE = enum.auto()
     # A block of a sensor beyond its share of the airtime.
     EXCESS = enum.auto()
+    # A block from before the installation. It is the oldest, and must not delay the series.
+    PRE_INSTALLATION = enum.auto()
 
 
 class Request(NamedTuple):
@@ -219,11 +221,13 @@ class RequestFinder:
         is_ahead = block.start >= self.frontier
         if block.end > self.urgent_starts.get(row.address, UNBOUNDED):
             need = Need.URGENT_BLOCK
+        elif block.end <= row.series.valid_from:
+            need = Need.PRE_INSTALLATION
         elif not (is_ahead or self.table.can_afford(row, missing_us, self.second)):
             need = Need.EXCESS
         elif self.table.is_unlikely_to_answer(row):
             need = Need.PROBE
-        elif (row.is_behind and not is_ahead) or block.end <= row.series.valid_from:
+        elif row.is_behind and not is_ahead:
             need = Need.BACKLOG
         # A lost packet's retry is rarely the last chance of a punctual block, so it waits longest.
         wait_seconds = self.wait_seconds

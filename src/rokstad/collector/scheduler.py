@@ -495,7 +495,7 @@ class Scheduler:
             shares[Need.ADMISSION] = tuning.COMMAND_SHARE
         # Until the frontier overflows its frames, it leaves more than that.
         needs = (
-            (Need.BACKLOG, Need.EXCESS)
+            (Need.BACKLOG, Need.EXCESS, Need.PRE_INSTALLATION)
             if self._pacer.lag_seconds > self._grid.block_length // 2
             else ()
         )

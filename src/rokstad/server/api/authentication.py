@@ -66,9 +66,11 @@ class AuthenticationMiddleware:
             await response(scope, receive, send)
             return
         request.state.token = self._context.find_valid_token(secret)
-        if request.state.token is None or (
-            session_id and self._sign_outs.is_signed_out(session_id)
-        ):
+
+        def is_signed_out() -> bool:
+            return bool(session_id and self._sign_outs.is_signed_out(session_id))
+
+        if request.state.token is None or is_signed_out():
             await _build_refusal(request)(scope, receive, send)
             return
 
@@ -78,6 +80,8 @@ class AuthenticationMiddleware:
                 MutableHeaders(scope=message)[GENERATION_HEADER] = str(generation)
             if message.get("more_body") and self._context.find_valid_token(secret) is None:
                 raise UnavailableError("the token expired or was revoked during the response")
+            if message.get("more_body") and is_signed_out():
+                raise UnavailableError("the session was signed out during the response")
             await send(message)
 
         await self._app(scope, receive, send_while_valid)
