@@ -3,6 +3,7 @@
 from datetime import datetime, timedelta
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -509,3 +510,17 @@ def test_a_possible_thousands_separator_needs_evidence(import_series, cells):
 def test_other_cells_settle_a_point_before_three_digits(import_series, rows, expected):
     series = import_series(f"time;a;b\n{FIRST};{rows[0]}\n{SECOND};{rows[1]}\n")
     assert list(series[0].values()) == expected
+
+
+@pytest.mark.parametrize("label", ["sensor", "sensor_id", "Station"])
+def test_pivot_table_of_pandas_has_its_times_under_the_name_of_its_columns(import_series, label):
+    text = f"{label},a,b\ntimestamp,,\n{FIRST},1.5,\n{SECOND},,2.5\n"
+    assert import_series(text) == TWO_SERIES
+
+
+def test_overflow_code_is_missing_in_single_precision(tmp_path):
+    times = [datetime.fromisoformat(text) for text in (FIRST, SECOND)]
+    table = pa.table({"time": times, "a": pa.array([1.5, 9.9e37], pa.float32())})
+    pq.write_table(table, tmp_path / "a.parquet")
+    result = import_recordings([tmp_path / "a.parquet"], tmp_path / "out", ImportOptions())
+    assert any("as a missing value in 1 cells" in note for note in result.notes)

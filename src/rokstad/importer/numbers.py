@@ -72,7 +72,11 @@ def parse_values(
         predicates = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal)
         if not any(predicate(column.cells.type) for predicate in predicates):
             return None
-        return np.array(column.cells.cast(pa.float64(), safe=False))
+        values = np.array(column.cells.cast(pa.float64(), safe=False))
+        if pa.types.is_float32(column.cells.type):
+            for code in OVERFLOW_CODES:
+                values = np.where(values == float(np.float32(code)), code, values)
+        return values
     markers = pa.array([*MISSING_MARKERS, *(marker.lower() for marker in options.missing)])
     is_marker = pc.is_in(pc.utf8_lower(column.cells), markers).to_numpy()
     is_number = is_used & _match_numbers(column, separator)

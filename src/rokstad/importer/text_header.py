@@ -84,6 +84,8 @@ def parse_header(
 ) -> Header:
     """Interpret the rows above and below `name_row`. What they omit continues from `previous`."""
     names = tuple(map(unescape_cell, name_row.cells))
+    if subheader and _is_index_name_row(names, subheader[0]):
+        names, subheader = (subheader[0].cells[0], *names[1:]), subheader[1:]
     lines = join_labels([*preamble, *(row for row in subheader if not any(row.cells[1:]))])
     labelled_units = {
         name: match[1] for name, line in pairwise(lines) if (match := _UNIT_PATTERN.match(line))
@@ -115,6 +117,16 @@ def parse_header(
         if names == previous.names and not any(units):
             units = list(previous.units)
     return Header(names, tuple(units), logger, zone_lines, tuple(notes))
+
+
+def _is_index_name_row(names: Sequence[str], row: Row) -> bool:
+    """Return whether `row` names the times of a pandas pivot table, below its columns' label."""
+    return bool(
+        len(row.cells) == len(names) > 1
+        and LABEL_NAME_PATTERN.fullmatch(normalize_column_name(names[0]))
+        and TIME_COLUMN_PATTERN.match(row.cells[0])
+        and not any(row.cells[1:])
+    )
 
 
 def _find_unit_row(names: Sequence[str], subheader: Sequence[Row]) -> Row | None:
@@ -246,6 +258,8 @@ def _score_headers(
         record = rows[record_index] if record_index else None
         data_width = widths[record_index] if record else max(widths)
         if index in dated_indices or len(row.cells) < 2 or 2 * widths[index] < max(2, data_width):
+            continue
+        if index and _is_index_name_row(rows[index - 1].cells, row):
             continue
         time_names = [cell for cell in row.cells if is_time_name(cell, options)]
         names_time = bool(time_names) and (record is None or fits_record(row, time_names, record))
