@@ -16,7 +16,7 @@ from rokstad.delivery.messages import LatestReport
 from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
-from rokstad.protocol.inventory import get_preempted_start
+from rokstad.protocol.inventory import SensorInfo, get_preempted_start
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
@@ -25,6 +25,15 @@ from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
 _MAX_OVERDUE_SECONDS = DAY_SECONDS
 # The number of seconds, summed over all spans, at which one read takes no further span.
 _MAX_READ_SECONDS = 1 << 20
+
+
+def compute_search_seconds(sensor: SensorInfo) -> int:
+    """Return the number of newest seconds in which a sample counts as the latest.
+
+    A sensor that samples every second reports its newest second, even without a sample.
+    """
+    interval = sensor.interval_seconds
+    return 1 if interval == 1 else interval + _MAX_OVERDUE_SECONDS
 
 
 @dataclass(slots=True)
@@ -109,10 +118,8 @@ class LatestSamples:
         }
 
     def _get_search_range(self, series: StoredSeries) -> Range:
-        """A sensor that samples every second reports its newest second, even without a sample."""
-        interval = series.sensor.interval_seconds
         end = series.covered[-1][1] if series.covered else MIN_SECOND
         if newest := self._source.get_newest_reading(series.sensor.address):
             end = max(end, newest.end)
-        length = 1 if interval == 1 else interval + _MAX_OVERDUE_SECONDS
+        length = compute_search_seconds(series.sensor)
         return max(end - length, series.covered[0][0] if series.covered else end - 1), end

@@ -1,5 +1,6 @@
 """Assembly of the JSON response bodies from the owners' reports."""
 
+import math
 import time
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -12,6 +13,7 @@ from rokstad.configuration.model import Configuration
 from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationIndex
+from rokstad.delivery.latest import compute_search_seconds
 from rokstad.delivery.messages import LatestReport, LinkGaps, NodeReport, SensorReport
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
@@ -106,14 +108,18 @@ def build_latest_list(
     """Return a reading per sensor id, from the last of its installations that has one."""
     by_id = {sensor.sensor_id: views.LatestReading(sensor.sensor_id) for sensor in sensors}
     newest: dict[str, SensorInfo] = {}
+    # The installation whose report is shown. A slow sensor's newest one may have no sample yet.
+    shown: dict[str, SensorInfo] = {}
     for sensor in sensors:
         if sensor.link not in reports:
             # Once it has begun, this installation may have a newer reading than its predecessors.
             source = newest.get(sensor.sensor_id)
             if source and _has_begun(sensor, reports[source.link][source.address]):
-                del newest[sensor.sensor_id]
+                del newest[sensor.sensor_id], shown[sensor.sensor_id]
         elif sensor.address in reports[sensor.link]:
-            newest[sensor.sensor_id] = sensor
+            newest[sensor.sensor_id], earlier = sensor, shown.get(sensor.sensor_id)
+            if earlier is None or not _has_latest_sample(earlier, sensor, reports):
+                shown[sensor.sensor_id] = sensor
     # A reading has no unit, so consumers take that of the last installation that has begun.
     units = {sensor.sensor_id: sensor.unit for sensor in newest.values()}
     for sensor in sensors:
@@ -121,24 +127,39 @@ def build_latest_list(
             report = reports[source.link][source.address]
             if sensor is source or _has_begun(sensor, report):
                 units[sensor.sensor_id] = sensor.unit
-    reporting = [sensor for sensor in newest.values() if sensor.unit == units[sensor.sensor_id]]
+    reporting = [sensor for sensor in shown.values() if sensor.unit == units[sensor.sensor_id]]
     values = np.array([reports[sensor.link][sensor.address].value for sensor in reporting])
     invalid_mask = find_invalid_values(values, reporting, [1] * len(reporting))
     for sensor, is_invalid in zip(reporting, invalid_mask.tolist(), strict=True):
         report = reports[sensor.link][sensor.address]
         value = views.convert_to_json_float(report.value)
         flags = annotations.find_annotations("flag", sensor, report.second, report.second + 1)
+        delay = compute_delay(newest[sensor.sensor_id], report.age)
         by_id[sensor.sensor_id] = views.LatestReading(
             sensor.sensor_id,
             convert_to_datetime(report.second),
             value,
             "no_reading" if value is None else "ok",
             report.age,
-            is_stale=value is None or _is_late(compute_delay(sensor, report.age), max_age),
+            is_stale=value is None or _is_late(delay, max_age),
             is_invalid=value is not None and (is_invalid or bool(flags)),
             error_bound=sensor.error_bound,
         )
     return views.LatestList(list(by_id.values()), _list_unavailable_links(sensors, reports))
+
+
+def _has_latest_sample(
+    earlier: SensorInfo, later: SensorInfo, reports: Mapping[str, Mapping[int, LatestReport]]
+) -> bool:
+    """Return whether `earlier` has a sample that the report of `later` does not outdate."""
+    sample, report = reports[earlier.link][earlier.address], reports[later.link][later.address]
+    return (
+        later.interval_seconds > 1
+        and earlier.unit == later.unit
+        and math.isnan(report.value)
+        and not math.isnan(sample.value)
+        and report.second - sample.second < compute_search_seconds(later)
+    )
 
 
 def _has_begun(sensor: SensorInfo, report: LatestReport) -> bool:
