@@ -53,6 +53,9 @@ class _SurveyReply(msgspec.Struct):
     # The shelves of `link_unavailable` by link: of the served links, and the last known of others.
     shelves: dict[str, Shelf] = {}
     ended_shelves: set[Shelf] = set()
+    # The node's `_miss_times` of links without an alarm, or None before its first survey.
+    miss_times: dict[str, list[float]] | None = None
+    has_finished_startup: bool = False
 
 
 class _ShelfChange(msgspec.Struct):
@@ -81,8 +84,10 @@ class LinkWatchdog:
     ) -> None:
         self._context, self._settings = context, settings
         self._sender, self._mailer = sender, mailer
-        # The wall-clock times of the consecutive surveys that have missed each link.
+        # The wall-clock times of the consecutive surveys that have missed each link. The other
+        # nodes copy the watcher's, so that its restart or its successor continues the count.
         self._miss_times: dict[str, list[float]] = {}
+        self._survey_count = 0
         self._unavailable_links: set[str] = set()
         # Whether the cluster has other nodes, and none of them answered the last survey.
         self._is_isolated = False
@@ -102,7 +107,15 @@ class LinkWatchdog:
 
         async def answer_survey(_request: None) -> _SurveyReply:
             self._update_shelves(served := get_served_links(), get_shelves())
-            return _SurveyReply(served, self._file.outages, self._shelves, self._ended_shelves)
+            links = self._miss_times.keys() - self._unavailable_links
+            return _SurveyReply(
+                served,
+                self._file.outages,
+                self._shelves,
+                self._ended_shelves,
+                {link: self._miss_times[link] for link in links} if self._survey_count else None,
+                self._has_finished_startup,
+            )
 
         async def apply_change(change: _ShelfChange) -> None:
             self._shelves |= change.shelves
@@ -130,7 +143,6 @@ class LinkWatchdog:
             outages = await self._file.read_outages()
             self._restored_ids = set(outages)
             self._start_reports(outages, group)
-            survey_count = 0
             while True:
                 await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
                 is_watcher = await self._is_watcher()
@@ -139,22 +151,24 @@ class LinkWatchdog:
                 # A former watcher still ends the alarms that it has raised.
                 served = await self._survey_links() if is_watcher or self._unavailable_links else {}
                 self._unavailable_links -= served.keys()
-                links = self._context.configuration.placements.keys() if is_watcher else set()
+                self._survey_count += 1
+                self._has_finished_startup = self._survey_count >= _MISSED_SURVEY_COUNT
+                if not is_watcher:
+                    continue
+                links = self._context.configuration.placements.keys()
                 self._miss_times = {
                     link: [*self._miss_times.get(link, ()), time.time()]
                     for link in links - served.keys() - self._unavailable_links
                 }
-                survey_count += 1
-                self._has_finished_startup = survey_count >= _MISSED_SURVEY_COUNT
                 for link, times in self._miss_times.items():
                     if len(times) >= _MISSED_SURVEY_COUNT:
                         self._start_reports(self._create_outage(link, int(times[0])), group)
-                if is_watcher:
-                    await self._remove_logged_actions(served)
+                await self._remove_logged_actions(served)
 
     async def _is_watcher(self) -> bool:
         context = self._context
         if context.name not in (voters := context.configuration.voters):
+            self._miss_times = {}
             return False
         lower = sorted(name for name in voters if name < context.name)
         for nodes in filter(None, (lower[:1], lower[1:])):
@@ -164,8 +178,18 @@ class LinkWatchdog:
                 self._copies = {name: reply.outages for name, reply in replies.items()}
                 self._shelves = replies[min(replies)].shelves
                 self._end_shelves(replies[min(replies)].ended_shelves)
+                if not self._has_finished_startup:
+                    self._miss_times = {}  # Its links may only have waited for the other nodes.
+                if (miss_times := replies[min(replies)].miss_times) is not None:
+                    self._merge_miss_times(miss_times)
+                    self._miss_times = {link: self._miss_times[link] for link in miss_times}
                 return False
         return True
+
+    def _merge_miss_times(self, miss_times: Mapping[str, list[float]]) -> None:
+        """Keep the longer count of each link in `miss_times`."""
+        for link, times in miss_times.items():
+            self._miss_times[link] = max(times, self._miss_times.get(link, []), key=len)
 
     async def _survey_links(self) -> dict[str, str]:
         transport, configuration = self._context.transport, self._context.configuration
@@ -187,6 +211,9 @@ class LinkWatchdog:
         for reply in replies.values():
             self._update_shelves(reply.action_ids, reply.shelves)
             self._end_shelves(reply.ended_shelves)
+            # A restarted watcher continues the count of the nodes that have kept running.
+            if reply.has_finished_startup and not self._has_finished_startup:
+                self._merge_miss_times(reply.miss_times or {})
         others = configuration.nodes.keys() - {self._context.name}
         self._surveyed_outages |= {name: replies[name].outages for name in others & replies.keys()}
         self._is_isolated = bool(others) and others.isdisjoint(replies)
