@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from unittest.mock import Mock
 
 import numpy as np
@@ -46,6 +47,7 @@ class AlarmOwner:
             context, self, settings, self, None, lambda _: 0, lambda _: [], self.sources
         )
         self.worker = LinkWorker(resources, owned)
+        self.worker._time_estimator._next_vote_time = math.inf  # The context has no voters.
         self.worker._load_state(self._group)
         await self.run_step()
 

@@ -155,8 +155,13 @@ class HealthEvaluator:
                 # Otherwise the sensor sampled throughout, and only its radio was silent.
                 self._table.correct_end(alarm, return_second, now=now)
 
-    def check_timeouts(self, second: int, *, now: float, is_link_time: bool) -> None:
-        """Raise and clear the alarms that depend on the time `second`."""
+    def check_timeouts(
+        self, second: int, *, now: float, is_link_time: bool, link_second: int
+    ) -> None:
+        """Raise and clear the alarms that depend on the time.
+
+        The clock of `second` measures durations, and `link_second` is compared with timestamps.
+        """
         elapsed = max(second - self._checked_seconds.get(is_link_time, second), 0)
         progress = self._progress
         if is_link_time not in self._checked_seconds and is_link_time in progress.overdue_checks:
@@ -164,7 +169,11 @@ class HealthEvaluator:
             overdue = last_overdue + min(second - last_second, _MAX_UNCOMMITTED_SECONDS)
             elapsed = max(overdue - progress.overdue_seconds, 0)
         self._checked_seconds[is_link_time] = second
-        self._check_link(self._first_seconds.setdefault(is_link_time, second), second, elapsed, now)
+        # A delivery may have been timed by a system clock that was ahead.
+        self._delivery_second = min(self._delivery_second, second)
+        self._resumption_second = min(self._resumption_second, second)
+        first_second = self._first_seconds.setdefault(is_link_time, second)
+        self._check_link(first_second, second, link_second, elapsed, now)
         newest_end = progress.newest_end
         if newest_end is None and progress.overdue_seconds:
             progress.overdue_checks[is_link_time] = second, progress.overdue_seconds
@@ -192,7 +201,9 @@ class HealthEvaluator:
         else:
             self._table.clear_alarm(address, condition, second, now=now, is_cancelled=True)
 
-    def _check_link(self, first_second: int, second: int, elapsed: int, now: float) -> None:
+    def _check_link(
+        self, first_second: int, second: int, link_second: int, elapsed: int, now: float
+    ) -> None:
         """A link is dead if it delivers nothing, and late if it delivers only old readings."""
         # The readings of a new owner's first check come from the store, and can be of any time.
         has_delivered, self._has_new_readings = (
@@ -206,13 +217,12 @@ class HealthEvaluator:
         table, late_condition = self._table, _LATE_LINK_TRIGGER.condition
         overdue_seconds, self._progress.overdue_seconds = self._progress.overdue_seconds, 0
         if not (triggers := self._dead_link_triggers):
-            table.clear_alarm(LINK_ADDRESS, late_condition, second, now=now, is_cancelled=True)
+            table.clear_alarm(LINK_ADDRESS, late_condition, link_second, now=now, is_cancelled=True)
             return
         timeout, newest_end = min(map(_get_timeout, triggers)), self._progress.newest_end
-        silent_since = first_second if newest_end is None else newest_end
         if newest_end is None:
             # Without a reading, the silence is the time for which owners have observed the link.
-            silent_since = min(first_second, second - overdue_seconds - elapsed)
+            silent_since = link_second - max(second - first_second, overdue_seconds + elapsed)
             if not table.is_active(LINK_ADDRESS, "dead_link"):
                 self._progress.overdue_seconds = overdue_seconds + elapsed
         else:
@@ -223,22 +233,22 @@ class HealthEvaluator:
             silent_since = min(starts, default=newest_end)
         silent_since = max(silent_since, self._service_start)
         if newest_end is not None and not table.is_active(LINK_ADDRESS, "dead_link"):
-            silence = second - max(silent_since, self._delivery_second)
+            silence = min(link_second - silent_since, second - self._delivery_second)
             if newest_end != self._checked_end:
                 overdue_seconds = 0
             # Owners must observe `max_age` of silence, since a gateway may have retained packets.
             # The count begins before the timeout, so that a change of ownership adds no delay.
             if silence > max(timeout - 2 * self._max_age, self._max_age):
                 self._progress.overdue_seconds = overdue_seconds + elapsed
-        if second - silent_since <= timeout:
+        if link_second - silent_since <= timeout:
             if newest_end is not None and newest_end != self._checked_end:
                 table.clear_alarm(LINK_ADDRESS, "dead_link", newest_end, now=now)
-                if second - newest_end <= timeout // 2:
+                if link_second - newest_end <= timeout // 2:
                     table.clear_alarm(LINK_ADDRESS, late_condition, newest_end, now=now)
         elif second - self._delivery_second <= timeout:
             # After an outage, `dead_link` stays until the link has had time to send a new reading.
             if has_delivered and second - self._resumption_second > self._max_age:
-                table.clear_alarm(LINK_ADDRESS, "dead_link", second, now=now)
+                table.clear_alarm(LINK_ADDRESS, "dead_link", link_second, now=now)
                 message = f"the link delivers readings, but the newest is over {timeout} s old"
                 table.raise_alarm(
                     LINK_ADDRESS, _LATE_LINK_TRIGGER, silent_since, now=now, message=message
@@ -247,7 +257,7 @@ class HealthEvaluator:
             table.is_active(LINK_ADDRESS, "dead_link")
             or max(second - first_second, overdue_seconds + elapsed) > self._max_age
         ):
-            due = [each for each in triggers if second - silent_since > _get_timeout(each)]
+            due = [each for each in triggers if link_second - silent_since > _get_timeout(each)]
             table.raise_most_severe(LINK_ADDRESS, due, triggers, silent_since, now=now)
 
     def _check_sensors(self, newest_end: int, now: float) -> None:

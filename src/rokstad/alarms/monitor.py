@@ -200,12 +200,19 @@ class LinkMonitor:
         return bisect_right(changes, second) != bisect_right(changes, self._update.second)
 
     def check_timeouts(
-        self, second: int, *, now: float, is_link_time: bool = True, voted_second: int | None = None
+        self,
+        second: int,
+        *,
+        now: float,
+        is_link_time: bool = True,
+        voted_second: int | None = None,
+        link_second: int | None = None,
     ) -> None:
         """Begin and end scheduled installations, and raise and clear the alarms of silence.
 
         `second` is link time, or wall-clock time until the gateway has connected. `voted_second`
-        replaces it in deciding which installations are in service.
+        replaces it in deciding which installations are in service, and `link_second` in measuring
+        the age of the link's newest reading.
         """
         if not is_link_time and self._first_wall_second is None:
             self._first_wall_second = second
@@ -213,7 +220,10 @@ class LinkMonitor:
             estimate = second if voted_second is None else voted_second
             self._second = max(estimate, self._progress.newest_end or estimate)
             self._update_service(self._second, now)
-        self._health.check_timeouts(second, now=now, is_link_time=is_link_time)
+        link_second = second if link_second is None else link_second
+        self._health.check_timeouts(
+            second, now=now, is_link_time=is_link_time, link_second=link_second
+        )
 
     def _estimate_second(self, update: RuleUpdate, now: float) -> int:
         """Return the link time at which `update` takes effect."""

@@ -31,6 +31,7 @@ from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.rates import Limits
 from rokstad.replication.events import OwnedLink
 from rokstad.server.alarms.commits import StateCommitter
+from rokstad.server.alarms.link_clock import LinkTimeEstimator
 from rokstad.server.alarms.log_reader import LogReader
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.merger import BranchMerger
@@ -77,6 +78,7 @@ class LinkWorker(LinkEvaluator):
         super().__init__(resources.context, resources.data_plane, owned, CHECKPOINT_KEY)
         self._resources, self._link = resources, owned.link
         self._monitor: LinkMonitor | None = None
+        self._time_estimator = LinkTimeEstimator(resources.context, owned.link)
         # The inventory and the rules that the monitor has.
         self._inputs: tuple[Sequence[SensorInfo], Sequence[Rule]] | None = None
 
@@ -200,12 +202,19 @@ class LinkWorker(LinkEvaluator):
         # Stored blocks that are still unevaluated would look like silence.
         if is_caught_up:
             second, has_time = self._resources.get_second(owned), owned.second is not None
-            voted_second = None
-            if not has_time and monitor.is_change_due(second):
-                voted_second = await self._vote_service_second()
+            link_second, voted_second = second, None
+            if not has_time:
+                newest_end = self.state.progress.newest_end
+                link_second = await self._time_estimator.correct_second(second, newest_end)
+                if monitor.is_change_due(second) or monitor.is_change_due(link_second):
+                    voted_second = await self._vote_service_second()
             period_count = self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS
             monitor.check_timeouts(
-                second, now=time.time(), is_link_time=has_time, voted_second=voted_second
+                second,
+                now=time.time(),
+                is_link_time=has_time,
+                voted_second=voted_second,
+                link_second=link_second,
             )
             if self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS > period_count:
                 # Silent gateways take turns, and each turn ends the ownership.
