@@ -1,3 +1,4 @@
+import errno
 import hashlib
 import itertools
 import math
@@ -122,6 +123,22 @@ def test_restarted_gateways_keep_the_duty_cycle_in_every_hour(tmp_path):
         durations_us.append(400_000 * duty_cycle.reserve_airtime(second * 10**6, 400_000))
     shares = np.convolve(durations_us, np.ones(3600), "valid") / 3600e6
     assert 0.08 < shares.min() <= shares.max() <= 0.1
+
+
+@pytest.mark.parametrize("full_second", [0, 3600])
+def test_restarts_on_a_full_disk_transmit_within_the_duty_cycle(tmp_path, monkeypatch, full_second):
+    def raise_disk_full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    durations_us = []
+    for second in range(3 * 3600):
+        if second == full_second:
+            monkeypatch.setattr("rokstad.devices.duty_cycle.write_private_file", raise_disk_full)
+        if second % 300 == 0:
+            duty_cycle = load_duty_cycle(0.1, tmp_path / "airtime.json")
+        durations_us.append(400_000 * duty_cycle.reserve_airtime(second * 10**6, 400_000))
+    shares = np.convolve(durations_us, np.ones(3600), "valid") / 3600e6
+    assert shares[-1] > 0.09 and shares.max() <= 0.1
 
 
 def test_a_foreign_airtime_file_is_refused_and_unchanged(tmp_path):

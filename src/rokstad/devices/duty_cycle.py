@@ -1,5 +1,6 @@
 """The gateway's own limit on its transmit time. The collector plans to stay within it."""
 
+import errno
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -30,7 +31,9 @@ class _AirtimeFile(msgspec.Struct, frozen=True):
 class DutyCycle:
     """Admits transmissions while they fill at most `share` of any hour.
 
-    `stored` is what the previous process last passed to `store_transmissions`.
+    `stored` is what the previous process last passed to `store_transmissions`. Unless it
+    `has_credit`, the transmissions also fill at most `share` of the time since the first request,
+    so that restarts gain no airtime while nothing can be stored.
     """
 
     def __init__(
@@ -38,7 +41,12 @@ class DutyCycle:
         share: float,
         stored: Sequence[Transmission] = (),
         store_transmissions: Callable[[Sequence[Transmission]], None] = lambda _: None,
+        *,
+        has_credit: bool = True,
     ) -> None:
+        self._share, self._has_credit = share, has_credit
+        # The time from which airtime has been earned and not yet used, or None before a request.
+        self._credit_start_us: int | None = None
         self._available_us = round(share * _PERIOD_US)
         self._max_unstored_us = round(_UNSTORED_SHARE * self._available_us)
         self._unstored_us = math.inf
@@ -53,7 +61,7 @@ class DutyCycle:
             self._inherit_transmissions(start_us)
         while transmissions and transmissions[0][0] <= end_us - _PERIOD_US:
             self._available_us += transmissions.popleft()[1]
-        if duration_us > self._available_us:
+        if duration_us > self._available_us or not self._spend_credit(start_us, duration_us):
             return False
         self._unstored_us += duration_us
         if self._unstored_us > self._max_unstored_us:
@@ -68,6 +76,19 @@ class DutyCycle:
         self._transmissions = deque(
             (end_us + step_us, duration_us) for end_us, duration_us in self._transmissions
         )
+        if self._credit_start_us is not None:
+            self._credit_start_us += step_us
+
+    def _spend_credit(self, start_us: int, duration_us: int) -> bool:
+        if self._has_credit:
+            return True
+        if self._credit_start_us is None:
+            self._credit_start_us = start_us
+        earned_at_us = self._credit_start_us + math.ceil(duration_us / self._share)
+        if earned_at_us > start_us:
+            return False
+        self._credit_start_us = earned_at_us
+        return True
 
     def _inherit_transmissions(self, now_us: int) -> None:
         """Count the stored transmissions, and the most that can have followed them."""
@@ -83,12 +104,15 @@ def load_duty_cycle(share: float, path: Path) -> DutyCycle:
     def write_file(transmissions: Sequence[Transmission]) -> None:
         write_private_file(path, msgspec.json.encode(_AirtimeFile(1, transmissions)))
 
+    def log_failure(error: OSError) -> None:
+        structlog.get_logger().error("airtime_not_stored", path=str(path), error=str(error))
+
     def store_transmissions(transmissions: Sequence[Transmission]) -> None:
         try:
             write_file(transmissions)
         except OSError as error:
             # A full disk must not stop collection. The limit still holds until a restart.
-            structlog.get_logger().error("airtime_not_stored", path=str(path), error=str(error))
+            log_failure(error)
 
     if share == 1:
         return DutyCycle(share)
@@ -98,5 +122,8 @@ def load_duty_cycle(share: float, path: Path) -> DutyCycle:
             stored = msgspec.json.decode(path.read_bytes(), type=_AirtimeFile).transmissions
         write_file(stored)
     except (OSError, msgspec.DecodeError) as error:
+        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            log_failure(error)
+            return DutyCycle(share, stored, store_transmissions, has_credit=False)
         raise InvalidInputError(f"--airtime-file: cannot use {path}: {error}") from error
     return DutyCycle(share, stored, store_transmissions)
