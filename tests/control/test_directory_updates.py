@@ -62,6 +62,23 @@ def test_repeated_command_completes_an_interrupted_one(tmp_path, monkeypatch):
     assert (tmp_path / "node-03/identity.pem").exists()
 
 
+def test_repeated_replacement_keeps_the_successors_certificate(tmp_path):
+    path = tmp_path / "node-03/identity.pem"
+
+    def add_successor():
+        with Administrator(tmp_path, timeout_seconds=60) as administrator:
+            administrator.add_successor("node-02", "", None)
+        return path.read_bytes()
+
+    def run_commands():
+        identity = add_successor()
+        assert add_successor() == identity
+        path.unlink()
+        assert add_successor() != identity
+
+    run_beside_nodes(tmp_path, run_commands)
+
+
 def test_added_node_warns_before_the_gateways_certificate_expires(tmp_path, monkeypatch):
     def run_commands():
         with monkeypatch.context() as patch:

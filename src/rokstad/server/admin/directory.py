@@ -132,8 +132,10 @@ class ClusterDirectory:
         """Write the directories of nodes. Local ones listen on the loopback interface only.
 
         Only nodes warn of an expiry, so their certificates end with the administrator's, which
-        is issued together with the gateways'.
+        is issued together with the gateways'. A node that was written before keeps its
+        certificate, which may have been copied to its host.
         """
+        written_hosts = {node.name: node.host for node in self.read_nodes()}
         expiry_time = get_expiry_time((self.path / PeerKind.ADMIN / IDENTITY_FILE).read_bytes())
         for name in names:
             node, directory = configuration.nodes[name], self.path / name
@@ -143,7 +145,8 @@ class ClusterDirectory:
             write_private_file(
                 directory / settings.RADIO_KEY_FILE, self._radio_key_path.read_bytes()
             )
-            self._issue_node_identity(node, expiry_time)
+            if written_hosts.get(name) != node.host or not (directory / IDENTITY_FILE).exists():
+                self._issue_node_identity(node, expiry_time)
         self._write_trust([configuration.nodes[name] for name in names])
 
     def write_configurations(self, configuration: Configuration, inventory_data: bytes) -> None:
