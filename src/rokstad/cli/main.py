@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from rokstad.cli.text_arguments import add_text_validation, is_utf8
 from rokstad.errors import InvalidInputError, RokstadError
 
 # Each command's function or group, as module:name in this package.
@@ -87,7 +88,10 @@ def __getattr__(name: str) -> typer.Typer:
 def main() -> None:
     """Run the command. Exit with status 2 on invalid input and 1 on any other expected failure."""
     try:
-        create_app("".join(sys.argv[1:2]))()
+        app = create_app("".join(sys.argv[1:2]))
+        if not all(map(is_utf8, sys.argv[1:])):
+            add_text_validation(app)
+        app()
     except (RokstadError, OSError) as error:
         typer.echo(f"error: {error}", err=True)
         sys.exit(2 if isinstance(error, InvalidInputError) else 1)
