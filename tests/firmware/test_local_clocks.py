@@ -14,6 +14,8 @@ from rokstad.protocol.rates import Epoch, Session
 from rokstad.protocol.reports import Origin, decode_report
 from rokstad.sensor.flash import DEFAULT_CAPACITY, ForkPoint, count_sectors, create_memory_flash
 from rokstad.sensor.nor import SECTOR_BYTES, MemoryDevice
+from rokstad.storage.coverage import DAY_SECONDS
+from rokstad.storage.policy import compute_horizon
 from tests.support.firmware import SERIES_ID, CSensor, PythonSensor, compute_beacon_end
 from tests.support.protocol_vectors import OWN
 
@@ -54,27 +56,26 @@ def test_random_operations_give_identical_images(library, monkeypatch, seed):
     assert sensor.read_symbols(end - 700, end) == flash.read_block(end - 700, end).tolist()
 
 
+def request_block(sensors, second, start, until):
+    grant = Grant(OWN.address, Terms(GrantKind.MESSAGE, 40), 20, start, start + 10)
+    beacon = Beacon(
+        second, Session(Epoch(1, 1), 0, OWN.address + 1), is_sync=True, grants=(grant,),
+        announcements=(Acknowledgement(until, ((0, OWN.address + 1),)),),
+    )  # fmt: skip
+    payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
+    for sensor in sensors:
+        sensor.receive_beacon(payload, compute_beacon_end(OWN, beacon, payload))
+    c_answers, python_answers = (sensor.get_answers(second) for sensor in sensors)
+    assert c_answers == python_answers
+    return c_answers
+
+
 @pytest.mark.parametrize("is_snapshot", [False, True])
 @pytest.mark.parametrize("is_run_closed", [False, True])
 def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(
     library, is_snapshot, is_run_closed
 ):
     sensors = c_sensor, python_sensor = CSensor(library, OWN), PythonSensor(OWN)
-    session = Session(Epoch(1, 1), 0, OWN.address + 1)
-
-    def request_block(second, start, until):
-        grant = Grant(OWN.address, Terms(GrantKind.MESSAGE, 40), 20, start, start + 10)
-        beacon = Beacon(
-            second, session, is_sync=True, grants=(grant,),
-            announcements=(Acknowledgement(until, ((0, OWN.address + 1),)),),
-        )  # fmt: skip
-        payload = encode_beacon(beacon, OWN.beacon_key, OWN.rotation)
-        for sensor in sensors:
-            sensor.receive_beacon(payload, compute_beacon_end(OWN, beacon, payload))
-        answers = c_sensor.get_answers(second)
-        assert answers == python_sensor.get_answers(second)
-        return answers
-
     for sensor in sensors:
         sensor.record_sample(START - 1, 1.0)
     library.doubt_downtime(c_sensor._sensor)
@@ -84,12 +85,35 @@ def test_downtime_is_withheld_until_it_is_requested_or_acknowledged(
             sensor.record_sample(START + 500, 2.0)
         sensor.record_sample(START + 1000, 2.0)
     for second in (1002, 1004, 1100):
-        assert not request_block(START + second, START + 50, START)
+        assert not request_block(sensors, START + second, START + 50, START)
     start = START + 50 * is_snapshot
-    assert request_block(START + 1200, start, start)
+    assert request_block(sensors, START + 1200, start, start)
     assert c_sensor.read_symbols(START + 99, START + 100) == [
         OVERWRITTEN if is_snapshot else MISSING
     ]
+
+
+@pytest.mark.parametrize(
+    ("retention_days", "stored_count", "expected_symbol"),
+    [(1, 0, MISSING), (2, 0, MISSING), (1, 50, OVERWRITTEN), (0, 0, OVERWRITTEN)],
+)
+def test_acknowledged_horizon_does_not_prove_a_snapshot(
+    library, retention_days, stored_count, expected_symbol
+):
+    sensors = c_sensor, python_sensor = CSensor(library, OWN), PythonSensor(OWN)
+    now = START + 3 * DAY_SECONDS + 1000
+    horizon = compute_horizon(now, retention_days)
+    for sensor in sensors:
+        sensor.record_sample(START - 1, 1.0)
+    library.doubt_downtime(c_sensor._sensor)
+    python_sensor._sensor.doubt_downtime()
+    for sensor in sensors:
+        sensor.record_sample(now, 2.0)
+    for second in (now + 2, now + 4, now + 100):
+        answers = request_block(sensors, second, horizon + 50, horizon)
+    assert bool(answers) == (retention_days == 0)
+    assert request_block(sensors, now + 200, horizon + stored_count, horizon + stored_count)
+    assert c_sensor.read_symbols(now - 1, now) == [expected_symbol]
 
 
 NO_ROOM = pytest.mark.xfail(

@@ -7,6 +7,8 @@
 #define BACKOFF_RESET_SECONDS 16
 /* While readings are unacknowledged, the acknowledged time alone is stored at this interval. */
 #define STORE_INTERVAL_SECONDS 600
+/* A retention horizon is a multiple of this, and at least this old. */
+#define DAY_SECONDS 86400
 
 void boot_sensor(Sensor *sensor, const Provisioning *own, uint32_t new_series_id,
                  uint16_t boot_id) {
@@ -104,12 +106,20 @@ static bool apply_acknowledgement(Sensor *sensor, int64_t until) {
 static void verify_downtime(Sensor *sensor, int64_t until) {
     Run run;
     if (!sensor->is_downtime_doubted) return;
+    /* Expired seconds are acknowledged without being stored, so the first unexpired one decides. */
+    if (until > sensor->doubted_second && until <= sensor->beacon.second - DAY_SECONDS &&
+        divide_floor(until, DAY_SECONDS) * DAY_SECONDS == until) {
+        sensor->doubted_second = until;
+    }
     if (!find_gap(&sensor->flash, sensor->doubted_second, &run)) {
         sensor->is_downtime_doubted = false;
-    } else if (until > run.gap_start) {
+        return;
+    }
+    int64_t first_second = select_max(run.gap_start, sensor->doubted_second);
+    if (until > first_second) {
         abandon_gap(&sensor->flash, &run);
     } else {
-        sensor->is_downtime_doubted = !has_own_request(sensor->own, &sensor->beacon, run.gap_start);
+        sensor->is_downtime_doubted = !has_own_request(sensor->own, &sensor->beacon, first_second);
     }
 }
 

@@ -55,6 +55,8 @@ _BACKOFF_ATTEMPTS = 5
 _MAX_BACKOFFS = 6
 # Acknowledgements alone are written to flash at most this often, unless they cover every sample.
 _MIN_WRITE_INTERVAL_SECONDS = 600
+# A retention horizon is a multiple of this, and at least this old.
+_DAY_SECONDS = 86_400
 # A displaced device answers only these, and only half of the time.
 _IDENTIFYING_KINDS = frozenset(
     (GrantKind.CALL, GrantKind.CLAIM, GrantKind.SERIES_REPORT, GrantKind.IDENTITY_REPORT)
@@ -138,6 +140,7 @@ class Sensor:
 
         An acknowledgement of the downtime's first second proves that, and makes it OVERWRITTEN.
         A request for that second shows that the collector has nothing newer than the flash.
+        Expired seconds are acknowledged without being stored, so the first unexpired one decides.
         """
         self._doubted_second = self._flash.bounds.next_second if self._flash.bounds else 0
 
@@ -183,7 +186,7 @@ class Sensor:
                 self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
             reception = Reception(acknowledged, self._turns)
         if self._doubted_second is not None:
-            self._verify_downtime(self._flash.find_gap(self._doubted_second), beacon)
+            self._verify_downtime(self._doubted_second, beacon)
         # A collector that has not admitted the device may not know its standing grant.
         if beacon.renews_lease and self.settings.admission == Admission.ADMITTED:
             if second >= self._lease_end:
@@ -249,18 +252,21 @@ class Sensor:
         downtime = self._flash.find_gap(max(start, self._doubted_second))
         return max(start, downtime.start) < min(end, downtime.stop)
 
-    def _verify_downtime(self, downtime: range, beacon: Beacon) -> None:
-        is_rolled_back = downtime and any(
-            item.until > downtime.start and self._is_listed(item.ranges)
-            for item in beacon.announcements
-            if isinstance(item, Acknowledgement)
-        )
+    def _verify_downtime(self, doubted_second: int, beacon: Beacon) -> None:
+        until = 0
+        for item in beacon.announcements:
+            if isinstance(item, Acknowledgement) and self._is_listed(item.ranges):
+                until = item.until
+        if _may_be_horizon(until, beacon.second):
+            self._doubted_second = doubted_second = max(doubted_second, until)
+        downtime = self._flash.find_gap(doubted_second)
+        first_second = max(downtime.start, doubted_second)
         is_requested = any(
-            grant.terms.kind == GrantKind.INTRODUCTION or grant.start <= downtime.start < grant.end
+            grant.terms.kind == GrantKind.INTRODUCTION or grant.start <= first_second < grant.end
             for grant, _ in self._turns
             if grant.terms.kind in BLOCK_KINDS
         )
-        if is_rolled_back:
+        if downtime and until > first_second:
             self._flash.abandon_gap(downtime)
         elif is_requested or not downtime:
             self._doubted_second = None
@@ -348,6 +354,10 @@ class Sensor:
             return replace(settings, rate=rate) if rate.admission_id else settings
         token = reports.compute_token(self._encoder.identity, rate.admission_id)
         return _admit_device(settings, rate if command.token.value == token else None)
+
+
+def _may_be_horizon(until: int, beacon_second: int) -> bool:
+    return until % _DAY_SECONDS == 0 and until <= beacon_second - _DAY_SECONDS
 
 
 def _admit_device(settings: Settings, rate: Rate | None) -> Settings:
