@@ -1,6 +1,7 @@
 """The C sensor's flash belongs to one sensor, link, address and error bound."""
 
 import subprocess
+import time
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ from rokstad.devices.device_files import SensorFile, read_device_file, write_dev
 from rokstad.devices.file_flash import FileDevice
 from rokstad.protocol.reports import REASSIGNED_MASK
 from rokstad.sensor.flash import Flash
+from rokstad.sensor.nor import SECTOR_BYTES
 from tests.firmware.test_posix_host import CONFIG, open_gateway_socket
 from tests.support.firmware import FIRMWARE, run_compiler
 
@@ -102,6 +104,17 @@ def test_flash_without_a_label_can_be_reassigned(device):
     assert device.start_sensor("--reassign-flash", address=1)
     series_id, inherited_count, _ = device.read_series()
     assert series_id & REASSIGNED_MASK and inherited_count == 1
+
+
+@pytest.mark.parametrize(("age_seconds", "is_copy"), [(-20, False), (100, True)])
+def test_flash_without_a_write_mark_is_judged_by_its_newest_sample(device, age_seconds, is_copy):
+    with device.path.open("r+b") as file:
+        flash = Flash(file_device := FileDevice(file))
+        flash.append_symbols(int(time.time()) - age_seconds, np.array([7]))
+        # Release a51c5a4 wrote nothing to sector 0.
+        file_device.overwrite_bytes(0, 0, b"\xff" * SECTOR_BYTES)
+    assert device.start_sensor()
+    assert (device.read_series()[0] != flash.series_id) == is_copy
 
 
 @pytest.mark.xfail(strict=True, reason="N173: a flash of 0.2.0 does not record its installation")

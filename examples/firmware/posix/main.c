@@ -193,11 +193,13 @@ int main(int argument_count, char **arguments) {
     }
     Label label;
     read_provisioning(arguments[1], &own, &label);
-    bool was_replaced = open_nor_file(arguments[2]) || is_other_machine();
+    open_nor_file(arguments[2]);
     LabelMatch match = compare_label(&label);
     validate_label(arguments[2], match, may_reassign);
     open_radio(&own, arguments[3], arguments[4]);
     mount_sensor(&sensor, &own);
+    int64_t next_second = select_max(get_next_second(&sensor.flash), 0);
+    bool was_replaced = was_file_replaced(next_second) || is_other_machine();
     Timer timer = {.clock_id = derive_clock_id(), .has_input = true};
     resume_slew_mark(timer.clock_id);
     timer.local_second = read_monotonic_us() / MICROSECONDS + 1;

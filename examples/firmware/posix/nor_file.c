@@ -18,6 +18,8 @@
 
 static int descriptor;
 static uint64_t inode;
+/* The status change time of the file when it was opened. */
+static int64_t changed_second;
 static bool writes_marks;
 
 static void write_bytes(uint32_t address, const uint8_t *bytes, size_t size) {
@@ -39,17 +41,17 @@ static void sync_file(void) {
     if (fsync(descriptor)) err(1, "cannot sync the flash");
 }
 
-static bool was_replaced(void) {
-    struct stat status;
+bool was_file_replaced(int64_t next_second) {
     uint8_t mark[16];
-    if (fstat(descriptor, &status)) err(1, "cannot read the flash");
-    inode = status.st_ino;
     read_nor(MARK_ADDRESS, mark, sizeof mark);
-    int64_t delay = status.st_ctime - (int64_t)load_little_endian(mark + 8, 8) / 1000000;
-    return load_little_endian(mark, 8) != inode || delay > 1 || delay < -60;
+    uint64_t marked_inode = load_little_endian(mark, 8);
+    uint64_t marked_us = load_little_endian(mark + 8, 8);
+    bool has_mark = marked_inode != UINT64_MAX || marked_us != UINT64_MAX;
+    int64_t delay = changed_second - (has_mark ? (int64_t)marked_us / 1000000 : next_second);
+    return (has_mark && marked_inode != inode) || delay > 1 || delay < -60;
 }
 
-bool open_nor_file(const char *path) {
+void open_nor_file(const char *path) {
     descriptor = open(path, O_RDWR | O_CREAT, 0600);
     if (descriptor < 0 || flock(descriptor, LOCK_EX | LOCK_NB)) err(2, "%s", path);
     off_t size = lseek(descriptor, 0, SEEK_END);
@@ -58,7 +60,10 @@ bool open_nor_file(const char *path) {
         write_erased_sector(sector * SECTOR_BYTES);
     }
     sync_file();
-    return was_replaced();
+    struct stat status;
+    if (fstat(descriptor, &status)) err(1, "cannot read the flash");
+    inode = status.st_ino;
+    changed_second = status.st_ctime;
 }
 
 void start_write_marks(void) {

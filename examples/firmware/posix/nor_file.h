@@ -7,9 +7,11 @@
 
 #include "flash.h"
 
-/* Creates or opens the file behind the functions of nor.h, and locks it. Returns whether another
- * program has copied or changed it since the last write. */
-bool open_nor_file(const char *path);
+/* Creates or opens the file behind the functions of nor.h, and locks it. */
+void open_nor_file(const char *path);
+/* Returns whether another program has copied or changed the file since the last write. A file
+ * without a write mark was last written at about `next_second`, which must not be negative. */
+bool was_file_replaced(int64_t next_second);
 /* Declares the file's content current. Later writes renew that mark. */
 void start_write_marks(void);
 /* The count in the fork mark, or 0 if that has no valid checksum. */
