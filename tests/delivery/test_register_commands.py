@@ -23,7 +23,7 @@ from rokstad.protocol.inventory import Change
 from rokstad.protocol.records import StateRecord
 from rokstad.storage.summary import (
     HORIZON_KEY,
-    RESTORE_RECORD,
+    create_restore_records,
     create_restored_start,
     encode_horizon,
     get_horizon,
@@ -33,6 +33,7 @@ from tests.support.delivery import DeliveryHarness
 
 SENSOR_ID, LINKS = "0/0", ("link-0", "link-1")
 AUTHOR = Author("admin", 1)
+RESTORE_RECORDS = create_restore_records(5, 35)
 
 
 class Register:
@@ -174,8 +175,10 @@ def test_redating_never_hides_a_reading_that_the_new_device_lacks(is_inherited):
     assert register.chain[1].valid_from == 20
 
 
-def test_future_start_moves_back_although_the_old_device_stays_ahead():
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_future_start_moves_back_although_the_old_device_stays_ahead(is_restored):
     register = Register()
+    register.harness.commit_records(LINKS[0], *RESTORE_RECORDS * is_restored)
     register.end_installation(600, is_provisional=True)
     for now in (30, 40, 50):
         register.collect_samples(register.chain[0], 0, 0, now)
@@ -183,7 +186,9 @@ def test_future_start_moves_back_although_the_old_device_stays_ahead():
         expected_seconds = get_values(register.read_query()).keys()
         register.redate_installations(now)
         assert get_values(register.read_query()).keys() >= expected_seconds
-    assert list(get_values(register.read_query()).values()) == [1] * 10 + [2] * 35
+    old_count = 10 if is_restored else 30
+    expected = [1] * old_count + [2] * (45 - old_count)
+    assert list(get_values(register.read_query()).values()) == expected
 
 
 def test_reassigned_flash_supplies_a_backlog_before_the_newest_stored_reading():
@@ -213,7 +218,7 @@ def test_reassigned_flash_of_a_duplicate_alters_no_reading():
 def test_stream_waits_for_the_middle_device_of_two_repeated_replacements(is_reassigned):
     register = Register()
     if is_reassigned:
-        register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+        register.harness.commit_records(LINKS[0], *RESTORE_RECORDS)
     register.collect_samples(register.chain[0], 0, 0, 5)
     register.end_installation(40, is_provisional=True, abandons_backlog=True)
     register.end_installation(42, is_provisional=True)
@@ -231,7 +236,7 @@ def test_stream_waits_for_the_middle_device_of_two_repeated_replacements(is_reas
 @pytest.mark.parametrize("is_last_redated", [False, True])
 def test_restored_readings_of_an_abandoned_device_join_the_series(abandons_first, is_last_redated):
     register = Register()
-    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    register.harness.commit_records(LINKS[0], *RESTORE_RECORDS)
     register.collect_samples(register.chain[0], 0, 0, 5)
     register.end_installation(40, is_provisional=True, abandons_backlog=abandons_first)
     middle = register.chain[1]
@@ -250,7 +255,7 @@ def test_restored_readings_of_an_abandoned_device_join_the_series(abandons_first
 @pytest.mark.parametrize(("old_symbol", "expected_start"), [(10, 30), (MISSING, 10)])
 def test_abandoned_device_hides_no_reading_behind_its_gap(old_symbol, expected_start):
     register = Register()
-    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    register.harness.commit_records(LINKS[0], *RESTORE_RECORDS)
     register.collect_samples(register.chain[0], 0, 0, 30, old_symbol)
     register.end_installation(40, is_provisional=True)
     register.collect_samples(register.chain[1], 10, 10, 20, 20)
@@ -268,7 +273,7 @@ def test_cursor_does_not_return_to_a_replaced_device_after_a_restore(first_after
     original.read_stream()
 
     restored._cursor = original._cursor
-    restored.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    restored.harness.commit_records(LINKS[0], *RESTORE_RECORDS)
     restored.collect_samples(restored.chain[0], 0, 0, 40)
     assert not restored.read_stream()
     stream = OrderedStream(decode_cursor(restored._cursor), restored.harness.catalog)
@@ -380,7 +385,7 @@ def test_stream_equals_the_query_after_random_commands(seed):
 
 def test_reassigned_flash_of_a_replacing_device_regains_its_seconds_after_a_restore():
     register = Register()
-    register.harness.commit_records(LINKS[0], RESTORE_RECORD)
+    register.harness.commit_records(LINKS[0], *RESTORE_RECORDS)
     register.collect_samples(register.chain[0], 0, 0, 30)
     register.end_installation(40, is_provisional=True)
     register.collect_samples(register.chain[1], 10, 10, 50, 20, is_inherited=True)
@@ -408,7 +413,7 @@ def test_early_replacement_takes_the_backlog_only_from_the_failed_devices_flash(
     first, symbol, expected_start, is_restored
 ):
     register = Register()
-    register.harness.commit_records(LINKS[0], *[RESTORE_RECORD] * is_restored)
+    register.harness.commit_records(LINKS[0], *RESTORE_RECORDS * is_restored)
     register.collect_samples(register.chain[0], 0, 0, 20)
     register.end_installation(1000)
     register.collect_samples(register.chain[1], 5, 5, 30, 20)
@@ -446,7 +451,7 @@ def test_addition_that_an_earlier_release_scheduled_can_be_advanced(retirement_t
 
 @pytest.mark.parametrize(
     ("retirement_times", "addition_time", "expected_start"),
-    [((), 10, 1000), ((5,), 10, 1000), ((), 1000, 980), ((990,), 10, 980)],
+    [((), 10, 1000), ((5,), 10, 1000), ((), 1000, 990), ((990,), 10, 990)],
     ids=["0.1.0", "0.2.0", "after the end", "slow clock"],
 )
 def test_addition_of_an_earlier_release_moves_back_unless_it_was_scheduled(

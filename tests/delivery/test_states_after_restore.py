@@ -5,8 +5,7 @@ import pytest
 from rokstad.collector.undone_starts import UNDONE_STARTS_KEY, UndoneStarts
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.records import LinkSummary, StateRecord
-from rokstad.storage.summary import RESTORE_RECORD
-from tests.delivery.test_register_commands import LINKS, Register, get_values
+from tests.delivery.test_register_commands import LINKS, RESTORE_RECORDS, Register, get_values
 from tests.delivery.test_restore import apply_changes, collect_readings, redate_installations
 from tests.support.delivery import create_block
 
@@ -19,11 +18,11 @@ def test_seconds_that_a_successor_may_provide_are_not_lost_after_a_restore():
     repeated = apply_changes(["0/0"], 30, abandons_backlog=True)
     harness = collect_readings(repeated, 0)
     assert read_states(harness)[10:] == ["lost"] * 20
-    harness.commit_records("link-0", RESTORE_RECORD)
+    harness.commit_records("link-0", *RESTORE_RECORDS)
     assert read_states(harness)[10:] == ["undecoded"] * 20
     assert not harness.get_series(repeated.links["link-0"][0]).has_backlog(100)
     harness = collect_readings(redate_installations(repeated), 18)
-    harness.commit_records("link-0", RESTORE_RECORD)
+    harness.commit_records("link-0", *RESTORE_RECORDS)
     assert read_states(harness)[10:] == ["lost"] * 2 + ["ok"] * 18
 
 
@@ -48,7 +47,7 @@ def restore_before_replacement(second, *, has_gateway_restarted=False, **options
     )
     starts = UndoneStarts(restored.configuration.links[LINKS[0]], LinkSummary(), grants)
     record = StateRecord(UNDONE_STARTS_KEY, (1, 1), starts.save_if_changed() or b"")
-    restored.harness.commit_records(LINKS[0], RESTORE_RECORD, record)
+    restored.harness.commit_records(LINKS[0], *RESTORE_RECORDS, record)
     return restored
 
 

@@ -44,6 +44,8 @@ class InstallationReport(msgspec.Struct, frozen=True, array_like=True):
     first_undelivered: int
     # Whether it has an end, and streams would wait for its device after that.
     has_backlog: bool
+    # The seconds whose changes the latest restore of its link may have undone.
+    undone_range: Range
 
 
 SurveyInstallations = Callable[[Sequence[SensorInfo], int], Awaitable[list[InstallationReport]]]
@@ -95,6 +97,7 @@ def report_installation(series: StoredSeries, start: int = MIN_SECOND) -> Instal
         series.may_start_earlier(),
         series.find_undelivered_second(start),
         valid_until is not None and series.has_backlog(valid_until),
+        series.undone_range,
     )
 
 
@@ -122,8 +125,12 @@ async def choose_start(
     if start is not None and start < valid_from and is_movable:
         start = _skip_samples_before_service(series, start)
         start = await _skip_preempted_readings(chain, start, valid_from, survey_installations)
-        reports = await survey_installations(predecessors, start)
-        pairs = list(zip(predecessors, reports, strict=True))
+        pairs = await _survey_predecessors(predecessors, start, survey_installations)
+        if (earliest := await _skip_other_devices(source, address, pairs, read_symbols)) is None:
+            return None
+        if earliest > start:
+            start = earliest
+            pairs = await _survey_predecessors(predecessors, start, survey_installations)
         is_spare = await _has_samples_of_spare(source, address, pairs, read_symbols)
         if is_spare is not False:
             return Redating(valid_from) if is_spare else None
@@ -168,6 +175,38 @@ async def _skip_preempted_readings(
     return start
 
 
+async def _survey_predecessors(
+    predecessors: Sequence[SensorInfo], start: int, survey_installations: SurveyInstallations
+) -> list[tuple[SensorInfo, InstallationReport]]:
+    return list(zip(predecessors, await survey_installations(predecessors, start), strict=True))
+
+
+async def _skip_other_devices(
+    source: LinkSource,
+    address: int,
+    predecessors: Sequence[tuple[SensorInfo, InstallationReport]],
+    read_symbols: ReadSymbols,
+) -> int | None:
+    """Return the end of the last predecessor whose backlog is on a newer flash, or MIN_SECOND.
+
+    The result is None until the device has sent the seconds that show it. A backlog from before a
+    restore is exempt, since this device may have provided its seconds then.
+    """
+    series = source.get_series(address)
+    if (first_sample := series.first_sample) is None or not series.sensor.is_start_provisional:
+        return MIN_SECOND
+    for predecessor, report in reversed(predecessors):
+        restore_end = max(series.undone_range[1], report.undone_range[1])
+        is_newer = report.first_sample is not None and report.first_sample > first_sample
+        if is_newer and restore_end <= report.first_undelivered < MAX_SECOND:
+            is_other_device = await _differs_from_last_readings(
+                source, address, first_sample, [(predecessor, report)], read_symbols, default=False
+            )
+            if is_other_device is not False:
+                return get_installed_range(predecessor)[1] if is_other_device else None
+    return MIN_SECOND
+
+
 async def _has_samples_of_spare(
     source: LinkSource,
     address: int,
@@ -198,6 +237,26 @@ async def _has_samples_of_spare(
     )
     if not (has_spare_reported or _has_predecessor_samples(series)):
         return False
+    return await _differs_from_last_readings(
+        source, address, first_sample, predecessors, read_symbols, default=has_spare_reported
+    )
+
+
+async def _differs_from_last_readings(
+    source: LinkSource,
+    address: int,
+    first_sample: int,
+    predecessors: Sequence[tuple[SensorInfo, InstallationReport]],
+    read_symbols: ReadSymbols,
+    *,
+    default: bool,
+) -> bool | None:
+    """Compare the device's samples with the last stored readings of `predecessors`.
+
+    Return None until it has sent those seconds, and `default` if no second is stored from both.
+    """
+    sensor = source.get_series(address).sensor
+    valid_from = get_installed_range(sensor)[0]
     for predecessor, report in reversed(predecessors):
         first, end = _find_overlap(predecessor, report, first_sample) or (valid_from, valid_from)
         end = min(end, valid_from)
@@ -209,7 +268,7 @@ async def _has_samples_of_spare(
         is_stored = ~(np.isin(old, (UNDECODED, LOST)) | np.isin(new, (UNDECODED, LOST)))
         if is_stored.any():
             return not np.array_equal(old[is_stored], new[is_stored])
-    return has_spare_reported
+    return default
 
 
 async def _find_earliest_start(
@@ -221,12 +280,21 @@ async def _find_earliest_start(
 ) -> Redating | None:
     """Fix no start until the device has sent the seconds that its `predecessors` have stored."""
     sensor, is_inherited = series.sensor, _has_predecessor_samples(series)
+    valid_from = get_installed_range(sensor)[0]
     start = max([start, *(_get_final_end(*each, series) for each in predecessors)])
+    overlapping = [each for each in predecessors if _find_overlap(*each, start)]
+    if not all(_may_replace_readings(series, report) for _, report in overlapping):
+        is_inherited = True
+        # A device that does not declare a reused flash has not checked its `error_bound` either.
+        if not series.has_inherited_samples and any(
+            each.error_bound != sensor.error_bound for each, _ in overlapping
+        ):
+            return Redating(valid_from)
     if is_inherited:
         # These samples belong to a predecessor, and only supply what that has not delivered.
         undelivered = (report.first_undelivered for _, report in predecessors)
         start = max(start, min(undelivered, default=MAX_SECOND))
-    if start >= (valid_from := get_installed_range(sensor)[0]):
+    if start >= valid_from:
         return Redating(valid_from)
     # A restore may have undone a predecessor too. Once empty, no stream would wait for its device.
     if not is_inherited and any(
@@ -253,6 +321,27 @@ async def _find_earliest_start(
                 start = page_start + int(conflicts[-1]) + 1
             end = page_start
     return Redating(min(start, valid_from), replaces_readings=bool(overlaps) or not is_inherited)
+
+
+def _may_replace_readings(series: StoredSeries, predecessor: InstallationReport) -> bool:
+    """Return whether the device has succeeded `predecessor` in an installation that was undone.
+
+    Such a device began to sample after the predecessor's device, and between the backup and its
+    restore. A newer backup or the gateway may also have the start of that installation.
+    """
+    if series.find_hidden_start() is not None:
+        return True
+    first_sample, previous_first_sample = series.first_sample, predecessor.first_sample
+    if previous_first_sample is None:
+        # `_find_earliest_start` waits for a predecessor whose own start may move back.
+        previous_first_sample = MIN_SECOND if predecessor.may_start_earlier else MAX_SECOND
+    if first_sample is None or first_sample <= previous_first_sample:
+        return False
+    if series.find_undone_start() is not None and not series.has_inherited_samples:
+        return True
+    # A link that was added since the backup shows no restore, but the predecessor's link does.
+    ranges = series.undone_range, predecessor.undone_range
+    return any(start <= first_sample < end for start, end in ranges)
 
 
 def _has_predecessor_samples(series: StoredSeries) -> bool:

@@ -22,13 +22,14 @@ from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.storage.coverage import clip_ranges
 from rokstad.storage.summary import (
-    RESTORE_RECORD,
+    RESTORE_KEY,
     create_confirmed_end,
     create_final_end,
     get_confirmed_end,
     get_final_end,
     get_horizon,
     get_restored_start,
+    get_undone_range,
 )
 
 
@@ -85,7 +86,12 @@ class StoredSeries:
     @property
     def was_restored(self) -> bool:
         """Whether the link has ever been restored from a backup."""
-        return RESTORE_RECORD.key in self._summary.states
+        return RESTORE_KEY in self._summary.states
+
+    @property
+    def undone_range(self) -> Range:
+        """The seconds from the newest restored reading of the link to its latest restore."""
+        return get_undone_range(self._summary)
 
     @property
     def has_inherited_samples(self) -> bool:

@@ -57,9 +57,10 @@ from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, Segment, list
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
 from rokstad.storage.summary import (
-    RESTORE_RECORD,
+    create_restore_records,
     create_restored_start,
     find_missing_chunks,
+    get_newest_second,
     list_end_revocations,
     merge_coverage,
     merge_records,
@@ -245,7 +246,8 @@ class _Merge:
             summary = store.get_summary(link)
             # The sensors may have taken other rates since the backup.
             unverified = StateRecord(UNVERIFIED_RATES_KEY, summary.rate_revision, b"")
-            records = [RESTORE_RECORD, unverified, *self._list_restored_starts(link)]
+            records = create_restore_records(get_newest_second(summary), int(now))
+            records += [unverified, *self._list_restored_starts(link)]
             records += list_end_revocations(
                 previous.get(link, LinkSummary()),
                 summary,

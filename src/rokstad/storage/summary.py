@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from rokstad.protocol.ranges import add_range, add_ranges
+from rokstad.protocol.ranges import Range, add_range, add_ranges
 from rokstad.protocol.records import (
     Block,
     ChunkHeader,
@@ -32,7 +32,9 @@ from rokstad.storage.coverage import (
 
 HORIZON_KEY = "retention/horizon/1"
 # Marks a link that has been restored, so that a change of a device can repeat an undone one.
-RESTORE_RECORD = StateRecord("restore/1", (0, 0), b"")
+RESTORE_KEY = "restore/1"
+# Its revision has the end of the readings that a restored store held.
+RESTORED_END_KEY = "restore/end/1"
 # An address follows it in the key of a restored start.
 _RESTORED_START_PREFIX = "restore/start/1/"
 # `ADDRESS/VALID_UNTIL` follows it in the key of a final end. The revision is (rank, end), and the
@@ -40,6 +42,20 @@ _RESTORED_START_PREFIX = "restore/start/1/"
 _FINAL_END_PREFIX = "installation/end/1/"
 # `ADDRESS/VALID_UNTIL` follows it in the key of a confirmed end. The revision is (0, end).
 _CONFIRMED_END_PREFIX = "installation/confirmed-end/1/"
+
+
+def create_restore_records(stored_end: int, second: int) -> list[StateRecord]:
+    """Return the records of a restore at Unix time `second`, with readings until `stored_end`."""
+    return [
+        StateRecord(RESTORED_END_KEY, (0, max(stored_end, 0)), b""),
+        StateRecord(RESTORE_KEY, (0, second), b""),
+    ]
+
+
+def get_undone_range(summary: LinkSummary) -> Range:
+    """Return the seconds whose changes the latest restore may have undone. They may be none."""
+    start, last = (summary.states.get(key) for key in (RESTORED_END_KEY, RESTORE_KEY))
+    return (start.revision[1], last.revision[1] + 1) if start and last else (0, 0)
 
 
 def create_restored_start(address: int, second: int) -> StateRecord:
