@@ -45,9 +45,13 @@ class BlockHistory:
 
     def compute_value(self, address: int, second: int, window: int) -> float:
         """Return the change at `second` over `window` seconds, or the value if `window` is 0."""
+        return float(self.compute_values(address, second, second + 1, window)[0])
+
+    def compute_values(self, address: int, start: int, end: int, window: int) -> FloatArray:
+        """Return `compute_value` of each second of `[start, end)`."""
         if window:
-            return float(self.compute_changes(address, second, second + 1, window)[0])
-        return float(self.get_values(address, second, second + 1)[0])
+            return self.compute_changes(address, start, end, window)
+        return self.get_values(address, start, end)
 
     def compute_changes(self, address: int, start: int, end: int, window: int) -> FloatArray:
         """Return the absolute changes of the values of `[start, end)` over `window` seconds."""
@@ -65,11 +69,13 @@ def compute_changes(later: FloatArray, earlier: FloatArray, tolerance: int) -> F
         return np.abs(later - earlier)
 
 
-def list_input_ranges(sensor: SensorInfo, second: int, window: int) -> list[SensorRange]:
-    """Return the ranges that `BlockHistory.compute_value` reads."""
+def list_input_ranges(
+    sensor: SensorInfo, second: int, window: int, count: int = 1
+) -> list[SensorRange]:
+    """Return the ranges that `BlockHistory.compute_value` reads for `count` seconds."""
     earlier, tolerance = second - window, get_pairing_tolerance(sensor)
-    ranges = [(sensor.address, earlier - tolerance, earlier + tolerance + 1)] if window else []
-    return [*ranges, (sensor.address, second, second + 1)]
+    ranges = [(sensor.address, earlier - tolerance, earlier + tolerance + count)] if window else []
+    return [*ranges, (sensor.address, second, second + count)]
 
 
 def get_pairing_tolerance(sensor: SensorInfo) -> int:

@@ -5,9 +5,10 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
-from rokstad.alarms.boundaries import Boundary, RangeBoundaries
+from rokstad.alarms.boundaries import Boundary, RangeBoundaries, create_clear_boundary
 from rokstad.alarms.excursions import Excursion, classify_values, find_boundary
 from rokstad.alarms.history import BlockHistory, list_input_ranges
+from rokstad.alarms.limit_changes import LimitChange
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Condition, Sample, Trigger
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rules import Rule
@@ -21,7 +22,7 @@ from rokstad.alarms.triggers import (
 )
 from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_ranges, find_gaps
+from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps
 from rokstad.protocol.records import SymbolRecord
 from rokstad.storage.coverage import MIN_SECOND, SensorRange
 
@@ -69,6 +70,14 @@ class RuleUpdate:
             if self.get_moved_samples(address):
                 # The second before the move stands for the old link's readings.
                 self._newest_seconds[address] = (self.sensors[address].valid_from or 0) - 1
+        self._former_limits = {
+            (address, condition): limit
+            for (condition, limit, window), addresses in in_force.items()
+            for address in addresses
+            if (new := self._new_triggers.get((address, condition)))
+            and new.window_seconds == window
+            and limit is not None
+        }
 
     def find_value_second(self, address: int) -> int | None:
         """Return the second of the newest value that the series of `address` has on this link."""
@@ -132,11 +141,19 @@ class RuleUpdate:
         )
 
     def find_newest_ranges(self) -> Iterator[SensorRange]:
-        """Yield the ranges of the readings with which the new thresholds are compared."""
+        """Yield the disjoint ranges of the readings with which the new thresholds are compared."""
+        inputs: list[SensorRange] = []
         for address, second in self._newest_seconds.items():
             trigger = self._new_triggers.get((address, "rate_of_change"))
             window = trigger.window_seconds if trigger else 0
-            yield from list_input_ranges(self.sensors[address], second, window)
+            inputs += list_input_ranges(self.sensors[address], second, window)
+        for change in self._index_limit_changes().values():
+            inputs += change.find_input_ranges()
+        by_address: dict[int, list[Range]] = {}
+        for address, start, end in inputs:
+            add_range(by_address.setdefault(address, []), start, end)
+        for address, ranges in by_address.items():
+            yield from ((address, *each) for each in ranges)
 
     def set_newest_blocks(self, blocks: Iterable[SymbolRecord]) -> None:
         """Supply the stored part of `find_newest_ranges`, and the newest readings."""
@@ -156,13 +173,33 @@ class RuleUpdate:
         for alarm in self.find_ending_alarms(table.get_alarms()):
             end = max(alarm.last_raise.second + 1, self._find_cancellation_second(alarm, second))
             table.clear_alarm(*_get_key(alarm), end, now=now, is_cancelled=True)
+        changes = self._index_limit_changes()
         self._reset_progress()
         self._update_move_thresholds(second)
         for alarm in table.get_alarms():
             if alarm.is_active and alarm.peak.value is not None:
                 self._continue_alarm(alarm, now)
-        for (address, _), trigger in self._new_triggers.items():
-            self._start_threshold(address, trigger, series_starts.get(address, -math.inf), now)
+        for key, trigger in self._new_triggers.items():
+            series_start = series_starts.get(key[0], -math.inf)
+            self._start_threshold(key[0], trigger, changes.get(key), series_start, now)
+
+    def _index_limit_changes(self) -> dict[_Key, LimitChange]:
+        """Return the changed limits of the series that have a gap and no persistence time."""
+        changes, progress = {}, self._progress
+        for key, limit in self._former_limits.items():
+            address, condition = key
+            series = self.series[address]
+            if self.has_persistence(*key) or any(
+                condition in progress.runs.get(each.address, ()) for each in series
+            ):
+                continue
+            ranges = progress.get_ranges(*key)
+            if len(ranges) > 1 or len(series) > 1:
+                former = progress.boundaries.get(address, {}).get(condition) or RangeBoundaries()
+                changes[key] = LimitChange(
+                    self.sensors[address], self._new_triggers[key], limit, ranges, former
+                )
+        return changes
 
     def _is_compared(self, address: int, condition: Condition) -> bool:
         return condition == "invalid_value" or (address, condition) in self._value_triggers
@@ -266,9 +303,14 @@ class RuleUpdate:
                 self._progress.move_thresholds[address] = thresholds
 
     def _start_threshold(
-        self, address: int, trigger: Trigger, series_start: float, now: float
+        self,
+        address: int,
+        trigger: Trigger,
+        change: LimitChange | None,
+        series_start: float,
+        now: float,
     ) -> None:
-        """Apply the newest reading. The other evaluated ones end no backfilled excursion."""
+        """Apply the newest reading. Other readings are decisive only if `change` retains them."""
         ranges = self._progress.get_ranges(address, trigger.condition)
         if len(self.series[address]) > 1:
             series_start = -math.inf
@@ -278,12 +320,20 @@ class RuleUpdate:
             # No backfill can precede the series' first range, so that one needs no entry.
             if start > series_start
         }
+        retained = change.select_boundaries(self._history, series_start) if change else {}
         second = self._newest_seconds.get(address, -math.inf)
         for start, end in ranges:
             if start <= second < end:
                 boundary = self._apply_newest_reading(address, trigger, start, now)
                 if boundary and (boundary.is_raised_at_end or start in by_start):
                     by_start[start] = boundary
+                is_raised = bool(boundary and boundary.is_raised_at_end)
+                if start in retained and retained[start].is_raised_at_end != is_raised:
+                    del retained[start]
+        for start, boundary in retained.items():
+            by_start[start] = boundary
+            if boundary == create_clear_boundary(start):
+                del by_start[start]
         if by_start:
             by_condition = self._progress.boundaries.setdefault(address, {})
             by_condition[trigger.condition] = RangeBoundaries(by_start=by_start)
