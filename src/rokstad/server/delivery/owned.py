@@ -62,9 +62,12 @@ class ServedLink:
         return now - self._sampled_at
 
     def estimate_second(self) -> int:
-        """Return the extrapolated link time, or the wall clock if the gateway never connected."""
+        """Return the extrapolated link time.
+
+        Before the first tick, that is the wall clock, unless the newest stored second is later.
+        """
         if self.owned.second is None:
-            return int(time.time())
+            return max(int(time.time()), self.source.get_link_end() - 1)
         return self.owned.second + int(self.sample_idle_seconds())
 
     def compute_silence_threshold(self, max_age: int) -> int:

@@ -1,0 +1,23 @@
+"""The link time of an owner that has had no tick."""
+
+import time
+from types import SimpleNamespace
+
+from rokstad.delivery.latest import LatestSamples
+from rokstad.delivery.series import report_gaps
+from rokstad.protocol.records import SeriesStart
+from rokstad.server.delivery.owned import ServedLink
+from tests.support.delivery import DeliveryHarness, create_block, create_sensor
+
+
+def test_slow_clock_hides_no_backlog_that_precedes_a_stored_reading():
+    start = int(time.time()) + 3600
+    harness = DeliveryHarness(
+        [create_sensor("moved", "a", 0, valid_until=start + 20), create_sensor("other", "a", 1)]
+    )
+    harness.commit_records("a", SeriesStart(0, start), create_block(0, start, [1] * 5))
+    harness.commit_records("a", create_block(1, start, [1] * 30))
+    source = harness.sources["a"]
+    served = ServedLink(SimpleNamespace(second=None), source, LatestSamples(source))
+    report = report_gaps([source.get_series(0)], start, start + 30, served.estimate_second())
+    assert [(gap.start, gap.end) for gap in report.gaps] == [(start + 5, start + 20)]
