@@ -182,14 +182,16 @@ class LinkCollector:
         )
         # A beacon precedes its record, so only the gateway can rule out a lease.
         has_cells = any(entry.has_unknown_cell or entry.list_grants() for entry in table.entries)
-        has_lease = second < open_grants.lease_end if open_grants else has_cells
+        self._follows_other_gateway = open_grants is not None and open_grants.is_outdated
+        known_grants = None if self._follows_other_gateway else open_grants
+        has_lease = second < known_grants.lease_end if known_grants else has_cells
         self.scheduler = Scheduler(
             config, Session(epoch, 0, sensor_count), self._sensors, self._layout,
             self.rate_controller, was_leasing=has_lease or self._memory.has_lease,
             frame_seconds=self._memory.frame_seconds, second=second,
         )  # fmt: skip
         if open_grants or saved_memory or has_cells:
-            self.scheduler.inherit_grants(open_grants)
+            self.scheduler.inherit_grants(known_grants)
 
     def advance(
         self, second: int, arrivals: Sequence[Packet], *, can_transmit: bool = True
@@ -212,6 +214,10 @@ class LinkCollector:
             self._sensors.changed.update(self._guard.release_backlogs(self.second))
         beacons: list[Packet] = []
         if can_transmit:
+            if self._follows_other_gateway:
+                # The other gateway transmitted throughout the ticks that were replayed.
+                self._follows_other_gateway = False
+                self.scheduler.inherit_grants(None)
             self._risk.accrue_allowance(self._count_installed())
             beacons = self._plan_beacons()
         self._save_state()

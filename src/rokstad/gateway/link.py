@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Sequence
 from itertools import islice
 
+from msgspec.structs import replace
+
 from rokstad.gateway.discovery import OwnerDiscovery
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.open_grants import OpenGrants
@@ -146,6 +148,8 @@ class Gateway:
         discovery.receive_report(node, report)
         if report.owned_epoch != epoch:
             self._silent_owners.discard(report.incarnation)
+        if report.uses_other_gateway and report.owned_epoch == self.epoch and self._open_grants:
+            self._open_grants = replace(self._open_grants, is_outdated=True)
         if is_first:
             self._send_queries((), is_stalled=False)
         if discovery.epoch != epoch:

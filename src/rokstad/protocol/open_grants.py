@@ -12,6 +12,7 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
     `rate_revision` is that of the newest durable rate record, which a current rate table has.
     `inventory_ends` encodes the ends and abandonments that a current inventory has.
     `fixed_starts` encodes the starts of installations, which a restore can undo.
+    `is_outdated` says that another gateway has been in use since, whose grants are unknown.
     """
 
     free_second: int
@@ -20,3 +21,4 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
     rate_revision: Revision
     inventory_ends: bytes = b""
     fixed_starts: bytes = b""
+    is_outdated: bool = False

@@ -222,6 +222,7 @@ class DataPlane:
             return
         replica = self._shards[link].replica if link in self._shards else None
         owner = self.get_owner(link)
+        used_session = owner.driver.session if owner else None
         report = messages.OwnerReport(
             session,
             self._placements[link],
@@ -229,6 +230,7 @@ class DataPlane:
             is_recovered=replica is not None and replica.is_recovered,
             owned_epoch=owner.epoch if owner else None,
             incarnation=self._incarnation,
+            uses_other_gateway=used_session is not None and used_session.session != session,
         )
         self._runtime.outbox.add_message(peer, link, report)
 

@@ -187,7 +187,8 @@ class OwnerQuery(_GatewayRequest, frozen=True, tag=16):
 class OwnerReport(_Message, frozen=True, tag=17):
     """`promised` is None unless the node is a replica, and `owned_epoch` unless it is the owner.
 
-    `incarnation` is random for each start of the node.
+    `incarnation` is random for each start of the node. `uses_other_gateway` says that the owner's
+    collector takes its ticks from another session than `session`.
     """
 
     session: int
@@ -196,6 +197,7 @@ class OwnerReport(_Message, frozen=True, tag=17):
     is_recovered: bool
     owned_epoch: Epoch | None
     incarnation: int
+    uses_other_gateway: bool = False
 
 
 class Tick(_Message, frozen=True):
