@@ -8,6 +8,6 @@
 
 **Cost.** If that step was a fault of the system clock, and the machine reboots in the same outage, correct samples are `lost`.
 
-**Open.** Without such a step, the flash is exactly as after a reboot without a pause, whose samples must be kept. Likewise, a pause in an outage in which all the cluster's machines reboot gives the same replies as a step of link time.
+**Open.** Without such a step, the flash is exactly as after a reboot without a pause, whose samples must be kept. Likewise, a pause in an outage in which all the cluster's machines reboot gives the same replies as a step of link time. A correction by a slew is missed too, as a model that tested this fix showed with 3 s at 8%: the mark keeps only the last change of over 0.3 s. `test_pause_corrected_by_a_slew_before_a_reboot_shifts_no_timestamp` is the expected failure.
 
 **Tests.** `test_reboot_in_an_outage_loses_samples_only_after_a_corrected_pause`, and `tests/firmware/test_clock_mark.py` for C. On real processes both sensors gave `lost`, where the earlier C sensor had 10 readings 7 s early. A reboot without a pause lost none.

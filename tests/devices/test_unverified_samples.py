@@ -8,6 +8,7 @@ import pytest
 
 from rokstad.codec.quantizer import OVERWRITTEN
 from rokstad.devices.datagram import TimeReply, decode_datagram, encode_datagram
+from rokstad.devices.local_clock import ClockState, compute_slew
 from rokstad.devices.radio_clock import RadioClock
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.unverified_samples import UnverifiedSamples
@@ -519,3 +520,76 @@ def test_pause_after_a_reboot_in_an_outage_shifts_no_timestamp():
     run_outage(link, 10)
     link.run_seconds(20)
     assert "hidden" not in link.collect_states()
+
+
+@pytest.mark.xfail(strict=True, reason="only a step of the system clock counts as a correction")
+def test_pause_corrected_by_a_slew_before_a_reboot_shifts_no_timestamp():
+    link = start_outage()
+    pause_sensor(link, 3)
+    for _ in range(40):
+        run_outage(link, 1)
+        link.system_offset_us += 75_000
+    link.reboot_sensor(keeps_clock=False)
+    link.run_seconds(20)
+    assert "hidden" not in link.collect_states()
+
+
+@pytest.mark.parametrize("jump_seconds", [1.2, 1.8])
+def test_jump_in_the_downtime_before_a_slow_start_up_makes_no_sample_lost(jump_seconds):
+    link = stop_sensor()
+    link.sensor_offset_us += round(jump_seconds * MICROSECONDS)
+    link.reboot_sensor(keeps_clock=True)
+    link.run_seconds(2.5, is_sensor_stopped=True, downlink_delay=np.inf)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert set(link.collect_states()) == {"ok"}
+
+
+def run_two_downtimes(jumps_seconds):
+    """Return the states of the samples between two downtimes in an outage, and after them."""
+    link, starts = stop_sensor(0), []
+    for jump_seconds in jumps_seconds:
+        link.run_seconds(5, is_sensor_stopped=True, downlink_delay=np.inf)
+        link.sensor_offset_us += round(jump_seconds * MICROSECONDS)
+        link.reboot_sensor(keeps_clock=True)
+        starts.append(len(link.samples))
+        run_outage(link, 10)
+    link.run_seconds(20)
+    states = link.collect_states()
+    return states[starts[0] : starts[1]], states[starts[1] :]
+
+
+@pytest.mark.parametrize("jumps_seconds", [(1.2, 0), (4, 0), (0, 4), (0, 20)])
+def test_jump_in_either_of_two_downtimes_keeps_the_samples_after_them(jumps_seconds):
+    between_states, later_states = run_two_downtimes(jumps_seconds)
+    assert "hidden" not in between_states and set(later_states) == {"ok"}
+
+
+@pytest.mark.xfail(strict=True, reason="a jump in the second downtime gives the same measurements")
+def test_jump_in_the_first_of_two_downtimes_makes_no_sample_lost():
+    between_states, _ = run_two_downtimes((4, 0))
+    assert set(between_states) == {"ok"}
+
+
+@pytest.mark.parametrize(
+    "slew_ppm",
+    [
+        -190,
+        -300,
+        pytest.param(-240, marks=pytest.mark.xfail(strict=True, reason="counts as a pause")),
+    ],
+)
+def test_backward_slew_in_a_long_downtime_makes_no_sample_lost(slew_ppm):
+    """The raw oscillator is 50 ppm slow, and `slew_ppm` is relative to link time."""
+    link, downtime_seconds = VirtualLink(), 20_000
+    link.system_offset_us -= downtime_seconds * slew_ppm
+    link.run_seconds(20)
+    link.run_seconds(downtime_seconds, is_sensor_stopped=True, downlink_delay=np.inf)
+    elapsed_us = [downtime_seconds * (MICROSECONDS + rate_ppm) for rate_ppm in (slew_ppm, -50)]
+    subtracted_us = compute_slew(ClockState(0, 0, 0, 0), ClockState(0, *elapsed_us, 0))
+    link.sensor_offset_us += downtime_seconds * slew_ppm - subtracted_us
+    link.system_offset_us += subtracted_us
+    link.reboot_sensor(keeps_clock=True)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert set(link.collect_states()) == {"ok"}

@@ -14,9 +14,10 @@ void restart_process(Flash *flash, uint64_t clock_id, int64_t second) {
     resume_clock_mark(flash, clock_id, second);
 }
 
-/* A clock that has measured `offset_us`, while its one reference has not changed. */
-const RadioClock *create_clock(int64_t offset_us) {
-    static RadioClock clock = {.references = {1}, .confirmed_references = {1}};
+/* A clock that has measured `offset_us` in a reply with `references`. */
+const RadioClock *create_clock(int64_t offset_us, const uint8_t *references) {
+    static RadioClock clock = {.confirmed_references = {1}};
+    memcpy(clock.references, references, REFERENCES_BYTES);
     clock.offset_us = clock.low_us = clock.high_us = offset_us;
     return &clock;
 }

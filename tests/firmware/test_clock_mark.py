@@ -34,8 +34,13 @@ class SensorPair:
         library.save_offset(c_int64(CLOCK_ID), c_int64(0), self.create_clock(OFFSET_US))
         self.unverified.save_offset(0, OFFSET_US, REFERENCES)
 
-    def create_clock(self, offset_us):
-        return c_void_p(self.library.create_clock(c_int64(offset_us)))
+    def create_clock(self, offset_us, references=REFERENCES):
+        return c_void_p(self.library.create_clock(c_int64(offset_us), references))
+
+    def resolve_samples(self, end, offset_us, references=REFERENCES):
+        clock = self.create_clock(offset_us, references)
+        self.library.resolve_samples(self.c_sensor._flash, c_int64(end), clock, False)
+        self.unverified.resolve_samples(end, Offset(offset_us, offset_us), references)
 
     def restart_process(self, clock_id, second):
         self.library.restart_process(self.c_sensor._flash, c_int64(clock_id), c_int64(second))
@@ -71,8 +76,7 @@ def test_drift_after_a_restart_is_corrected_unless_the_system_clock_rules_it_out
         pair.call_both("record_system_offset", start + 1, offset_us)
     pair.call_both("record_restart", start, start + 1)
     pair.append_symbols(start, range(start, end), CLOCK_ID)
-    library.resolve_samples(pair.c_sensor._flash, c_int64(end), pair.create_clock(offset_us), False)
-    pair.unverified.resolve_samples(end, Offset(offset_us, offset_us), REFERENCES)
+    pair.resolve_samples(end, offset_us)
     symbols = pair.stamp_samples(CLOCK_ID, 0, round(offset_us / MICROSECONDS))
     assert symbols.index(start) == first_second and OVERWRITTEN not in symbols
     assert symbols.index(end - 1) == end - 1 + drift_us // MICROSECONDS
@@ -89,3 +93,43 @@ def test_reboot_gives_up_unverified_samples_after_a_corrected_pause(library, ste
     pair.append_symbols(0, [3], CLOCK_ID + 2)
     symbols = pair.stamp_samples(CLOCK_ID + 2, 0, SHIFT_SECONDS + 3)
     assert symbols == ([0, OVERWRITTEN, OVERWRITTEN, 3] if is_lost else [0, 1, 2, 3])
+
+
+@pytest.mark.parametrize("drift_seconds", [-3, 0, 3])
+@pytest.mark.parametrize("reference", [(1, -3_000_000), (1, 3_000_000), (2, 0)])
+def test_drift_after_a_restart_is_measured_against_link_time(library, drift_seconds, reference):
+    """The oscillator of the `reference` has drifted too, or its machine has rebooted."""
+    pair, start, end = SensorPair(library), 10, 60_000
+    pair.restart_process(CLOCK_ID, start)
+    pair.call_both("record_system_offset", start, OFFSET_US + 20 * MICROSECONDS)
+    pair.call_both("record_restart", start, start + 1)
+    pair.append_symbols(start, range(start, end), CLOCK_ID)
+    references = encode_references([ClockReference(reference[0] << 56, reference[1])])
+    pair.resolve_samples(end, OFFSET_US + drift_seconds * MICROSECONDS, references)
+    symbols = pair.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS + drift_seconds)
+    assert (symbols.index(start), symbols.index(end - 1)) == (start, end - 1 + drift_seconds)
+
+
+@pytest.mark.parametrize(
+    ("stalls", "first_kept_second"),
+    [
+        ([], 10),
+        ([(10, 14)], 10),
+        ([(20, 21)], 10),
+        ([(20, 26)], 25),
+        ([(10, 14), (20, 26)], 25),
+        ([(20, 26), (30, 35)], 40),
+    ],
+)
+def test_samples_after_every_possible_time_of_a_jump_are_kept(library, stalls, first_kept_second):
+    """The jump of 4 s fits the downtime. The start-up of the process ends at the second 14."""
+    pair = SensorPair(library)
+    pair.restart_process(CLOCK_ID, 10)
+    pair.call_both("record_restart", 10, 14)
+    for stall in stalls:
+        pair.call_both("record_stall", *stall)
+    pair.append_symbols(10, range(10, 45), CLOCK_ID)
+    pair.resolve_samples(40, OFFSET_US - 4 * MICROSECONDS)
+    symbols = pair.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS - 4)
+    kept = {symbol: index for index, symbol in enumerate(symbols) if symbol in range(10, 45)}
+    assert kept == {second: second - 4 for second in range(first_kept_second, 45)}

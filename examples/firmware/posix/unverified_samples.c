@@ -111,8 +111,6 @@ void save_offset(uint64_t clock_id, int64_t second, const RadioClock *clock) {
 
 void record_restart(int64_t start, int64_t end) {
     if (mark.restart_end != NO_END) return;
-    mark.stall_start = mark.start;
-    mark.stall_seconds = start + 1 - mark.start;
     mark.system_offset_us = system_offset_us;
     mark.system_start = system_start = select_min(system_start, start);
     mark.restart_end = end;
@@ -122,7 +120,8 @@ void record_restart(int64_t start, int64_t end) {
 static bool has_system_step(void) { return mark.clock_id && mark.system_start > mark.start; }
 
 void record_stall(int64_t start, int64_t end) {
-    if (!has_unverified_samples()) return;
+    /* The start-up of a process, until `restart_end`, is part of its downtime. */
+    if (!has_unverified_samples() || end <= mark.restart_end) return;
     int64_t shorter_seconds = select_min(mark.stall_seconds, end - start);
     mark.other_stall_seconds = select_max(mark.other_stall_seconds, shorter_seconds);
     if (end - start > mark.stall_seconds) {
@@ -165,12 +164,21 @@ void record_system_offset(int64_t second, int64_t offset_us) {
     save_mark();
 }
 
-/* Whether exactly one stall is long enough to be a forward jump to `offset`. */
-static bool is_jump(Offset offset) {
+/* Whether an interval of `duration_seconds` can contain a forward jump to `offset`. */
+static bool is_jump_possible(Offset offset, int64_t duration_seconds) {
     int64_t jump_us = mark.offset_us - offset.low_us;
-    int64_t min_stall_seconds = select_max(compute_shift(jump_us) - 1, 1);
-    return jump_us > 0 && mark.other_stall_seconds < min_stall_seconds &&
-           min_stall_seconds <= mark.stall_seconds;
+    return jump_us > 0 && duration_seconds >= select_max(compute_shift(jump_us) - 1, 1);
+}
+
+static bool is_jump_possible_in_downtime(Offset offset) {
+    return is_saved_offset() && is_jump_possible(offset, mark.restart_end - mark.start);
+}
+
+/* Whether only the longest stall can contain a forward jump to `offset`. */
+static bool is_jump(Offset offset) {
+    return is_jump_possible(offset, mark.stall_seconds) &&
+           !is_jump_possible(offset, mark.other_stall_seconds) &&
+           !is_jump_possible_in_downtime(offset);
 }
 
 static bool has_references(const uint8_t *references) { return load_big_endian(references, 8); }
@@ -254,8 +262,9 @@ static void stamp_steady_samples(Flash *flash, int64_t end, Offset offset, int64
     stamp_samples_before(flash, limit, shift_seconds);
 }
 
-/* Stamps the samples after a restart, if their share of `drift_us` exceeds half a second. */
-static void stamp_restarted_samples(Flash *flash, int64_t end, Offset offset, int64_t drift_us) {
+/* Stamps the samples after a restart, if their share of the drift exceeds half a second. */
+static void stamp_restarted_samples(Flash *flash, int64_t end, Offset offset) {
+    int64_t drift_us = offset.low_us - mark.offset_us;
     if (!is_drift(end, drift_us)) return;
     int64_t duration_seconds = end - mark.restart_end;
     int64_t last_us = (offset.low_us + offset.high_us) / 2;
@@ -285,7 +294,7 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool ha
         (is_steady(end, offset) || is_steady(end, local) || end <= mark.restart_end)) {
         /* The clock had no fault since the restart. An agreeing system clock rules out drift. */
         if (select_min(agreed_start, end) > mark.restart_end) {
-            stamp_restarted_samples(flash, end, offset, local.low_us - mark.offset_us);
+            stamp_restarted_samples(flash, end, offset);
         }
     } else if (is_steady(end, offset)) {
         stamp_steady_samples(flash, end, offset, end);
@@ -313,6 +322,14 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool ha
         }
         /* An early line may have been written in the pause. */
         int64_t lost_end = has_early_line ? end + 1 : end;
+        if (is_jump_possible_in_downtime(local)) {
+            /* The samples after the last interval that is long enough follow the jump. */
+            if (!is_jump_possible(local, mark.stall_seconds)) {
+                lost_end = mark.start;
+            } else if (!is_jump_possible(local, mark.other_stall_seconds)) {
+                lost_end = mark.stall_start + mark.stall_seconds - 1;
+            }
+        }
         abandon_samples(flash, has_system_step() ? select_min(agreed_start, lost_end) : lost_end);
     }
     clear_clock_mark();

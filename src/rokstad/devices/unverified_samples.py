@@ -133,8 +133,6 @@ class UnverifiedSamples:
             self._system_start = min(self._system_start, start)
             self._save_mark(
                 self._stored._replace(
-                    stall_start=self._stored.start,
-                    stall_seconds=start + 1 - self._stored.start,
                     system_offset_us=self._system_offset_us,
                     system_start=self._system_start,
                     restart_end=end,
@@ -160,7 +158,8 @@ class UnverifiedSamples:
 
     def record_stall(self, start: int, end: int) -> None:
         """Note that the samples of `[start, end)` were late, as after a jump of the clock."""
-        if mark := self.mark:
+        # The start-up of a process, until `restart_end`, is part of its downtime.
+        if (mark := self.mark) and end > mark.restart_end:
             other_seconds = max(mark.other_stall_seconds, min(mark.stall_seconds, end - start))
             if end - start > mark.stall_seconds:
                 mark = mark._replace(stall_start=start, stall_seconds=end - start)
@@ -202,7 +201,7 @@ class UnverifiedSamples:
         if mark.is_saved_offset and (is_steady or end <= mark.restart_end):
             # The clock had no fault since the restart. An agreeing system clock rules out drift.
             if min(agreed_start, end) > mark.restart_end:
-                self._stamp_restarted_samples(mark, end, offset, local.low_us - mark.offset_us)
+                self._stamp_restarted_samples(mark, end, offset)
         elif _is_steady(mark, end, offset):
             self._stamp_steady_samples(mark, end, offset, end)
         elif _is_steady(mark, end, local):
@@ -223,6 +222,12 @@ class UnverifiedSamples:
                 flash.stamp_samples_before(confirmed_end, mark.shift_seconds)
             # An early line may have been written in the pause.
             lost_end = end + 1 if has_early_line else end
+            if _is_jump_possible_in_downtime(mark, local):
+                # The samples after the last interval that is long enough follow the jump.
+                if not _is_jump_possible(mark, local, mark.stall_seconds):
+                    lost_end = mark.start
+                elif not _is_jump_possible(mark, local, mark.other_stall_seconds):
+                    lost_end = mark.stall_start + mark.stall_seconds - 1
             flash.abandon_samples(min(agreed_start, lost_end) if mark.has_system_step else lost_end)
         self._save_mark(None)
 
@@ -247,11 +252,9 @@ class UnverifiedSamples:
                 shift_seconds += 1 if drift_us > 0 else -1
         self._flash.stamp_samples_before(limit, shift_seconds)
 
-    def _stamp_restarted_samples(
-        self, mark: ClockMark, end: int, offset: Offset, drift_us: int
-    ) -> None:
-        """Stamp the samples after a restart, if their share of `drift_us` exceeds half a second."""
-        duration_seconds = end - mark.restart_end
+    def _stamp_restarted_samples(self, mark: ClockMark, end: int, offset: Offset) -> None:
+        """Stamp the samples after a restart, if their share of the drift exceeds half a second."""
+        drift_us, duration_seconds = offset.low_us - mark.offset_us, end - mark.restart_end
         share_us = drift_us * duration_seconds // (end - mark.start)
         if abs(share_us) <= _TOLERANCE_US or not _is_drift(mark, end, drift_us):
             return
@@ -311,7 +314,19 @@ def _is_corrected_pause(mark: ClockMark, end: int, system_offset_us: int) -> boo
 
 
 def _is_jump(mark: ClockMark, offset: Offset) -> bool:
-    """Return whether exactly one stall is long enough to be a forward jump to `offset`."""
+    """Return whether only the longest stall can contain a forward jump to `offset`."""
+    return (
+        _is_jump_possible(mark, offset, mark.stall_seconds)
+        and not _is_jump_possible(mark, offset, mark.other_stall_seconds)
+        and not _is_jump_possible_in_downtime(mark, offset)
+    )
+
+
+def _is_jump_possible(mark: ClockMark, offset: Offset, duration_seconds: int) -> bool:
+    """Return whether an interval of `duration_seconds` can contain a forward jump to `offset`."""
     jump_us = mark.offset_us - offset.low_us
-    min_stall_seconds = max(round(jump_us / MICROSECONDS) - 1, 1)
-    return jump_us > 0 and mark.other_stall_seconds < min_stall_seconds <= mark.stall_seconds
+    return jump_us > 0 and duration_seconds >= max(round(jump_us / MICROSECONDS) - 1, 1)
+
+
+def _is_jump_possible_in_downtime(mark: ClockMark, offset: Offset) -> bool:
+    return mark.is_saved_offset and _is_jump_possible(mark, offset, mark.restart_end - mark.start)
