@@ -52,7 +52,7 @@ A token is identified by its fields in the log, so revocations of earlier releas
 |---|---|
 | The coordinator commits the other side's revocations | The log entry looks like a user's change. After a restore, a surviving disk with the newest configuration would become a rival, and be discarded. It also needs a quorum, which a waiting side lacks. |
 | A file in `data/configuration` | The remedy for a wait deletes that directory. |
-| Revoking every admin token | If the losing side replaced the admin token, the winner lacks its successor, and only an admin token can create one. The last ones are refused during a wait, and then stay valid until another exists. `status` says so. |
+| Revoking every admin token | If the losing side replaced the admin token, the winner lacks its successor, and only an admin token can create one. The last ones therefore stayed valid, until [N230](N230-admin-lockout.md) removed that exception. |
 | Accepting the set of a node that the copy has removed | A removed node, which may be compromised, could revoke every token. So a late disk that is a quorum by itself still undoes revocations, until a restored node is backed up and restored to it. |
 
 **Cost.** 16 bytes per message, and one more synced file per revocation. The revocations of a trial restore apply to the cluster if its disk or backup is brought there. Sign-outs and other changes of the losing side are still given up.

@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from fastapi import Request
 from msgspec.structs import replace
 
 from rokstad.configuration.ancestry import advance_generation
@@ -13,8 +14,11 @@ from rokstad.configuration.paxos import update_outdated_nodes
 from rokstad.configuration.revoked_tokens import compute_token_digest, list_revoked_digests
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.errors import InvalidInputError
+from rokstad.server.api.authentication import _build_refusal
 from rokstad.server.api.tokens import _apply_command
+from rokstad.server.control import revoked_token_store
 from rokstad.server.control.revoked_token_store import RevokedTokenStore
+from tests.support.cluster import wait_until
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration
 
@@ -64,13 +68,12 @@ def test_both_sides_of_an_undecided_fork_refuse_the_tokens_that_either_has_revok
                 assert replica.check_fork()
                 refused = list_refused_names(replica, KARI, OLA, VALID, ROOT, admin)
                 assert refused == ["kari", "ola", "admin"]
+            request = Request({"type": "http", "path": "/api/v1/cluster"})
+            assert b"choose one side" in _build_refusal(request, old.check_fork()).body
 
     asyncio.run(run_nodes())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N41: only an admin token can create another"
-)
 def test_last_admin_token_is_refused_after_a_late_disk_has_undone_its_replacement(tmp_path):
     async def run_nodes():
         async with start_configuration_nodes(tmp_path, asyncio.Lock()) as (node, *_):
@@ -80,6 +83,7 @@ def test_last_admin_token_is_refused_after_a_late_disk_has_undone_its_replacemen
             for configuration in revoked, replace(initial, next_node_index=4):
                 await adopt_configuration(node.replica, configuration, Freshness.RECOVERED)
             assert node.replica.is_token_revoked(admin)
+            assert "create-admin-token" in node.replica.check_files()
 
     asyncio.run(run_nodes())
 
@@ -103,7 +107,8 @@ def test_revocation_outlives_the_configuration_that_a_late_disk_replaces(
                 await replica.run_operation(update_outdated_nodes(replica.copy, later.nodes))
             for replica in (restored, *late):
                 assert replica.copy.configuration.version == later.version
-                assert list_refused_names(replica, KARI, OLA, VALID, admin) == ["kari"]
+                expected_names = ["kari"] + ["admin"] * is_admin_replaced
+                assert list_refused_names(replica, KARI, OLA, VALID, admin) == expected_names
                 assert ("revoked admin token" in str(replica.check_files())) == is_admin_replaced
             await adopt_configuration(restored, create_tokens(later, ROOT), Freshness.RECOVERED)
             assert restored.is_token_revoked(admin) == is_admin_replaced
@@ -113,6 +118,27 @@ def test_revocation_outlives_the_configuration_that_a_late_disk_replaces(
     for name in ("node-00", "node-01", "node-02"):
         store = RevokedTokenStore(tmp_path / name / "data", frozenset())
         assert compute_token_digest(KARI) in store.digests
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_running_store_repairs_its_file(tmp_path, monkeypatch, is_deleted):
+    monkeypatch.setattr(revoked_token_store, "_VERIFICATION_INTERVAL_SECONDS", 0.01)
+    digests = frozenset({compute_token_digest(KARI)})
+    revoked_token_store.add_revoked_tokens(tmp_path, digests)
+    path = tmp_path / revoked_token_store.REVOKED_TOKENS_NAME
+
+    async def run_store():
+        task = asyncio.create_task(RevokedTokenStore(tmp_path, frozenset()).maintain_file())
+        if is_deleted:
+            path.unlink()
+        else:
+            path.write_bytes(path.read_bytes()[:-3] + b"xyz")
+        await asyncio.to_thread(
+            wait_until, lambda: revoked_token_store.read_revoked_tokens(tmp_path, []) == digests, 30
+        )
+        task.cancel()
+
+    asyncio.run(run_store())
 
 
 def test_token_that_is_created_again_in_the_same_second_is_not_revoked():

@@ -2,14 +2,41 @@
 
 from typing import Annotated
 
+import msgspec
 import typer
 
 from rokstad.cli.cluster_options import DirectoryArgument
+from rokstad.cli.cluster_sensors import create_author
+from rokstad.errors import InvalidInputError
 
 _ForceOption = Annotated[
     bool, typer.Option("--force", help="Continue although a node has not confirmed its files.")
 ]
 _COPY_INSTRUCTION = "Copy each directory's .pem files to its host. No process needs a restart."
+
+
+def create_admin_token(
+    directory: DirectoryArgument,
+    name: Annotated[str, typer.Argument(help="A new name, other than that of the lost token.")],
+) -> None:
+    """Create an admin token with the certificate in DIR/admin, and print its secret."""
+    from rokstad.alarms.rules import Name
+    from rokstad.configuration.model import Role, Token, generate_token_secret, hash_token
+    from rokstad.configuration.token_commands import CreateToken
+    from rokstad.server.admin.administrator import Administrator
+
+    try:
+        msgspec.convert(name, Name)
+    except (msgspec.ValidationError, UnicodeError):
+        raise InvalidInputError(
+            f"name must be 1 to 64 ASCII letters, digits and _.@-, beginning with a letter or "
+            f"digit, got {name[:80]!r}"
+        ) from None
+    secret, author = generate_token_secret(), create_author("")
+    token = Token(name, Role.ADMIN, author.recorded_at, author.user)
+    with Administrator(directory) as administrator:
+        administrator.execute_command(CreateToken(hash_token(secret), token))
+    typer.echo(secret)
 
 
 def renew_certificates(directory: DirectoryArgument) -> None:

@@ -73,7 +73,7 @@ def add_sensors(
     from rokstad.configuration.sensor_commands import AddSensors
     from rokstad.server.admin.administrator import Administrator
 
-    command = AddSensors(tuple(read_checked_inventory(sensors)), _create_author(reason))
+    command = AddSensors(tuple(read_checked_inventory(sensors)), create_author(reason))
     with Administrator(directory) as administrator:
         notes = _check_scheduled_retirements(administrator.fetch_configuration(), command.sensors)
         _print_generation(administrator.add_sensors(command, is_forced=force).generation)
@@ -165,7 +165,7 @@ def retire_sensors(
     _end_installations(directory, "retired", sensor_ids, at, reason, None, abandon_backlog)
 
 
-def _create_author(reason: str) -> Author:
+def create_author(reason: str) -> Author:
     """All administrators share a certificate, so the local account tells them apart."""
     return Author(f"admin:{getpass.getuser()}", int(time.time()), reason)
 
@@ -193,7 +193,7 @@ def _end_installations(
     from rokstad.server.admin.administrator import Administrator
     from rokstad.server.admin.calls import EndRequest
 
-    ids, author = tuple(sensor_ids), _create_author(reason)
+    ids, author = tuple(sensor_ids), create_author(reason)
     requested_second = None if at is None else parse_time("--at", at)
     with Administrator(directory) as administrator:
         request = EndRequest(ids, requested_second, abandons_backlog, int(time.time()))

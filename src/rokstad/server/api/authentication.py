@@ -71,7 +71,7 @@ class AuthenticationMiddleware:
             return bool(session_id and self._sign_outs.is_signed_out(session_id))
 
         if request.state.token is None or is_signed_out():
-            await _build_refusal(request)(scope, receive, send)
+            await _build_refusal(request, self._context.check_fork())(scope, receive, send)
             return
 
         async def send_while_valid(message: Message) -> None:
@@ -114,15 +114,16 @@ def _get_credentials(request: Request) -> tuple[str, SessionId | None]:
     return "", None
 
 
-def _build_refusal(request: Request) -> Response:
+def _build_refusal(request: Request, fork_problem: str | None) -> Response:
     is_page = not request.scope["path"].startswith("/api/")
     if is_page and "text/html" in request.headers.get("Accept", ""):
         return RedirectResponse(SIGN_IN_PATH, status.HTTP_303_SEE_OTHER)
+    detail = "the token is missing, unknown, expired or revoked; send 'Authorization: Bearer TOKEN'"
+    # The other side of the fork may have created or revoked the token.
+    if fork_problem:
+        detail += f"; the node {fork_problem}"
     return JSONResponse(
-        {
-            "detail": "the token is missing, unknown, expired or revoked; "
-            "send 'Authorization: Bearer TOKEN'"
-        },
+        {"detail": detail},
         status.HTTP_401_UNAUTHORIZED,
         headers={"WWW-Authenticate": "Bearer"},
     )

@@ -109,26 +109,20 @@ class ConfigurationReplica:
         return self.copy.freshness is Freshness.RECOVERED
 
     def is_token_revoked(self, token: Token) -> bool:
-        """Return whether any history has revoked `token`, which the copy may still have.
+        """Return whether any history has revoked `token`, which the copy may still have."""
+        return compute_token_digest(token) in self._revoked_tokens.digests
 
-        Only an admin token can create another, so the last ones stay valid once a fork is decided.
-        """
-        if compute_token_digest(token) not in self._revoked_tokens.digests:
-            return False
-        is_required = token.is_permanent_admin and self._are_all_admins_revoked()
-        return not is_required or self.check_fork() is not None
-
-    def _are_all_admins_revoked(self) -> bool:
-        return are_all_admins_revoked(self.copy.configuration, self._revoked_tokens.digests)
+    async def maintain_revocation_file(self) -> None:
+        await self._revoked_tokens.maintain_file()
 
     def check_files(self) -> str | None:
         """Return the problem if the copy has a fork or revoked admins, or its last write failed."""
         if problem := self.check_fork():
             return problem
-        if self._are_all_admins_revoked():
+        if are_all_admins_revoked(self.copy.configuration, self._revoked_tokens.digests):
             return (
-                "accepts a revoked admin token, since a restore or a rollback has undone the "
-                "creation of its successor; create another admin token, and put it in client.toml"
+                "has only expiring or revoked admin tokens, since a restore or a rollback has "
+                "undone the creation of a successor; run `rokstad cluster create-admin-token`"
             )
         return f"cannot store the configuration: {self._sync_error}" if self._sync_error else None
 

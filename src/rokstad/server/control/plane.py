@@ -78,6 +78,7 @@ class ControlPlane:
                 self._membership.run(),
                 self._writer.run(),
                 self._follow_configuration(),
+                self._replica.maintain_revocation_file(),
                 watch_etcd_majority(context, self._writer),
                 Coordinator(context, self._membership, self._replica, self._etcd).run(),
             )

@@ -13,6 +13,7 @@ from rokstad.storage.private_files import write_private_file
 
 # Outside `data/configuration`, which an operator deletes to give up one side of a fork.
 REVOKED_TOKENS_NAME = "revoked-tokens.bin"
+_VERIFICATION_INTERVAL_SECONDS = 10.0
 
 _logger = structlog.get_logger()
 
@@ -62,6 +63,13 @@ class RevokedTokenStore:
         is_saving = self._save_task is not None and not self._save_task.done()
         if self._saved_checksum != self.checksum and not is_saving:
             self._save_task = asyncio.create_task(self._save_digests())
+
+    async def maintain_file(self) -> None:
+        """Read the file periodically, and rewrite it if it is damaged or lacks any of `digests`."""
+        while True:
+            await asyncio.sleep(_VERIFICATION_INTERVAL_SECONDS)
+            self._saved_checksum = None
+            self.add_digests(frozenset())
 
     async def _save_digests(self) -> None:
         try:
