@@ -11,3 +11,5 @@
 **Rejected.** Asking for `--decimal` whenever all values have three decimals. Loggers write such files, and nothing in them suggests groups. So a file in which every value is a grouped integer is still read with decimal points, as `docs/import.md` states.
 
 **Test.** `test_a_possible_thousands_separator_needs_evidence`.
+
+**Second find.** A model that tested the fix put `rain, wind` in a comment, which skipped the check of `1.000`. It now runs whenever the point is chosen (`test_a_comment_is_no_evidence_of_a_decimal_point`).

@@ -9,3 +9,5 @@
 **Fix.** After the selection, another column with the name of the date or the clock time, apart from a duplicate's suffix, must have the same cells. An option still outranks a column of another name. The errors say to split the file.
 
 **Test.** `test_adjacent_pairs_of_time_and_value_must_share_their_times`.
+
+**Regression.** A model that tested the fix had `Column1,Column2` refused, because a reading of 45000 could be a serial date. Numbers now count as times only under a time's name. It also found that `Date_PZ2` and `timestamp_right` were missed. Varying dates between other columns are now refused if their name is empty or contains the time column's.

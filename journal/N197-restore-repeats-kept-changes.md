@@ -9,3 +9,5 @@
 **Fix.** `restore` prints the time of the configuration with which the node will start. The runbook repeats only later changes.
 
 **Test.** `test_one_backup_restores_a_cluster_that_lost_every_disk` checks the printed time.
+
+**Second find.** A model that tested the fix got no time after a restore with damage. It is now printed before the error.

@@ -6,6 +6,8 @@
 
 **Cause.** Since F3's fix, a column with a label's name cannot be the time. A `float32` does not hold that code exactly.
 
-**Fix.** A row that has only a time's name, below a label's name, names that column. Codes are compared in the column's precision.
+**First fix.** A row with only a time's name renamed the column above it. A model that tested it was still refused with the index `measured_at`, and `--time-column sensor` gave one sensor per cell.
+
+**Fix.** The column of `--time-column`, or a first column with the table's only dates, is no label. Codes are compared in the column's precision.
 
 **Tests.** `test_pivot_table_of_pandas_has_its_times_under_the_name_of_its_columns` and `test_overflow_code_is_missing_in_single_precision`.

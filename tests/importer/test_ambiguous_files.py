@@ -471,6 +471,8 @@ def test_a_column_without_zones_is_not_reported_as_read(tmp_path):
     ("header", "options"),
     [
         *((f"Date,a,{name},b", {}) for name in ("Date2", "Date.1", "Date (2)", "date_1", "Date")),
+        *((f"Date,a,{name},b", {}) for name in ("Date_PZ2", "Table2.Date", "")),
+        ("timestamp,a,timestamp_right,b", {}),
         ("timestamp,a,timestamp.1,b", {}),
         ("Time (UTC),a,Time (UTC)2,b", {}),
         ("Date,a,Date,b", {"time_column": "Date"}),
@@ -478,7 +480,7 @@ def test_a_column_without_zones_is_not_reported_as_read(tmp_path):
 )
 def test_adjacent_pairs_of_time_and_value_must_share_their_times(import_series, header, options):
     with pytest.raises(InvalidInputError, match=r"may be the time.*file of their own"):
-        import_series(f"{header}\n{FIRST},1.5,{SECOND},2.5\n", **options)
+        import_series(f"{header}\n{FIRST},1.5,{SECOND},2.5\n{SECOND},1,{FIRST},2\n", **options)
     text = f"{header}\n{FIRST},1.5,{FIRST},2.5\n"
     assert import_series(text, **options) == [{FIRST: 1.5}, {FIRST: 2.5}]
 
@@ -512,10 +514,28 @@ def test_other_cells_settle_a_point_before_three_digits(import_series, rows, exp
     assert list(series[0].values()) == expected
 
 
+@pytest.mark.parametrize("index_row", ["timestamp,,\n", "measured_at,,\n", ""])
 @pytest.mark.parametrize("label", ["sensor", "sensor_id", "Station"])
-def test_pivot_table_of_pandas_has_its_times_under_the_name_of_its_columns(import_series, label):
-    text = f"{label},a,b\ntimestamp,,\n{FIRST},1.5,\n{SECOND},,2.5\n"
+def test_pivot_table_of_pandas_has_its_times_under_the_name_of_its_columns(
+    import_series, label, index_row
+):
+    text = f"{label},a,b\n{index_row}{FIRST},1.5,\n{SECOND},,2.5\n"
+    assert import_series(text) == import_series(text, time_column=label) == TWO_SERIES
+
+
+def test_numbered_columns_are_no_pairs_of_time_and_value(import_series):
+    text = f"Column1,Column2,Column3\n{FIRST},45000,5\n{SECOND},45001,6\n"
+    assert import_series(text) == [{FIRST: 45000, SECOND: 45001}, {FIRST: 5, SECOND: 6}]
+
+
+def test_a_constant_date_between_readings_is_no_time(import_series):
+    text = f"Date,a,Calibration date,b\n{FIRST},1.5,2023-01-01,\n{SECOND},,2023-01-01,2.5\n"
     assert import_series(text) == TWO_SERIES
+
+
+def test_a_comment_is_no_evidence_of_a_decimal_point(import_series):
+    with pytest.raises(InvalidInputError, match=r"'1\.000' is ambiguous"):
+        import_series(f"time;a;comment\n{FIRST};999;rain, wind\n{SECOND};1.000;J.K.\n")
 
 
 def test_overflow_code_is_missing_in_single_precision(tmp_path):

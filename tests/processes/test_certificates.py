@@ -43,8 +43,10 @@ def is_answered(credentials, host, port):
 def wait_for_refusal(cluster, refused, accepted, address):
     """A restarting etcd answers nobody, so a refusal counts only between answers.
 
-    Only a closed connection is retried for `accepted`. A TLS alert fails at once.
+    From the first refusal on, only a closed connection is retried for `accepted`, and a TLS alert
+    fails at once. Before it, etcd may still have the previous authorities.
     """
+    cluster.wait_until(lambda: not is_answered(refused, *address))
     cluster.wait_until(
         lambda: (
             request_version(accepted, *address)

@@ -10,7 +10,7 @@ import pytest
 
 from rokstad.cli.main import app
 from rokstad.codec.quantizer import reconstruct_values
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.protocol.inventory import assign_addresses
 from rokstad.protocol.records import SeriesStart
 from rokstad.server.admin.creation import create_cluster
@@ -106,7 +106,12 @@ def test_one_backup_restores_a_cluster_that_lost_every_disk(cluster, tmp_path, c
     cluster.delete_disks(*NODES)
     run_command("restore", backup, node_directory)
     change_time = time.gmtime(cluster.read_configuration("node-00").updated_at_ns // 10**9)
-    assert time.strftime("changes up to %Y-%m-%dT%H:%M:%SZ", change_time) in capsys.readouterr().out
+    message = time.strftime("changes up to %Y-%m-%dT%H:%M:%SZ", change_time)
+    assert message in capsys.readouterr().out
+    (backup / "configuration-copy" / "configuration.bin").write_bytes(b"damaged")
+    with pytest.raises(RokstadError, match="damaged or were skipped"):
+        run_command("restore", backup, node_directory)
+    assert message in capsys.readouterr().out
     cluster.start_nodes(*NODES)
     cluster.wait_until_healthy()
     check_replicas_and_query(cluster, SYMBOLS[0])

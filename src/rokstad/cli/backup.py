@@ -34,7 +34,9 @@ def back_up_node(
     """Add the data of a node, which may be running, to BACKUP."""
     from rokstad.server.backup import create_backup
 
-    _run_merge(partial(create_backup, node_directory, output, verify=verify), output)
+    _validate_report(
+        _run_merge(partial(create_backup, node_directory, output, verify=verify), output)
+    )
 
 
 def restore_node(
@@ -46,13 +48,14 @@ def restore_node(
     from rokstad.server.control.configuration_store import load_node_configuration
     from rokstad.server.settings import load_settings
 
-    _run_merge(partial(restore_backup, backup_directory, node_directory), backup_directory)
+    report = _run_merge(partial(restore_backup, backup_directory, node_directory), backup_directory)
     if time_ns := load_node_configuration(load_settings(node_directory)).updated_at_ns:
         change_time = datetime.fromtimestamp(time_ns // 10**9, UTC)
         typer.echo(
             f"The node's configuration has the changes up to {change_time:%Y-%m-%dT%H:%M:%SZ}. "
             "Repeat only those after the latest such time of any node."
         )
+    _validate_report(report)
 
 
 def _format_report(report: "MergeReport") -> str:
@@ -64,7 +67,7 @@ def _format_report(report: "MergeReport") -> str:
 
 def _run_merge(
     merge: Callable[[Callable[["MergeReport"], None]], "MergeReport"], backup_directory: Path
-) -> None:
+) -> "MergeReport":
     from rokstad.server.backup import list_superseded_backups
 
     with create_progress() as progress:
@@ -73,6 +76,10 @@ def _run_merge(
     typer.echo(_format_report(report))
     for directory in list_superseded_backups(backup_directory):
         typer.echo(f"{directory} is a separate backup, of a history that a restore has replaced")
+    return report
+
+
+def _validate_report(report: "MergeReport") -> None:
     if report.damage:
         raise RokstadError(
             "\n  ".join(["these parts are damaged or were skipped:", *report.damage])

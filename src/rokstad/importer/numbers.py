@@ -28,8 +28,7 @@ def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalS
     """
     text_columns = [column for column in columns if column.is_text]
     if not any(_match_cells(column, r",|\..*\.").any() for column in text_columns):
-        if table.delimiter not in (None, ",") and not table.is_export:
-            _validate_decimal_points(table, text_columns)
+        _validate_decimal_points(table, text_columns)
         return DecimalSeparator.POINT
     has_point = (pc.any(pc.match_substring(each.cells, ".")).as_py() for each in columns)
     if table.is_export and table.delimiter == ";" and not any(has_point):
@@ -54,6 +53,8 @@ def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalS
             raise table.create_cell_error(column, int(is_grouped.argmax()), problem)
     if separator is DecimalSeparator.COMMA:
         table.notes.append("read numbers with a decimal comma")
+    else:
+        _validate_decimal_points(table, text_columns)
     return separator
 
 
@@ -120,6 +121,8 @@ def _list_overflows(table: Table, values: FloatArray) -> list[float]:
 
 def _validate_decimal_points(table: Table, columns: Sequence[Column]) -> None:
     """Refuse a column such as 999 and 1.000, unless a cell shows that the point is decimal."""
+    if table.delimiter in (None, ",") or table.is_export:
+        return
     is_point_number = {each: _match_numbers(each, DecimalSeparator.POINT) for each in columns}
     if any(
         (is_number & ~_match_numbers(column, DecimalSeparator.COMMA)).any()

@@ -23,6 +23,7 @@ from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, pa
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Column, Logger, Table, format_names
 from rokstad.importer.time_column import TimeColumn, extract_time_column
+from rokstad.importer.time_selection import find_index_column
 from rokstad.importer.time_text import TIME_COLUMN_PATTERN
 
 # The names of a long table's column of readings.
@@ -60,7 +61,9 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     """Return the series of `table`, whose columns are consumed."""
     _remove_columns(table, set(map(normalize_column_name, options.exclude)), "excluded columns")
     value_column = table.find_column(options.value_column, _VALUE_COLUMNS)
-    labels = find_label_columns(table, value_column, options)
+    index_column = find_index_column(table, options)
+    columns = [column for column in table.columns if column is not index_column]
+    labels = find_label_columns(replace(table, columns=columns), value_column, options)
     sensor_column = labels.sensor
     unit_column = _find_unit_column(table, is_long=bool(sensor_column or value_column))
     label_columns = (sensor_column, unit_column, *labels.subjects)

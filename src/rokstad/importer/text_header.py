@@ -84,8 +84,6 @@ def parse_header(
 ) -> Header:
     """Interpret the rows above and below `name_row`. What they omit continues from `previous`."""
     names = tuple(map(unescape_cell, name_row.cells))
-    if subheader and _is_index_name_row(names, subheader[0]):
-        names, subheader = (subheader[0].cells[0], *names[1:]), subheader[1:]
     lines = join_labels([*preamble, *(row for row in subheader if not any(row.cells[1:]))])
     labelled_units = {
         name: match[1] for name, line in pairwise(lines) if (match := _UNIT_PATTERN.match(line))

@@ -91,6 +91,17 @@ def extract_time_parts(
     return Column(name, cells, unit), milliseconds
 
 
+def find_index_column(table: Table, options: ImportOptions) -> Column | None:
+    """Return the column that has the times even if it has a label's name, as in a pivot table."""
+    if options.time_column or not table.columns:
+        return table.find_column(options.time_column)
+    first, *others = table.columns
+    has_other_time = any(
+        _has_dates(each) or TIME_COLUMN_PATTERN.match(each.name) for each in others
+    )
+    return first if _has_dates(first) and not (has_other_time or options.sensor_column) else None
+
+
 def _validate_unique_time(
     table: Table, part: Column, columns: list[Column], options: ImportOptions
 ) -> None:
@@ -101,12 +112,21 @@ def _validate_unique_time(
         name = column.name if is_selected else _DUPLICATE_SUFFIX_PATTERN.sub("", column.name)
         return normalize_column_name(name)
 
+    inner_columns = table.columns[table.columns.index(part) + 2 : -1]
     for other in columns:
-        if (
-            get_base_name(other) == get_base_name(part)
-            and other.cells != part.cells
-            and (_has_times(table, other) or _may_have_clocks(other))
-        ):
+        if get_base_name(other) == get_base_name(part):
+            is_named = TIME_COLUMN_PATTERN.match(other.name)
+            has_times = _has_times(table, other) if is_named else _has_dates(other)
+            is_time = has_times or _may_have_clocks(other)
+        else:
+            is_time = (
+                not is_selected
+                and other in inner_columns
+                and (not other.name or get_base_name(part) in get_base_name(other))
+                and _has_dates(other)
+                and len(other.cells[:SAMPLED_CELLS].unique()) > 1
+            )
+        if is_time and other.cells != part.cells:
             problem = (
                 f"may be the time, as may column {part.name!r}. {_SEPARATE_TIMES_REMEDY}; "
                 "otherwise --exclude it under a name of its own"
