@@ -51,6 +51,9 @@ def _interleave_families(addresses: list[AddressInfo]) -> list[AddressInfo]:
 
 async def _connect_address(address_info: AddressInfo) -> socket.socket:
     family, kind, protocol, _, address = address_info
+    if family == socket.AF_INET6 and (scope_id := address[3]):
+        # uvloop resolves the host and port again, which would drop a separate `scope_id`.
+        address = (f"{address[0]}%{scope_id}", *address[1:])
     tcp_socket = socket.socket(family, kind, protocol)
     try:
         tcp_socket.setblocking(False)

@@ -24,8 +24,13 @@ async def open_smtp_session(
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_LOCAL_NAME_TIMEOUT_SECONDS):
             local_name = await resolve_local_name()
-    async with asyncio.timeout(timeout_seconds):
-        tcp_socket = await connect_socket(channel.host, channel.port)
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            tcp_socket = await connect_socket(channel.host, channel.port)
+    except TimeoutError:
+        raise
+    except OSError as error:
+        raise _build_connect_error(channel, error) from error
     try:
         client = aiosmtplib.SMTP(
             sock=tcp_socket,
@@ -41,8 +46,21 @@ async def open_smtp_session(
     except BaseException:
         tcp_socket.close()
         raise
-    async with client:
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            await stack.enter_async_context(client)
+        except aiosmtplib.SMTPConnectError as error:
+            # aiosmtplib accepts no port with a socket, so its message names port None.
+            if isinstance(error, TimeoutError) or error.__cause__ is None:
+                raise
+            raise _build_connect_error(channel, error.__cause__) from error
         yield client
+
+
+def _build_connect_error(channel: EmailChannel, cause: BaseException) -> Exception:
+    return aiosmtplib.SMTPConnectError(
+        f"Error connecting to {channel.host} on port {channel.port}: {cause}"
+    )
 
 
 def _format_address_literal(tcp_socket: socket.socket) -> str:
