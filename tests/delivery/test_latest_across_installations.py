@@ -3,10 +3,12 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.messages import LatestReport
-from rokstad.delivery.overview import build_latest_list
+from rokstad.delivery.overview import build_latest_list, find_unselected_predecessors
+from rokstad.delivery.selection import Catalog, Selection
 from tests.support.delivery import create_sensor
 
 
@@ -42,3 +44,39 @@ def test_latest_keeps_the_sample_of_an_earlier_installation(now, is_stale):
 )
 def test_latest_omits_an_outdated_sample_of_an_earlier_installation(now, arguments, expected):
     assert read_latest(now, **arguments).value == expected
+
+
+@pytest.mark.parametrize(
+    ("now", "arguments", "has_timestamp"),
+    [
+        pytest.param(300, {"links": "yz"}, False, id="first link"),
+        pytest.param(300, {"links": "xz"}, False, id="second link"),
+        pytest.param(300, {"links": "z", "value": 1.0}, True, id="newer sample"),
+        pytest.param(300, {"links": "z", "interval_seconds": 1}, True, id="samples every second"),
+        pytest.param(300, {"links": "z", "unit": "other"}, True, id="other unit"),
+        pytest.param(90_200, {"links": "z"}, True, id="overdue by a day"),
+    ],
+)
+def test_latest_has_no_reading_while_the_sample_can_be_on_an_unavailable_link(
+    now, arguments, has_timestamp
+):
+    assert (read_latest(now, **arguments).timestamp is not None) == has_timestamp
+
+
+@pytest.mark.parametrize(
+    ("selection", "report", "expected_links"),
+    [
+        (Selection(links=("y",)), LatestReport(300, math.nan, 0), ["x"]),
+        (Selection(links=("y",)), LatestReport(300, 1.0, 0), []),
+        (Selection(links=("y",)), LatestReport(300, math.nan, 90_000), []),
+        (Selection(links=("y",), dams=("other",)), LatestReport(300, math.nan, 0), []),
+        (Selection(links=("x", "y")), LatestReport(300, math.nan, 0), []),
+    ],
+)
+def test_former_link_is_surveyed_only_for_a_missing_sample(selection, report, expected_links):
+    earlier = create_sensor("a", "x", 0, valid_until=100, interval_seconds=3600)
+    later = replace(earlier, link="y", dam="other", valid_from=100, valid_until=None)
+    catalog = Catalog({"x": [earlier], "y": [later]}, 1)
+    sensors = catalog.select_installations(selection)
+    predecessors = find_unselected_predecessors(catalog, selection, sensors, {"y": {0: report}})
+    assert [sensor.link for sensor in predecessors] == expected_links

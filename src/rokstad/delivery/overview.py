@@ -15,6 +15,7 @@ from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.latest import compute_search_seconds
 from rokstad.delivery.messages import LatestReport, LinkGaps, NodeReport, SensorReport
+from rokstad.delivery.selection import Catalog, Selection, get_installed_range
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, is_in_service
@@ -110,13 +111,23 @@ def build_latest_list(
     newest: dict[str, SensorInfo] = {}
     # The installation whose report is shown. A slow sensor's newest one may have no sample yet.
     shown: dict[str, SensorInfo] = {}
+    # The installation on an unavailable link that may have the sample to show.
+    unavailable: dict[str, SensorInfo] = {}
     for sensor in sensors:
         if sensor.link not in reports:
             # Once it has begun, this installation may have a newer reading than its predecessors.
             source = newest.get(sensor.sensor_id)
             if source and _has_begun(sensor, reports[source.link][source.address]):
                 del newest[sensor.sensor_id], shown[sensor.sensor_id]
+            unavailable[sensor.sensor_id] = sensor
         elif sensor.address in reports[sensor.link]:
+            report, unknown = (
+                reports[sensor.link][sensor.address],
+                unavailable.get(sensor.sensor_id),
+            )
+            if unknown and _may_have_latest_sample(unknown, sensor, report):
+                continue  # Otherwise the timestamp would go back when that link is available again.
+            unavailable.pop(sensor.sensor_id, None)
             newest[sensor.sensor_id], earlier = sensor, shown.get(sensor.sensor_id)
             if earlier is None or not _has_latest_sample(earlier, sensor, reports):
                 shown[sensor.sensor_id] = sensor
@@ -153,13 +164,62 @@ def _has_latest_sample(
 ) -> bool:
     """Return whether `earlier` has a sample that the report of `later` does not outdate."""
     sample, report = reports[earlier.link][earlier.address], reports[later.link][later.address]
+    return not math.isnan(sample.value) and _is_sample_kept(earlier, sample.second, later, report)
+
+
+def _may_have_latest_sample(earlier: SensorInfo, later: SensorInfo, report: LatestReport) -> bool:
+    """Return whether a sample in the last second of `earlier` would be shown despite `report`."""
+    return _is_sample_kept(earlier, get_installed_range(earlier)[1] - 1, later, report)
+
+
+def _is_sample_kept(
+    earlier: SensorInfo, sample_second: int, later: SensorInfo, report: LatestReport
+) -> bool:
     return (
         later.interval_seconds > 1
         and earlier.unit == later.unit
         and math.isnan(report.value)
-        and not math.isnan(sample.value)
-        and report.second - sample.second < compute_search_seconds(later)
+        and report.second - sample_second < compute_search_seconds(later)
     )
+
+
+def find_unselected_predecessors(
+    catalog: Catalog,
+    selection: Selection,
+    sensors: Sequence[SensorInfo],
+    reports: Mapping[str, Mapping[int, LatestReport]],
+) -> list[SensorInfo]:
+    """Return the installations outside `selection.links` that may have a sensor's latest sample.
+
+    They match the other selectors, which include the dams that the caller may read.
+    """
+    other_selectors = Selection(dams=selection.dams, kinds=selection.kinds)
+    predecessors: dict[tuple[str, int], SensorInfo] = {}
+    for sensor in sensors:
+        report = reports.get(sensor.link, {}).get(sensor.address)
+        if report is None or sensor.valid_from is None:
+            continue
+        # By link time, so that a silent device does not make the query depend on a link forever.
+        current = LatestReport(report.second + report.age, report.value, 0)
+        for earlier in catalog.chains.get(sensor.sensor_id, ()):
+            if (
+                get_installed_range(earlier)[1] <= sensor.valid_from
+                and earlier.link not in selection.links
+                and other_selectors.matches_sensor(earlier)
+                and _may_have_latest_sample(earlier, sensor, current)
+            ):
+                predecessors[earlier.link, earlier.address] = earlier
+    return list(predecessors.values())
+
+
+def merge_installations(
+    sensors: Sequence[SensorInfo], predecessors: Sequence[SensorInfo]
+) -> list[SensorInfo]:
+    """Return `sensors` with `predecessors` inserted in each sensor's time order."""
+    chains: dict[str, list[SensorInfo]] = {}
+    for sensor in (*sensors, *predecessors):
+        chains.setdefault(sensor.sensor_id, []).append(sensor)
+    return [each for chain in chains.values() for each in sorted(chain, key=get_installed_range)]
 
 
 def _has_begun(sensor: SensorInfo, report: LatestReport) -> bool:

@@ -67,12 +67,26 @@ def create_overview_router(
         """Each sensor's newest verified reading, even while older ones are being backfilled."""
         sensors = await admission.admit_query(reservations, scope, parameters)
         request = SurveyRequest(group_addresses(sensors), is_partial=parameters.partial)
-        build_body = partial(
-            overview.build_latest_list,
-            max_age=context.configuration.max_age,
-            annotations=delivery.get_annotations(),
+        max_age, annotations = context.configuration.max_age, delivery.get_annotations()
+        replies = await calls.survey_owners(context, calls.LATEST, request)
+        run_function = delivery.query_workers.run_function
+        if parameters.link and (
+            predecessors := await run_function(
+                overview.find_unselected_predecessors,
+                await delivery.get_catalog(),
+                scope.restrict_selection(parameters.build_selection()),
+                sensors,
+                replies,
+            )
+        ):
+            request = SurveyRequest(group_addresses(predecessors), is_partial=parameters.partial)
+            replies |= await calls.survey_owners(context, calls.LATEST, request)
+            sensors = await run_function(overview.merge_installations, sensors, predecessors)
+        return await run_function(
+            lambda: encode_json_response(
+                overview.build_latest_list(sensors, replies, max_age, annotations)
+            )
         )
-        return await answer_survey(calls.LATEST, request, sensors, build_body)
 
     @router.get("/gaps", response_model=views.GapList)
     async def get_gaps(
