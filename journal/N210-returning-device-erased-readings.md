@@ -34,3 +34,8 @@ looks like the device of a repeated change. Its samples replace stored readings,
 ## Tests
 
 `tests/delivery/test_reused_flash.py`, with an expected failure for the open case, and `test_restore_records_the_seconds_since_the_backup`.
+
+**Regressions.** A model that tested the fix found two repeated replacements that kept the old device's readings.
+
+- After a second restore, the range began at the newest reading of the node, which had collected since the first. It now begins at the backup's newest reading. The cost is that a restore to an intact node also opens that range (`test_restore_records_the_seconds_since_the_backup`).
+- A link that was added after the backup had no range. It now uses the time of the cluster's recovery epoch (`test_repeated_change_moves_back_on_a_link_that_no_backup_has`).

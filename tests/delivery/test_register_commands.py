@@ -78,7 +78,7 @@ class Register:
         records += [StateRecord(get_inheritance_key(sensor.address), (1, 1), b"")] * is_inherited
         self.harness.commit_records(sensor.link, *records)
 
-    def redate_installations(self, link_second=None):
+    def redate_installations(self, link_second=None, recovery_second=0):
         async def survey_installations(sensors, start):
             return [report_installation(harness.get_series(each), start) for each in sensors]
 
@@ -94,7 +94,7 @@ class Register:
         ]:
             source = harness.sources[link]
             arguments = source, address, self.chain, survey_installations, read_symbols
-            if redating := asyncio.run(choose_start(*arguments, link_second)):
+            if redating := asyncio.run(choose_start(*arguments, link_second, recovery_second)):
                 configuration = sensor_changes.redate_installation(
                     self.configuration, link, address, redating.second, AUTHOR,
                     replaces_readings=redating.replaces_readings, is_restored=True,

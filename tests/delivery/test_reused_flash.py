@@ -57,6 +57,16 @@ def test_spare_that_was_never_installed_replaces_no_reading(restore_range, is_in
     assert list(get_values(register.read_query()).values()) == [1] * 40 + [2] * 10
 
 
+@pytest.mark.parametrize(("recovery_second", "start"), [(8, 40), (25, 10)])
+def test_repeated_change_moves_back_on_a_link_that_no_backup_has(recovery_second, start):
+    register = Register()
+    register.collect_samples(register.chain[0], 0, 0, 40)
+    register.end_installation(40, is_provisional=True)
+    register.collect_samples(register.chain[1], 10, 10, 50, 20)
+    register.redate_installations(recovery_second=recovery_second)
+    assert list(get_values(register.read_query()).values()) == [1] * start + [2] * (50 - start)
+
+
 @pytest.mark.parametrize("stored_end", [20, 40], ids=["backlog", "no backlog"])
 def test_flash_with_another_error_bound_supplies_no_earlier_second(stored_end):
     register = Register()

@@ -140,8 +140,17 @@ def test_restore_marks_its_links(node, backup):
         node.restore_backup(backup)
 
 
-def test_restore_records_the_seconds_since_the_backup(node, backup):
+@pytest.mark.parametrize("has_later_readings", [False, True])
+@pytest.mark.parametrize("has_contents", [False, True])
+def test_restore_records_the_seconds_since_the_backup(
+    node, backup, has_later_readings, has_contents
+):
     node.erase_disk()
+    if has_later_readings:
+        node.restore_backup(backup)
+        node.collect_readings(7000, 7100)
+    if not has_contents:
+        (backup / "store/contents").unlink()
     start_time = int(time.time())
     node.restore_backup(backup)
     with node.open_store() as store:

@@ -108,11 +108,13 @@ async def choose_start(
     survey_installations: SurveyInstallations,
     read_symbols: ReadSymbols,
     link_second: int | None,
+    recovery_second: int,
 ) -> Redating | None:
     """Return how to fix the start of `address`, or None to leave it as it is for now.
 
     `chain` has the installations of its sensor id. A start that is already fixed moves back only
-    to that of a restored backup.
+    to that of a restored backup. `recovery_second` is the Unix time of the cluster's latest
+    restore or forced recovery, or 0.
     """
     series = source.get_series(address)
     valid_from, start = get_installed_range(series.sensor)[0], series.first_sample
@@ -135,7 +137,7 @@ async def choose_start(
         if is_spare is not False:
             return Redating(valid_from) if is_spare else None
         return await _find_earliest_start(
-            source.get_series(address), start, pairs, read_symbols, link_second
+            source.get_series(address), start, pairs, read_symbols, link_second, recovery_second
         )
     # A change restarts the link's collector, so it is made only if a stream may wait for it. After
     # a restore a cursor may, and a link that was added since then shows no restore.
@@ -277,13 +279,14 @@ async def _find_earliest_start(
     predecessors: Sequence[tuple[SensorInfo, InstallationReport]],
     read_symbols: ReadSymbols,
     link_second: int | None,
+    recovery_second: int,
 ) -> Redating | None:
     """Fix no start until the device has sent the seconds that its `predecessors` have stored."""
     sensor, is_inherited = series.sensor, _has_predecessor_samples(series)
     valid_from = get_installed_range(sensor)[0]
     start = max([start, *(_get_final_end(*each, series) for each in predecessors)])
     overlapping = [each for each in predecessors if _find_overlap(*each, start)]
-    if not all(_may_replace_readings(series, report) for _, report in overlapping):
+    if not all(_may_replace_readings(series, report, recovery_second) for _, report in overlapping):
         is_inherited = True
         # A device that does not declare a reused flash has not checked its `error_bound` either.
         if not series.has_inherited_samples and any(
@@ -323,7 +326,9 @@ async def _find_earliest_start(
     return Redating(min(start, valid_from), replaces_readings=bool(overlaps) or not is_inherited)
 
 
-def _may_replace_readings(series: StoredSeries, predecessor: InstallationReport) -> bool:
+def _may_replace_readings(
+    series: StoredSeries, predecessor: InstallationReport, recovery_second: int
+) -> bool:
     """Return whether the device has succeeded `predecessor` in an installation that was undone.
 
     Such a device began to sample after the predecessor's device, and between the backup and its
@@ -339,8 +344,9 @@ def _may_replace_readings(series: StoredSeries, predecessor: InstallationReport)
         return False
     if series.find_undone_start() is not None and not series.has_inherited_samples:
         return True
-    # A link that was added since the backup shows no restore, but the predecessor's link does.
-    ranges = series.undone_range, predecessor.undone_range
+    # A link that no backup has shows no restore, but the predecessor's link or the cluster does.
+    ranges = [each for each in (series.undone_range, predecessor.undone_range) if each[1]]
+    ranges = ranges or [(0, recovery_second)]
     return any(start <= first_sample < end for start, end in ranges)
 
 

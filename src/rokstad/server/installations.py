@@ -241,6 +241,7 @@ class InstallationService:
             self._survey_predecessors,
             self._read_symbols,
             served.owned.second,
+            self._context.configuration.recovery_epoch,
         )
 
     async def _survey_predecessors(

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import UNVERIFIED_RATES_KEY, LinkSummary, Record, StateRecord
+from rokstad.protocol.records import UNVERIFIED_RATES_KEY, Block, LinkSummary, Record, StateRecord
 from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_file
 from rokstad.storage.archiver import read_unsealed_blocks
 from rokstad.storage.batches import unpack_records
@@ -97,10 +97,11 @@ class MergeInventories:
 
 @dataclass
 class _LogMetadata:
-    """The highest epoch and the metadata records of a source's log, by link."""
+    """The highest epoch, the metadata records and the latest block end of a log, by link."""
 
     epochs: dict[str, Epoch] = field(default_factory=dict)
     summaries: dict[str, LinkSummary] = field(default_factory=lambda: defaultdict(LinkSummary))
+    block_ends: dict[str, int] = field(default_factory=lambda: defaultdict(int))
 
 
 def merge_store(
@@ -246,7 +247,10 @@ class _Merge:
             summary = store.get_summary(link)
             # The sensors may have taken other rates since the backup.
             unverified = StateRecord(UNVERIFIED_RATES_KEY, summary.rate_revision, b"")
-            records = create_restore_records(get_newest_second(summary), int(now))
+            # The store's own readings can be from after a loss, so they show no change as kept.
+            sealed_end = get_newest_second(self._contents.get(link, LinkSummary()))
+            backup_end = max(sealed_end, self._metadata.block_ends[link])
+            records = create_restore_records(backup_end, int(now))
             records += [unverified, *self._list_restored_starts(link)]
             records += list_end_revocations(
                 previous.get(link, LinkSummary()),
@@ -459,7 +463,10 @@ def _merge_log(
             epochs: dict[str, Epoch] = {}
             for entry in batch:
                 if isinstance(entry, BlockEntry):
-                    records.setdefault(entry.link, []).extend(unpack_records([entry.batch]))
+                    unpacked = list(unpack_records([entry.batch]))
+                    records.setdefault(entry.link, []).extend(unpacked)
+                    ends = [each.end for each in unpacked if isinstance(each, Block)]
+                    metadata.block_ends[entry.link] = max([metadata.block_ends[entry.link], *ends])
                 elif isinstance(entry, ChunkEntry):
                     if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
                         records.setdefault(entry.link, []).append(entry.chunk)

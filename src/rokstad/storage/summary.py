@@ -33,7 +33,7 @@ from rokstad.storage.coverage import (
 HORIZON_KEY = "retention/horizon/1"
 # Marks a link that has been restored, so that a change of a device can repeat an undone one.
 RESTORE_KEY = "restore/1"
-# Its revision has the end of the readings that a restored store held.
+# Its revision has the end of the readings that a restored backup held.
 RESTORED_END_KEY = "restore/end/1"
 # An address follows it in the key of a restored start.
 _RESTORED_START_PREFIX = "restore/start/1/"
