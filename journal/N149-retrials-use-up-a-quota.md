@@ -12,4 +12,6 @@
 
 **Cost.** An event that is not the newest of the most urgent waits longer after a transient failure: about as long again as the failure lasted, or the longest backoff if it has low priority. Any accepted later event ends that wait. Retries without end can still exhaust a small enough quota.
 
-**Test.** `test_retrials_of_refused_events_leave_a_request_quota_for_a_critical_event`. It replaces the xfail, which also counted the first event's retries, every 0.02 s in that test, and so could not pass.
+**Tests.** `test_retrials_of_refused_events_back_off` replaces the xfail, which also counted the first event's retries, every 0.02 s in that test, and so could not pass. A model that checked it found that it has no quota, delivers no critical event, and passes if critical events get the low priority. `test_retrials_of_refused_events_leave_a_request_quota_for_a_critical_event` in `test_refusal_recovery.py` has both. It fails before this fix, and with that priority.
+
+This fix caused N242.

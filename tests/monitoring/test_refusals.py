@@ -739,9 +739,7 @@ def test_critical_event_that_is_committed_during_a_pass_ends_the_retry_delay(tmp
     ("value", "status", "max_trial_count"),
     [(WARNING_VALUE, 422, 3), (WARNING_VALUE, 500, 6), (CRITICAL_VALUE, 422, 6)],
 )
-def test_retrials_of_refused_events_leave_a_request_quota_for_a_critical_event(
-    tmp_path, monkeypatch, value, status, max_trial_count
-):
+def test_retrials_of_refused_events_back_off(tmp_path, monkeypatch, value, status, max_trial_count):
     def get_status(body):
         nonlocal now
         requests.append(sequences := [each["sequence"] for each in json.loads(body)["events"]])

@@ -55,6 +55,14 @@ def find_successor_sequences(events: Sequence[AlarmEvent]) -> set[int]:
     return sequences
 
 
+def select_unrelated_events(
+    refused: Iterable[RefusedEvent], events: Iterable[AlarmEvent]
+) -> list[RefusedEvent]:
+    """Return those of `refused` that have the subject of none of `events`."""
+    subjects = {subject for event in events for subject in _list_subjects(event)}
+    return [each for each in refused if subjects.isdisjoint(_list_subjects(each.event))]
+
+
 def spill_oldest_events(refused: list[RefusedEvent], spilled: list[Range]) -> int:
     """Move the excess of `refused` to `spilled`, and return the number of dropped events."""
     for each in refused[:-MAX_REFUSED_COUNT]:

@@ -31,7 +31,7 @@ from rokstad.server.alarms.emails import EmailPoster
 from rokstad.server.alarms.interruption import run_until_interrupted
 from rokstad.server.alarms.mailer import Mailer
 from rokstad.server.alarms.retrier import RefusedEventRetrier
-from rokstad.server.alarms.senders import NotificationError, NotificationSender
+from rokstad.server.alarms.senders import DeferralError, NotificationError, NotificationSender
 from rokstad.server.alarms.webhooks import PosterCallbacks, WebhookPoster
 
 # The events that follow a webhook request within this time share the next, unless one is critical.
@@ -262,17 +262,32 @@ class _ChannelFollower:
             await self._retry_refused_event()
 
     async def _retry_refused_event(self) -> None:
-        """Only the task that sends the later events may call this, which keeps them in order.
+        if self._retrier and self._retrier.get_delay() == 0:
+            await self._post_refused_event([], self._log.cursors[self._channel.name])
 
-        A critical event cancels the request. The refused event then stays owed, as after a timeout.
+    async def _post_refused_event(self, pending: Sequence[AlarmEvent], start: int) -> bool:
+        """Return whether an event that is set aside, and unrelated to `pending`, was confirmed.
+
+        Only the task that sends the later events may call this, which keeps them in order. A
+        critical event from `start` cancels the request. The refused event then stays owed.
         """
-        if not (retrier := self._retrier) or retrier.get_delay() != 0:
-            return
-        if await run_until_interrupted(
-            retrier.post_next_event(self._outbox.get_sensors()),
-            self._wait_for_critical_event(self._log.cursors[self._channel.name]),
+        assert self._poster is not None and self._retrier is not None
+        if event := await run_until_interrupted(
+            self._retrier.post_next_event(self._outbox.get_sensors(), pending),
+            self._wait_for_critical_event(start),
         ):
+            self._poster.record_late_confirmation(event)
             self._outbox.request_commit()
+        return event is not None
+
+    async def _retry_unrelated_events(self, pending: Sequence[AlarmEvent]) -> None:
+        """Post the events that are set aside until one fails, or a new event is committed."""
+        end = pending[-1].sequence + 1
+        if self._refused_events and not self._has_more_urgent_event(end, "warning"):
+            committed_sequence = self._log.committed_sequence
+            while await self._post_refused_event(pending, end):
+                if self._log.committed_sequence != committed_sequence:
+                    return
 
     async def _load_spilled_events(self) -> None:
         loader = SpilledEventLoader(self._refused_events, self._spilled_ranges)
@@ -286,7 +301,12 @@ class _ChannelFollower:
         assert self._poster is not None
         end, previous = events[-1].sequence + 1, self._refused_events[-1:]
         while events:
-            count = await self._poster.post_prefix(events, self._outbox.get_sensors())
+            try:
+                count = await self._poster.post_prefix(events, self._outbox.get_sensors())
+            except NotificationError as error:
+                if self._poster.refused_ids and not isinstance(error, DeferralError):
+                    await self._retry_unrelated_events(events)
+                raise
             dropped_count = spill_oldest_events(self._refused_events, self._spilled_ranges)
             self._log.dropped_notification_count += dropped_count
             self._log.advance_cursor(self._channel.name, events[count - 1].sequence + 1)

@@ -5,11 +5,13 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Sequence
 
 from rokstad.alarms.channels import WebhookChannel
+from rokstad.alarms.model import AlarmEvent
 from rokstad.alarms.refused_events import (
     MAX_REFUSED_COUNT,
     RefusedEvent,
     confirm_events,
     has_same_subject,
+    select_unrelated_events,
 )
 from rokstad.alarms.views import create_event_view
 from rokstad.net.outbound import compute_retry_delay
@@ -55,25 +57,30 @@ class RefusedEventRetrier:
             self._due_time = min(self._due_time, time.monotonic() + compute_retry_delay(1))
         return max(self._due_time - time.monotonic(), 0)
 
-    async def post_next_event(self, sensors: Sequence[SensorInfo]) -> bool:
-        """Make at most one request, and return whether it was confirmed.
+    async def post_next_event(
+        self, sensors: Sequence[SensorInfo], pending: Sequence[AlarmEvent]
+    ) -> AlarmEvent | None:
+        """Make at most one request, and return its event if it was confirmed.
 
-        A deferral or a cancellation leaves the event at the front of the round.
+        A deferral or a cancellation leaves the event at the front of the round. An event with the
+        subject of one of `pending` is left out: the receiver may have that one unconfirmed, and
+        would then drop its repeat and keep the outdated state.
         """
+        self._queue = deque(select_unrelated_events(self._queue, pending))
         try:
             if not self._queue:
                 if self._spilled_ranges and len(self._refused_events) < MAX_REFUSED_COUNT:
                     await self._load_spilled_events()
-                if not self._refused_events:
-                    return False
-                self._start_round()
+                if not (events := select_unrelated_events(self._refused_events, pending)):
+                    return None
+                self._start_round(events)
             refused, is_confirmed = self._queue[0], False
             if any(each is refused for each in self._refused_events):
                 is_confirmed = await self._post_event(refused, sensors)
         except NotificationError:
             self._deferral_count += 1
             self._due_time = time.monotonic() + compute_retry_delay(self._deferral_count)
-            return False
+            return None
         self._queue.popleft()
         self._deferral_count = 0
         if is_confirmed and not self._is_full_round:
@@ -81,11 +88,11 @@ class RefusedEventRetrier:
             self._round_count = 0 if self._spilled_ranges else self._round_count
         if not self._queue:
             self._due_time = time.monotonic() + compute_retry_delay(max(self._round_count, 1))
-        return is_confirmed
+        return refused.event if is_confirmed else None
 
-    def _start_round(self) -> None:
-        events = self._refused_events
-        counts = {each.event.sequence: self._attempt_counts[each.event.sequence] for each in events}
+    def _start_round(self, events: Sequence[RefusedEvent]) -> None:
+        sequences = (each.event.sequence for each in self._refused_events)
+        counts = {sequence: self._attempt_counts[sequence] for sequence in sequences}
         self._attempt_counts = Counter(counts)
         turn = next((e for e in events if e.event.sequence > self._turn_sequence), events[0])
         self._turn_sequence = turn.event.sequence

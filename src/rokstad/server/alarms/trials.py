@@ -53,7 +53,7 @@ class TimeoutFilter:
 class _Trials(NamedTuple):
     failure_count: int
     last_time: float
-    # Whether the event is not critical, and was last refused with the first event's status.
+    # Whether the event's alarm is not critical, and it was last refused like the first event.
     is_low_priority: bool
 
 
@@ -77,8 +77,8 @@ class TrialSchedule:
     def select_retrials(self, events: Sequence[AlarmEvent], *, now: float) -> list[int]:
         """Return the indices of the failed later `events` that are due, the most urgent first.
 
-        The newest of the most urgent events has no growing backoff. The second index is that of
-        the event with the fewest trials, so that urgent events starve no other.
+        The newest event, and the newest of the most urgent, have no growing backoff. The second
+        index is that of the event with the fewest trials, so that urgent events starve no other.
         """
         trials = {
             i: each for i in range(1, len(events)) if (each := self._trials.get(events[i].id))
@@ -90,9 +90,8 @@ class TrialSchedule:
 
         def is_due(index: int) -> bool:
             count, last_time, is_low_priority = trials[index]
-            limit = (
-                2 * is_low_priority if index == newest else _MAX_INTERVALS_PER_EVENT * len(trials)
-            )
+            is_newest = index in (newest, len(events) - 1)
+            limit = 2 * is_low_priority if is_newest else _MAX_INTERVALS_PER_EVENT * len(trials)
             backoff = limit if is_low_priority and count > 1 else min(1 << count - 1, limit)
             return now >= last_time + backoff * self._interval_seconds
 
@@ -113,7 +112,7 @@ class TrialSchedule:
         if previous or not self._trials:
             self._retrial_time = now + self._interval_seconds
         is_same_refusal = isinstance(failure, RefusalError) and str(failure) == str(first_error)
-        is_low_priority = is_same_refusal and get_urgency(event) != "critical"
+        is_low_priority = is_same_refusal and event.alarm.trigger.severity != "critical"
         count = previous.failure_count + 1 if previous else 1
         self._trials[event.id] = _Trials(count, now, is_low_priority)
         self.timeouts.record_failure(event, failure)

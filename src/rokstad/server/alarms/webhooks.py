@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from rokstad.alarms.channels import WebhookChannel
+from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.model import AlarmEvent
 from rokstad.alarms.refused_events import (
     RefusedEvent,
@@ -120,6 +121,8 @@ class WebhookPoster:
         self._retry_limit = _INITIAL_RETRY_LIMIT
         # The timeouts of the events that are set aside, and those of them that have recurred.
         self._timeouts, self._recurring_timeouts = TimeoutFilter(), TimeoutFilter()
+        # The events below this sequence number were pending when `_recheck_first_event` failed.
+        self._recheck_sequence = 0
 
     @property
     def is_refusing_content(self) -> bool:
@@ -131,12 +134,16 @@ class WebhookPoster:
         self._content_error = ""
         self._early_sequences.clear()
 
+    def record_late_confirmation(self, event: AlarmEvent) -> None:
+        """Expect no timeout of the events like `event`, which was set aside and is now accepted."""
+        self._timeouts.discard_events([event])
+
     async def post_prefix(self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]) -> int:
         """Return how many of the first `events` were confirmed or set aside, which is at least 1.
 
         Raises `NotificationError` if the call is to be repeated.
         """
-        count = await self._skip_recurring_timeouts(events)
+        count = await self._skip_recurring_timeouts(events, sensors)
         count = count or await self._post_first_events(events, sensors)
         self.refused_ids.clear()
         self._repeat_counts.clear()
@@ -148,19 +155,45 @@ class WebhookPoster:
             self._failed_probe_count, self._retry_limit = 0, _INITIAL_RETRY_LIMIT
         return count
 
-    async def _skip_recurring_timeouts(self, events: Sequence[AlarmEvent]) -> int:
+    async def _skip_recurring_timeouts(
+        self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]
+    ) -> int:
         """Set aside the first `events` that are expected to time out, if another one follows.
 
-        Return their number. The expectation lasts while two events like them are still owed.
+        Return their number, or 1 if the first is accepted. The expectation lasts while two events
+        like them are still owed.
         """
         owed = [each.event for each in self._refused_events]
         self._timeouts = self._timeouts.restrict_to(owed, 1)
         self._recurring_timeouts = timeouts = self._timeouts.restrict_to(owed, 2)
         if count := next((i for i, e in enumerate(events) if not timeouts.matches_event(e)), 0):
+            if any(
+                get_urgency(each) == "critical" and each.sequence >= self._recheck_sequence
+                for each in events[:count]
+            ):
+                if await self._recheck_first_event(events[0], sensors):
+                    return self._confirm_prefix(events[:1])
+                self._recheck_sequence = events[-1].sequence + 1
             successors = find_successor_sequences(events)
             await self._save_early_sequences(self._early_sequences | successors)
             self._refused_events += map(self._create_refused_event, events[:count])
         return count
+
+    async def _recheck_first_event(self, event: AlarmEvent, sensors: Sequence[SensorInfo]) -> bool:
+        """Return whether `event` is accepted within `_MIN_RECHECK_SECONDS`. Raise a deferral."""
+        views, _, _ = self._create_batch([event], sensors, MAX_BATCH_BYTES)
+
+        async def send_request() -> bool:
+            await self._sender.send_webhook(self._channel, views)
+            return True
+
+        try:
+            timeout = asyncio.sleep(_MIN_RECHECK_SECONDS)
+            return bool(await run_until_interrupted(send_request(), timeout))
+        except DeferralError:
+            raise
+        except NotificationError:
+            return False
 
     async def _post_first_events(
         self, events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]
