@@ -8,6 +8,8 @@
 
 **Rejected, by reading.** Ending the expectation alone: the first crossing after a repair precedes any accepted retry. Retrying the untried event first: after a failover, an older event could then follow it without its copy. Removing the filter: N101's first attempt measured 45 to over 75 s.
 
-**Cost.** A critical alarm can wait 2 s longer behind another critical one whose requests time out. Until a retry is accepted, an event can still be set aside if it is not critical, or if the repaired receiver takes over 2 s.
+**Measured** with the finder's script: 0.1 to 0.7 s, in two runs.
+
+**Cost.** Behind a flapping critical alarm whose requests time out, other critical alarms took 2 to 50 s in two runs, and four of ten took over 30 s. Before this fix they took 8 to 45 s, and one of ten did. Before N101's fix they took 85 s, growing beyond 238 s. The request explains only 2 s of that. Our unconfirmed guess is that the shifted timing more often leaves the flapping event last, where it gets the ordinary four attempts. Until a retry is accepted, an event can still be set aside if it is not critical, or if the repaired receiver takes over 2 s.
 
 **Tests.** `test_repaired_webhook_gets_a_new_alarm_before_the_events_that_timed_out` and `test_critical_events_that_time_out_cost_one_short_request` in `tests/monitoring/test_refusal_recovery.py`.
