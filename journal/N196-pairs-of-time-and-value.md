@@ -11,3 +11,5 @@
 **Test.** `test_adjacent_pairs_of_time_and_value_must_share_their_times`.
 
 **Regression.** A model that tested the fix had `Column1,Column2` refused, because a reading of 45000 could be a serial date. Numbers now count as times only under a time's name. It also found that `Date_PZ2` and `timestamp_right` were missed. Varying dates between other columns are now refused if their name is empty or contains the time column's.
+
+**Second regression.** The next tester had nine ordinary layouts refused, such as `Date,Level,Updated,Comment`. The name must now also have a number or a join's suffix (`test_dates_with_another_meaning_are_no_time`). So pairs under `Date` and `Date of flow` still share the first times, with a note. It also found that `logged_at` outranked pandas' unnamed index, which is now ambiguous.

@@ -11,3 +11,4 @@
 **Test.** `test_one_backup_restores_a_cluster_that_lost_every_disk` checks the printed time.
 
 **Second find.** A model that tested the fix got no time after a restore with damage. It is now printed before the error.
+The next tester found that its "only" then contradicted the error about two histories, so the line now refers to that list.

@@ -533,6 +533,27 @@ def test_a_constant_date_between_readings_is_no_time(import_series):
     assert import_series(text) == TWO_SERIES
 
 
+@pytest.mark.parametrize(
+    "names", ["Date,a,Updated", "Date,a,Date of max", "timestamp,a,received_timestamp"]
+)
+def test_dates_with_another_meaning_are_no_time(import_series, names):
+    text = f"{names},b\n{FIRST},1.5,2024-03-14,\n{SECOND},,2024-03-15,2.5\n"
+    assert import_series(text) == TWO_SERIES
+
+
+@pytest.mark.xfail(strict=True, reason="N196: the name does not tell it from `Date of max`")
+def test_a_pair_of_time_and_value_under_any_name_is_refused(import_series):
+    with pytest.raises(InvalidInputError, match="may be the time"):
+        import_series(f"Date,a,Date of b,b\n{FIRST},1.5,{SECOND},2.5\n{SECOND},1,{FIRST},2\n")
+
+
+def test_an_unnamed_index_of_times_is_not_outranked_by_another_name(import_series):
+    text = f",a,logged_at\n{FIRST},1.5,{SECOND}\n"
+    with pytest.raises(InvalidInputError, match=r"'logged_at'.*may be the time"):
+        import_series(text)
+    assert import_series(text, exclude=("logged_at",)) == [{FIRST: 1.5}]
+
+
 def test_a_comment_is_no_evidence_of_a_decimal_point(import_series):
     with pytest.raises(InvalidInputError, match=r"'1\.000' is ambiguous"):
         import_series(f"time;a;comment\n{FIRST};999;rain, wind\n{SECOND};1.000;J.K.\n")

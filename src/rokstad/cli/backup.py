@@ -52,8 +52,9 @@ def restore_node(
     if time_ns := load_node_configuration(load_settings(node_directory)).updated_at_ns:
         change_time = datetime.fromtimestamp(time_ns // 10**9, UTC)
         typer.echo(
-            f"The node's configuration has the changes up to {change_time:%Y-%m-%dT%H:%M:%SZ}. "
-            "Repeat only those after the latest such time of any node."
+            f"The node's configuration was last changed at {change_time:%Y-%m-%dT%H:%M:%SZ}. "
+            "Repeat the changes after the latest such time of any node"
+            + (", and any that are listed below." if report.damage else ".")
         )
     _validate_report(report)
 

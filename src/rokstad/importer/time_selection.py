@@ -122,7 +122,7 @@ def _validate_unique_time(
             is_time = (
                 not is_selected
                 and other in inner_columns
-                and (not other.name or get_base_name(part) in get_base_name(other))
+                and _may_be_renamed_duplicate(other.name, get_base_name(part))
                 and _has_dates(other)
                 and len(other.cells[:SAMPLED_CELLS].unique()) > 1
             )
@@ -132,6 +132,12 @@ def _validate_unique_time(
                 "otherwise --exclude it under a name of its own"
             )
             raise table.create_cell_error(other, 0, problem)
+
+
+def _may_be_renamed_duplicate(name: str, base_name: str) -> bool:
+    """Return whether `name` is empty, or is `base_name` with a number or a join's suffix."""
+    name = normalize_column_name(ZONE_PATTERN.sub("", name))
+    return not name or (base_name in name and bool(re.search(r"\d|_(right|y)$", name)))
 
 
 def _has_dates(column: Column) -> bool:
@@ -198,7 +204,11 @@ def _select_date_column(table: Table, columns: list[Column]) -> Column:
     ]
     candidates = (
         [column for column in dated if column.name.lower() in _TIMESTAMP_NAMES]
-        or [column for column in dated if column.name and names_reading_time(column.name)]
+        or [
+            column
+            for column in dated
+            if (names_reading_time(column.name) if column.name else column is table.columns[0])
+        ]
         or dated
         or named[:1]
     )
@@ -208,7 +218,7 @@ def _select_date_column(table: Table, columns: list[Column]) -> Column:
         if other.cells != candidates[0].cells:
             problem = (
                 f"may be the time, as may column {candidates[0].name!r}. "
-                f"{_SEPARATE_TIMES_REMEDY}; otherwise pass --time-column"
+                f"{_SEPARATE_TIMES_REMEDY}; otherwise pass --time-column, or --exclude it"
             )
             raise table.create_cell_error(other, 0, problem)
     return candidates[0]
