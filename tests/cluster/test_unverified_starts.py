@@ -38,7 +38,7 @@ def inspect_owner(cluster):
     return starts, source, has_undecided_change(source, catalog, owned.second)
 
 
-@pytest.mark.parametrize("evidence", ["empty_disk", "gateway"])
+@pytest.mark.parametrize("evidence", ["empty_disk", "gateway", "empty_disk_alone"])
 def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, evidence):
     field = cluster.site.fields[LINK]
     field.devices[0].reboot(START_SECOND + 50)
@@ -51,7 +51,11 @@ def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, evidence):
 
     cluster.kill_nodes("AC")
     exchange_flash(cluster, create_memory_flash(random.Random(1)))
-    cluster.nodes["C"].replace_disk(None if evidence == "empty_disk" else snapshot)
+    cluster.nodes["C"].replace_disk(snapshot if evidence == "gateway" else None)
+    if evidence == "empty_disk_alone":
+        # A restarted gateway knows no rate revision.
+        cluster.site.kill_process()
+        cluster.site.start_process()
     for _ in range(2):
         cluster.start_nodes("BC")
         cluster.run_for(70)
@@ -66,6 +70,36 @@ def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, evidence):
     cluster.run_for(30)
     starts, _, has_wait = inspect_owner(cluster)
     assert (starts, has_wait) == (expected_starts, False)
+
+
+FORGETS_EMPTY_DISK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N250: a restart forgets that the disk was empty"
+)
+
+
+@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=FORGETS_EMPTY_DISK)])
+def test_empty_disk_is_evidence_after_a_late_election(cluster, has_restart):
+    # B has the other sensors' rates, so that none of them shows the loss.
+    cluster.site.fields[LINK].devices[0].reboot(START_SECOND + 310)
+    cluster.run_for(300)
+    cluster.kill_nodes("B")
+    cluster.run_for(70)
+    assert 0 in inspect_owner(cluster)[0]
+    cluster.kill_nodes("AC")
+    cluster.site.kill_process()
+    exchange_flash(cluster, create_memory_flash(random.Random(1)))
+    cluster.nodes["C"].replace_disk(None)
+    cluster.coordinator.deferred_links.add(LINK)
+    cluster.start_nodes("BC")
+    cluster.site.start_process()
+    cluster.run_for(5)
+    if has_restart:
+        cluster.kill_nodes("C")
+        cluster.start_nodes("C")
+    cluster.coordinator.deferred_links.clear()
+    cluster.run_for(70)
+    starts, _, _ = inspect_owner(cluster)
+    assert 0 not in starts
 
 
 def test_new_sensor_is_streamed_after_a_restart_without_one_node(cluster):

@@ -120,7 +120,8 @@ class LinkCollector:
         self._records: list[Record] = []
         # The slots since the last second in which any slot had a packet.
         self.empty_slot_count = 0
-        self._sequence = itertools.count()
+        # Sequence number 0 is that of the deferral which the owner writes for an empty disk.
+        self._sequence = itertools.count(1)
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
         self._installation_starts = sorted(
