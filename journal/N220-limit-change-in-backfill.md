@@ -8,7 +8,7 @@
 
 **Rejected.** Retaining all boundaries: a backlog inside a looser limit would clear an alarm that no recovery ended, and readings beyond a tighter limit would split one. Two tests guard against that.
 
-**Open.** With a persistence time, a changed limit still discards the runs, and with them the boundaries. A run needs up to that many seconds of readings on each side of a gap; no attempt was made. A range is also discarded if its deciding sample was only a newest reading whose value is no longer known.
+**Open.** With a persistence time, a changed limit still discards the runs, and with them the boundaries. A run needs up to that many seconds of readings on each side of a gap; no attempt was made. N251 has the other remaining cases.
 
 **Cost.** A change of a limit reads up to two samples per evaluated range of each sensor that has a gap or several installations. Not timed.
 

@@ -101,3 +101,39 @@ def test_readings_beyond_a_tighter_limit_do_not_split_the_alarm():
     for start in (2, 6):
         harness.add_values(start, [7, 7])
     assert describe_alarms(harness) == [("high", 2, None, 1)]
+
+
+@pytest.mark.parametrize("limit", [9.8, 10.2])
+@pytest.mark.parametrize("last_value", [9.5, math.nan], ids=["hysteresis", "missing"])
+@pytest.mark.parametrize(("next_value", "end"), [(20, 10), (0, 6)])
+def test_backlog_continues_an_excursion_with_an_indecisive_end(limit, last_value, next_value, end):
+    harness = MonitorHarness(create_rules(10)[:1])
+    harness.add_values(0, [0, 20, 20, last_value, last_value, last_value])
+    harness.add_values(12, [0])
+    harness.set_rules(create_rules(limit)[:1])
+    harness.add_values(6, [next_value] * 4 + [0] * 2)
+    assert describe_alarms(harness) == [("high", 1, end, 1)]
+
+
+def test_superseded_newest_readings_beyond_a_tighter_limit_do_not_split_the_alarm():
+    harness = MonitorHarness(create_rules(10)[:1])
+    harness.add_values(0, [7, 7])
+    for second in (4, 6, 8):
+        harness.add_newest_reading(second, 7)
+    harness.add_values(10, [7, 7])
+    harness.set_rules(create_rules(5)[:1])
+    harness.add_values(2, [7] * 2)
+    harness.add_values(4, [7] * 6)
+    assert [(each[2], each[3]) for each in describe_alarms(harness)] == [(None, 1)]
+
+
+@pytest.mark.xfail(strict=True, reason="N251: the value of a superseded newest reading is unknown")
+def test_tighter_limit_retains_the_end_at_a_superseded_newest_reading():
+    harness = MonitorHarness(create_rules(10)[:1])
+    harness.add_values(0, [0, 20, 20])
+    harness.add_newest_reading(6, 0)
+    harness.add_values(12, [20])
+    harness.set_rules(create_rules(9.8)[:1])
+    harness.add_values(3, [20, 20, 20])
+    harness.add_values(6, [0] * 6)
+    assert describe_alarms(harness) == [("high", 1, None, 2)]

@@ -15,7 +15,8 @@ class LimitChange:
     """The change to `trigger` of an installation whose `ranges` have `former` boundaries.
 
     The alarms were derived under `former_limit`, and late blocks are compared with `trigger`.
-    A boundary therefore remains only if both give it the same state at each end.
+    A boundary therefore remains only if its first reading has the same state under both,
+    and its last samples do not have another one.
     """
 
     def __init__(
@@ -75,7 +76,8 @@ class LimitChange:
         if boundary.first.value is not None and start <= boundary.first.second < end:
             values[boundary.first.second - start] = boundary.first.value
         last = find_boundary(classify_values(self._trigger, start, values))
-        return last is not None and last.is_raised_at_end == boundary.is_raised_at_end
+        # A sample that is missing or within the hysteresis does not change the state.
+        return last is None or last.is_raised_at_end == boundary.is_raised_at_end
 
     def _get_tail_range(self, evaluated: Range) -> Range:
         """Return the end of `evaluated` that has its last sample, even if that is due again."""
