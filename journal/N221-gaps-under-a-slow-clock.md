@@ -6,6 +6,6 @@
 
 **Fix.** That estimate is never before the link's newest stored second.
 
-**Limit.** Until the first tick, a slow clock can still hide a change that is later than every reading of the link, and a fast one can show a scheduled change early. No stored reading is affected.
+**Limit.** Until the first tick, a slow clock can still hide a change that is later than every reading of the link, and a fast one can show a scheduled change early. No stored reading is affected. N253 continues this.
 
 **Test.** `tests/server/test_served_link_time.py`.

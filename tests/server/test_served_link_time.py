@@ -3,6 +3,8 @@
 import time
 from types import SimpleNamespace
 
+import pytest
+
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.series import report_gaps
 from rokstad.protocol.records import SeriesStart
@@ -21,3 +23,27 @@ def test_slow_clock_hides_no_backlog_that_precedes_a_stored_reading():
     served = ServedLink(SimpleNamespace(second=None), source, LatestSamples(source))
     report = report_gaps([source.get_series(0)], start, start + 30, served.estimate_second())
     assert [(gap.start, gap.end) for gap in report.gaps] == [(start + 5, start + 20)]
+
+
+@pytest.mark.parametrize(
+    "end_offset",
+    [
+        pytest.param(0, id="gateway stopped at the failover"),
+        pytest.param(
+            -100,
+            id="gateway stopped before the failover",
+            marks=pytest.mark.xfail(
+                strict=True, reason="N253: the time before the ownership is not counted"
+            ),
+        ),
+    ],
+)
+def test_link_time_advances_despite_a_slow_clock(end_offset):
+    ownership_second, elapsed_seconds = int(time.time()) + 3600, 60
+    harness = DeliveryHarness([create_sensor("sensor", "a", 0)])
+    harness.commit_records("a", create_block(0, ownership_second + end_offset, [1]))
+    source, start_time = harness.sources["a"], time.monotonic() - elapsed_seconds
+    served = ServedLink(
+        SimpleNamespace(second=None), source, LatestSamples(source), _sampled_at=start_time
+    )
+    assert served.estimate_second() == pytest.approx(ownership_second + elapsed_seconds, abs=10)

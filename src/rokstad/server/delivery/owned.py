@@ -64,10 +64,12 @@ class ServedLink:
     def estimate_second(self) -> int:
         """Return the extrapolated link time.
 
-        Before the first tick, that is the wall clock, unless the newest stored second is later.
+        Before the first tick, that is the wall clock. But all stored readings then precede this
+        ownership, so link time is at least the newest stored second plus the ownership's duration.
         """
         if self.owned.second is None:
-            return max(int(time.time()), self.source.get_link_end() - 1)
+            earliest = self.source.get_link_end() - 1 + int(self.sample_idle_seconds())
+            return max(int(time.time()), earliest)
         return self.owned.second + int(self.sample_idle_seconds())
 
     def compute_silence_threshold(self, max_age: int) -> int:
