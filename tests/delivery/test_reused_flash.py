@@ -114,3 +114,14 @@ def test_older_flash_of_a_repeated_replacement_provides_the_seconds_since_the_ba
     register.collect_samples(register.chain[1], 0, 0, 50, 20, is_inherited=True)
     register.redate_installations()
     assert list(get_values(register.read_query()).values()) == [1] * 10 + [2] * 30
+
+
+@pytest.mark.xfail(strict=True, reason="N252: a query reports `lost` before a provisional end")
+def test_lost_seconds_of_a_query_are_final():
+    register = Register()
+    register.collect_samples(register.chain[0], 0, 0, 20)
+    register.end_installation(30, is_provisional=True, abandons_backlog=True)
+    lost_seconds = {row[1] for row in register.read_query() if row[3] == "lost"}
+    register.collect_samples(register.chain[1], 0, 0, 40, is_inherited=True)
+    register.redate_installations()
+    assert lost_seconds <= {row[1] for row in register.read_query() if row[3] == "lost"}
