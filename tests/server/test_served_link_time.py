@@ -2,6 +2,7 @@
 
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.series import report_gaps
 from rokstad.protocol.records import SeriesStart
 from rokstad.server.delivery.owned import ServedLink
+from rokstad.server.installations import InstallationService
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 
 
@@ -47,3 +49,20 @@ def test_link_time_advances_despite_a_slow_clock(end_offset):
         SimpleNamespace(second=None), source, LatestSamples(source), _sampled_at=start_time
     )
     assert served.estimate_second() == pytest.approx(ownership_second + elapsed_seconds, abs=10)
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_slow_clock_clears_no_reported_backlog(is_reported, is_abandoned):
+    start = int(time.time()) + 3600
+    sensor = create_sensor("sensor", "a", 0, valid_until=start + 100, is_abandoned=is_abandoned)
+    harness = DeliveryHarness([sensor])
+    harness.commit_records("a", SeriesStart(0, start), create_block(0, start, [1] * 5))
+    source = harness.sources["a"]
+    owned = SimpleNamespace(link="a", second=None, sensors=[sensor], has_read_quorum=True)
+    served = SimpleNamespace(links={"a": ServedLink(owned, source, LatestSamples(source))})
+    context = SimpleNamespace(configuration=SimpleNamespace(max_age=8), transport=Mock())
+    service = InstallationService(context, SimpleNamespace(served=served))
+    findings = service.list_overdue_backlogs(owned, [sensor.valid_until] * is_reported)
+    expected = [sensor.valid_until] if is_reported and not is_abandoned else []
+    assert [finding.start for finding in findings] == expected

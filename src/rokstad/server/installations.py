@@ -89,12 +89,20 @@ class InstallationService:
                 except UnavailableError as error:
                     _logger.warning("redating_delayed", link=served.owned.link, error=str(error))
 
-    def list_overdue_backlogs(self, owned: OwnedLink) -> list[Finding] | None:
-        """Return the ended installations of a link whose last readings are overdue."""
+    def list_overdue_backlogs(
+        self, owned: OwnedLink, reported_ends: Sequence[int]
+    ) -> list[Finding] | None:
+        """Return the ended installations of a link whose last readings are overdue.
+
+        `reported_ends` are those of the active alarms. They stay overdue until the first tick,
+        since the estimate of link time may be too early.
+        """
         served = self._delivery.served.links.get(owned.link)
         if served is None or not served.has_read_quorum:
             return None
         due_second = served.estimate_second() - 2 * self._context.configuration.max_age
+        if owned.second is None:
+            due_second = max([due_second, *reported_ends])
         findings = []
         for sensor in owned.sensors:
             if sensor.valid_until is None or sensor.valid_until > due_second:

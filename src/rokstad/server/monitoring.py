@@ -40,7 +40,12 @@ def create_monitoring(
     drift = DriftService(context, data_plane, delivery, alarms)
     keys = KeyService(context)
     installations = InstallationService(context, delivery)
-    alarms.add_condition_source("backlog_wait", installations.list_overdue_backlogs)
+    alarms.add_condition_source(
+        "backlog_wait",
+        lambda owned: installations.list_overdue_backlogs(
+            owned, alarms.list_active_starts(owned.link, "backlog_wait")
+        ),
+    )
     alarms.add_condition_source("collector_failure", data_plane.failures.get_findings)
     health = HealthReporter(context, data_plane, alarms, mqtt)
     routers = [

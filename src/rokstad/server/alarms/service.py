@@ -75,6 +75,12 @@ class AlarmService:
         if self._sources.setdefault(condition, get_findings) is not get_findings:
             raise ValueError(f"condition {condition!r} already has a source")
 
+    def list_active_starts(self, link: str, condition: Condition) -> list[int]:
+        """Return the latest start of each active alarm of `condition` on the owned `link`."""
+        table = self.workers[link].state.table
+        alarms = (table.find_active_alarm(each, condition) for each in table.active_conditions)
+        return [alarm.last_raise.second for alarm in alarms if alarm]
+
     def watch_evaluators(self, component: Component, evaluators: LinkEvaluators[Any]) -> None:
         """Report a failure of one of `evaluators` in the node's health, and as its link's alarm."""
         check = partial(evaluators.describe_failure, component)
