@@ -4,6 +4,6 @@
 
 **Cause.** Python decodes such bytes to lone surrogates, which no encoder accepts.
 
-**Fix.** Every command refuses such text with exit status 2 before it runs. Paths are exempt, since a recording with a Latin-1 name can be read. A command that must encode such a path exits 1 with a message.
+**Fix.** Every command refuses such text with exit status 2 before it runs. Paths are exempt, since an inventory with a Latin-1 name can be read (`import` refuses such a recording). A command that must encode such a path exits 1 with a message.
 
 **Test.** `tests/client/test_text_arguments.py`.

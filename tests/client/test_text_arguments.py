@@ -33,3 +33,17 @@ def test_path_is_read_or_refused_without_a_traceback(tmp_path):
     result = run_command(tmp_path, "cluster", "init", LATIN_1_TEXT + b"-cluster", *options)
     assert result.returncode == 1
     assert result.stderr.startswith(b"error: this command needs a path in UTF-8")
+
+
+@pytest.mark.parametrize("is_working_directory", [False, True])
+def test_error_names_the_path_and_no_token(tmp_path, is_working_directory):
+    inventory_path, directory = tmp_path / "sensors.csv", tmp_path / "d\udce6mning"
+    inventory_path.write_text("sensor_id,dam,link,kind\ns0,d,l,strain\n")
+    directory.mkdir()
+    options = "--sensors", inventory_path, "--nodes", "1"
+    if is_working_directory:
+        result = run_command(directory, "cluster", "init", "cluster", *options)
+    else:
+        result = run_command(tmp_path, "cluster", "init", directory, *options)
+    expected = f"error: this command needs a path in UTF-8, got '{tmp_path}/d\\xe6mning'\n"
+    assert (result.returncode, result.stderr.decode()) == (1, expected)

@@ -2,7 +2,10 @@
 
 import functools
 import os
+import sys
 from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
 
 import typer
 
@@ -11,6 +14,15 @@ from rokstad.errors import InvalidInputError, RokstadError
 
 def is_utf8(text: str) -> bool:
     return not any("\ud800" <= character <= "\udfff" for character in text)
+
+
+def list_non_utf8_inputs() -> list[str]:
+    """Return those of the arguments and the working directory that are not UTF-8."""
+    inputs = sys.argv[1:]
+    # A command with absolute paths also runs in a deleted working directory.
+    with suppress(OSError):
+        inputs.append(str(Path.cwd()))
+    return [text for text in inputs if not is_utf8(text)]
 
 
 def add_text_validation(app: typer.Typer) -> None:
@@ -34,9 +46,9 @@ def _wrap_command(command: Callable[..., object]) -> Callable[..., object]:
             return command(**arguments)
         except UnicodeEncodeError as error:
             # Some libraries and file formats take a path only as text.
-            raise RokstadError(
-                f"this command needs a path in UTF-8, got {_format_bytes(error.object)}"
-            ) from error
+            # `error.object` can be a whole document with credentials, so it is never shown.
+            paths = ", ".join(map(_format_bytes, list_non_utf8_inputs()))
+            raise RokstadError(f"this command needs a path in UTF-8, got {paths}") from error
 
     return run_command
 
