@@ -13,9 +13,17 @@ import numpy as np
 import pytest
 
 from rokstad.codec.quantizer import MISSING, OVERWRITTEN
-from rokstad.devices.file_flash import FileDevice, Installation, open_flash
+from rokstad.devices.file_flash import (
+    _WRITE_MARK,
+    _WRITE_MARK_OFFSETS,
+    FileDevice,
+    Installation,
+    open_flash,
+)
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.machine_clocks import derive_clock_id, read_monotonic_us
+from rokstad.sensor.flash import Flash
+from rokstad.sensor.settings import Settings, encode_settings
 
 RELEASED_FLASH = Path(__file__).parents[1] / "release" / "node-0.1.0" / "sensor.flash"
 RNG = random.Random(1)
@@ -163,3 +171,23 @@ def test_flipped_bit_in_the_write_mark_is_not_taken_for_a_copy(tmp_path):
             for mask in (1, 128, 0):
                 os.pwrite(file.fileno(), bytes([byte ^ mask]), offset)
                 assert not device.was_replaced(status, 0), offset
+
+
+@pytest.mark.parametrize(
+    "acknowledgement_delay",
+    [0, pytest.param(60, marks=pytest.mark.xfail(strict=True, reason="N263: taken for a copy"))],
+)
+def test_final_acknowledgement_without_a_write_mark_is_no_copy(path, acknowledgement_delay):
+    with open_flash(path, OWNER, RNG):
+        pass
+    with path.open("r+b") as file:
+        # The file may have been written up to 60 s before `second`, so a slow disk has 30 s.
+        flash, second = Flash(device := FileDevice(file)), int(time.time()) + 30
+        flash.append_symbols(second - acknowledgement_delay, np.array([7]))
+        settings = Settings(acknowledged_until=flash.bounds.next_second, beacon_second=second)
+        flash.write_settings(encode_settings(settings))
+        # Release a51c5a4 wrote no write mark.
+        for offset in _WRITE_MARK_OFFSETS:
+            device.overwrite_bytes(0, offset, b"\xff" * _WRITE_MARK.size)
+    with open_flash(path, OWNER, RNG) as reopened:
+        assert reopened.series_id == flash.series_id
