@@ -593,3 +593,18 @@ def test_backward_slew_in_a_long_downtime_makes_no_sample_lost(slew_ppm):
     run_outage(link, 10)
     link.run_seconds(20)
     assert set(link.collect_states()) == {"ok"}
+
+
+@pytest.mark.xfail(strict=True, reason="the mark does not locate the second longest stall")
+def test_jump_in_the_downtime_keeps_the_samples_after_two_short_stalls():
+    link = stop_sensor()
+    link.sensor_offset_us += 2 * MICROSECONDS
+    link.reboot_sensor(keeps_clock=True)
+    for _ in range(2):
+        run_outage(link, 5)
+        link.run_seconds(1.4, is_sensor_stopped=True, downlink_delay=np.inf)
+    run_outage(link, 3)
+    start = len(link.samples)
+    run_outage(link, 10)
+    link.run_seconds(20)
+    assert set(link.collect_states()[start:]) == {"ok"}

@@ -133,3 +133,47 @@ def test_samples_after_every_possible_time_of_a_jump_are_kept(library, stalls, f
     symbols = pair.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS - 4)
     kept = {symbol: index for index, symbol in enumerate(symbols) if symbol in range(10, 45)}
     assert kept == {second: second - 4 for second in range(first_kept_second, 45)}
+
+
+def resolve_restarted_outage(library, change_seconds, system_step_second):
+    """Return the symbols of a process that had no reply from the second 10 to 20,000.
+
+    From `system_step_second`, unless that is None, the system clock agrees with link time.
+    """
+    pair, start, end = SensorPair(library), 10, 20_000
+    offset_us = OFFSET_US + change_seconds * MICROSECONDS
+    pair.restart_process(CLOCK_ID, start)
+    pair.call_both("record_restart", start, start + 1)
+    if system_step_second is not None:
+        pair.call_both("record_system_offset", system_step_second, offset_us)
+    pair.append_symbols(start, range(start, end), CLOCK_ID)
+    pair.resolve_samples(end, offset_us)
+    return pair.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS + change_seconds)
+
+
+@pytest.mark.parametrize(
+    ("change_seconds", "system_step_second"),
+    [
+        (-3, 16),
+        (3, 16),
+        (-3, 5000),
+        (3, 5000),
+        pytest.param(
+            3, None, marks=pytest.mark.xfail(strict=True, reason="drift gives the same offsets")
+        ),
+    ],
+)
+def test_clock_change_in_the_downtime_is_not_corrected_as_drift(
+    library, change_seconds, system_step_second
+):
+    symbols = resolve_restarted_outage(library, change_seconds, system_step_second)
+    assert symbols[10 + change_seconds :] == list(range(10, 20_000))
+
+
+@pytest.mark.parametrize("drift_seconds", [-3, 3])
+def test_drift_after_a_restart_is_corrected_only_before_the_system_clock_agrees(
+    library, drift_seconds
+):
+    symbols = resolve_restarted_outage(library, drift_seconds, 15_000)
+    assert symbols.index(10) == 10
+    assert symbols[15_000 + drift_seconds :] == list(range(15_000, 20_000))

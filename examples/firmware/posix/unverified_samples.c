@@ -293,9 +293,8 @@ void resolve_samples(Flash *flash, int64_t end, const RadioClock *clock, bool ha
     if (is_saved_offset() &&
         (is_steady(end, offset) || is_steady(end, local) || end <= mark.restart_end)) {
         /* The clock had no fault since the restart. An agreeing system clock rules out drift. */
-        if (select_min(agreed_start, end) > mark.restart_end) {
-            stamp_restarted_samples(flash, end, offset);
-        }
+        int64_t drift_end = select_min(agreed_start, end);
+        if (drift_end > mark.restart_end) stamp_restarted_samples(flash, drift_end, offset);
     } else if (is_steady(end, offset)) {
         stamp_steady_samples(flash, end, offset, end);
     } else if (is_steady(end, local)) {

@@ -200,8 +200,9 @@ class UnverifiedSamples:
         is_steady = _is_steady(mark, end, offset) or _is_steady(mark, end, local)
         if mark.is_saved_offset and (is_steady or end <= mark.restart_end):
             # The clock had no fault since the restart. An agreeing system clock rules out drift.
-            if min(agreed_start, end) > mark.restart_end:
-                self._stamp_restarted_samples(mark, end, offset)
+            drift_end = min(agreed_start, end)
+            if drift_end > mark.restart_end:
+                self._stamp_restarted_samples(mark, drift_end, offset)
         elif _is_steady(mark, end, offset):
             self._stamp_steady_samples(mark, end, offset, end)
         elif _is_steady(mark, end, local):
