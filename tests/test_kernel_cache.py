@@ -1,4 +1,6 @@
+import errno
 import importlib
+import os
 import sys
 
 import numba
@@ -60,3 +62,20 @@ def test_installations_share_a_cache_directory(tmp_path, monkeypatch):
     assert run_kernel(tmp_path / "first") == (20, False)
     assert run_kernel(tmp_path / "changed", constants="FACTOR = 3\n") == (30, False)
     assert run_kernel(tmp_path / "copy") == (20, True)
+
+
+@pytest.mark.parametrize("suffix", [".nbi", ".nbc"])
+def test_kernel_runs_if_its_cache_file_cannot_be_written(tmp_path, monkeypatch, suffix):
+    monkeypatch.setattr(numba.config, "CACHE_DIR", str(tmp_path / "cache"))
+    replace_file = os.replace
+
+    def replace_on_full_disk(source, target):
+        if str(target).endswith(suffix):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        replace_file(source, target)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "replace", replace_on_full_disk)
+        assert run_kernel(tmp_path) == (20, False)
+    assert run_kernel(tmp_path) == (20, False)
+    assert run_kernel(tmp_path) == (20, True)

@@ -10,6 +10,7 @@ import hashlib
 import importlib.util
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from types import ModuleType
 
@@ -75,3 +76,8 @@ class KernelCache(caching.FunctionCache):  # type: ignore[misc]
     """Names its files by the digest of the sources, so that different versions coexist."""
 
     _impl_class = _KernelCacheImpl
+
+    def save_overload(self, signature: object, compile_result: object) -> None:
+        """Save a compiled kernel if the disk allows it. Otherwise the next process compiles it."""
+        with suppress(OSError):
+            super().save_overload(signature, compile_result)
