@@ -190,3 +190,16 @@ def test_former_devices_are_provisioned_on_request_unless_abandoned(tmp_path):
         paths = write_device_files(config, tmp_path, includes_former=includes_former)
         files = [read_device_file(path, SensorFile) for path in paths]
         assert [file.provisioning.address for file in files] == expected
+
+
+def test_start_on_a_read_only_disk_needs_an_existing_airtime_file(tmp_path, monkeypatch):
+    def raise_read_only(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    load_duty_cycle(0.1, tmp_path / "airtime.json")
+    monkeypatch.setattr("rokstad.devices.duty_cycle.write_private_file", raise_read_only)
+    duty_cycle = load_duty_cycle(0.1, tmp_path / "airtime.json")
+    assert not duty_cycle.reserve_airtime(0, 400_000)
+    assert duty_cycle.reserve_airtime(4 * 10**6, 400_000)
+    with pytest.raises(InvalidInputError, match="--airtime-file: cannot use"):
+        load_duty_cycle(0.1, tmp_path / "missing.json")

@@ -98,6 +98,12 @@ class DutyCycle:
         self._stored = ()
 
 
+def _is_disk_fault(error: OSError, path: Path) -> bool:
+    """Return whether the disk is full, or has become read-only since `path` was written."""
+    is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return is_full or (error.errno == errno.EROFS and path.exists())
+
+
 def load_duty_cycle(share: float, path: Path) -> DutyCycle:
     """Return a limit that continues from the airtime file `path`, and keeps it current."""
 
@@ -122,7 +128,7 @@ def load_duty_cycle(share: float, path: Path) -> DutyCycle:
             stored = msgspec.json.decode(path.read_bytes(), type=_AirtimeFile).transmissions
         write_file(stored)
     except (OSError, msgspec.DecodeError) as error:
-        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+        if isinstance(error, OSError) and _is_disk_fault(error, path):
             log_failure(error)
             return DutyCycle(share, stored, store_transmissions, has_credit=False)
         raise InvalidInputError(f"--airtime-file: cannot use {path}: {error}") from error
