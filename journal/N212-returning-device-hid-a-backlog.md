@@ -12,8 +12,9 @@ A reassigned flash was taken for that of the last predecessor. The start moved b
 If a predecessor with a backlog began after the flash, its last stored readings are compared with the flash. After a difference, the
 start stays at that predecessor's end.
 
-The first samples alone do not decide, since a retention horizon can advance the predecessor's. A backlog from before a restore is exempt:
-a repeated change must regain the seconds that its device provided.
+The first samples alone do not decide, since a retention horizon can advance the predecessor's. A backlog from before a restore was exempt at first,
+since a repeated change must regain the seconds that its device provided. A model that tested this had the original's downtime replace 30
+acknowledged readings. The start now moves back only to the device's first value in that backlog.
 
 ## Cost
 

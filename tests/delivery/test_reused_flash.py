@@ -91,7 +91,7 @@ def test_repeated_move_to_a_link_without_a_backup_regains_its_seconds():
     assert list(get_values(register.read_query()).values()) == [1] * 10 + [2] * 40
 
 
-@pytest.mark.parametrize("restore_range", [None, (5, 8)])
+@pytest.mark.parametrize("restore_range", [None, (5, 8), (30, 38)])
 def test_returning_device_leaves_the_backlog_to_its_substitute(restore_range):
     register = create_register(restore_range)
     register.collect_samples(register.chain[0], 0, 0, 20)
@@ -125,3 +125,15 @@ def test_lost_seconds_of_a_query_are_final():
     register.collect_samples(register.chain[1], 0, 0, 40, is_inherited=True)
     register.redate_installations()
     assert lost_seconds <= {row[1] for row in register.read_query() if row[3] == "lost"}
+
+
+@pytest.mark.xfail(strict=True, reason="N212: a flash that began later is not compared")
+def test_newer_flash_leaves_the_backlog_to_the_device_that_it_replaces():
+    register = Register()
+    register.collect_samples(register.chain[0], 0, 0, 30)
+    register.end_installation(40, is_provisional=True)
+    for start, end, symbol in ((40, 50, 30), (10, 20, 30), (20, 40, MISSING)):
+        register.collect_samples(register.chain[1], 10, start, end, symbol, is_inherited=True)
+        register.redate_installations()
+    register.collect_samples(register.chain[0], 0, 30, 40)
+    assert list(get_values(register.read_query()).values()) == [1] * 40 + [3] * 10

@@ -191,8 +191,8 @@ async def _skip_other_devices(
 ) -> int | None:
     """Return the end of the last predecessor whose backlog is on a newer flash, or MIN_SECOND.
 
-    The result is None until the device has sent the seconds that show it. A backlog from before a
-    restore is exempt, since this device may have provided its seconds then.
+    The result is None until the device has sent the seconds that show it. It may have provided a
+    backlog from before a restore, but only from its first sample in that backlog on.
     """
     series = source.get_series(address)
     if (first_sample := series.first_sample) is None or not series.sensor.is_start_provisional:
@@ -200,13 +200,28 @@ async def _skip_other_devices(
     for predecessor, report in reversed(predecessors):
         restore_end = max(series.undone_range[1], report.undone_range[1])
         is_newer = report.first_sample is not None and report.first_sample > first_sample
-        if is_newer and restore_end <= report.first_undelivered < MAX_SECOND:
+        if is_newer and (first := report.first_undelivered) < MAX_SECOND:
             is_other_device = await _differs_from_last_readings(
                 source, address, first_sample, [(predecessor, report)], read_symbols, default=False
             )
+            end = get_installed_range(predecessor)[1]
+            if is_other_device and first < restore_end:
+                return await _find_next_sample(series.sensor, first, end, read_symbols)
             if is_other_device is not False:
-                return get_installed_range(predecessor)[1] if is_other_device else None
+                return end if is_other_device else None
     return MIN_SECOND
+
+
+async def _find_next_sample(
+    sensor: SensorInfo, start: int, end: int, read_symbols: ReadSymbols
+) -> int | None:
+    """Return the first second of `[start, end)` with a value, or `end`, or None if unknown."""
+    skipped = (MISSING, LOST) if is_collectable(sensor) else (MISSING, LOST, UNDECODED)
+    for page_start in range(start, end, _PAGE_SECONDS):
+        symbols = await read_symbols(sensor, page_start, min(end, page_start + _PAGE_SECONDS))
+        if (indices := np.flatnonzero(~np.isin(symbols, skipped))).size:
+            return None if symbols[indices[0]] == UNDECODED else page_start + int(indices[0])
+    return end
 
 
 async def _has_samples_of_spare(
