@@ -12,3 +12,5 @@ but only for a slow sensor without a sample, until a day beyond its interval aft
 **Cost.** In that period, the query by link needs the former link too: it fails without it, or lists it with `partial=true`.
 
 **Tests.** `tests/delivery/test_latest_across_installations.py`.
+
+**Regression.** A model that tested the fix moved a sensor, let it sample and reconfigured it. The query still needed the former link. Installations before one with a sample are now skipped (`test_former_link_is_not_surveyed_after_a_sample_on_the_new_one`).

@@ -80,3 +80,14 @@ def test_former_link_is_surveyed_only_for_a_missing_sample(selection, report, ex
     sensors = catalog.select_installations(selection)
     predecessors = find_unselected_predecessors(catalog, selection, sensors, {"y": {0: report}})
     assert [sensor.link for sensor in predecessors] == expected_links
+
+
+def test_former_link_is_not_surveyed_after_a_sample_on_the_new_one():
+    earlier = create_sensor("a", "x", 0, valid_until=100, interval_seconds=3600)
+    moved = replace(earlier, link="y", valid_from=100, valid_until=200)
+    reconfigured = replace(moved, address=1, valid_from=200, valid_until=None)
+    catalog = Catalog({"x": [earlier], "y": [moved, reconfigured]}, 1)
+    selection = Selection(links=("y",))
+    reports = {"y": {0: LatestReport(150, 1.0, 150), 1: LatestReport(300, math.nan, 0)}}
+    sensors = catalog.select_installations(selection)
+    assert not find_unselected_predecessors(catalog, selection, sensors, reports)

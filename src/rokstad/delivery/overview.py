@@ -195,15 +195,20 @@ def find_unselected_predecessors(
     """
     other_selectors = Selection(dams=selection.dams, kinds=selection.kinds)
     predecessors: dict[tuple[str, int], SensorInfo] = {}
+    # By sensor id: the start of its latest selected installation that has a sample.
+    sampled_starts: dict[str, int] = {}
     for sensor in sensors:
         report = reports.get(sensor.link, {}).get(sensor.address)
         if report is None or sensor.valid_from is None:
             continue
+        if not math.isnan(report.value):
+            sampled_starts[sensor.sensor_id] = sensor.valid_from
+        sampled_start = sampled_starts.get(sensor.sensor_id, MIN_SECOND)
         # By link time, so that a silent device does not make the query depend on a link forever.
         current = LatestReport(report.second + report.age, report.value, 0)
         for earlier in catalog.chains.get(sensor.sensor_id, ()):
             if (
-                get_installed_range(earlier)[1] <= sensor.valid_from
+                sampled_start < get_installed_range(earlier)[1] <= sensor.valid_from
                 and earlier.link not in selection.links
                 and other_selectors.matches_sensor(earlier)
                 and _may_have_latest_sample(earlier, sensor, current)
