@@ -1,9 +1,12 @@
 """An acknowledgement covers only stored samples, and every collected device gets one."""
 
+import math
+
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from rokstad.formats.scenario import RadioSettings
+from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import RateRecord, SeriesStart
 from rokstad.storage.summary import merge_records
@@ -61,6 +64,25 @@ def test_backlog_of_an_installation_precedes_the_samples_before_it(downtime_seco
     first_live = next(start for start in starts if start >= 7000 + downtime_seconds)
     assert max(start for start in [0, *starts[: starts.index(first_live)]] if start < 7000) < 3500
     assert run.summary.covered[0] == [(START, START + 8000)]
+
+
+@pytest.mark.parametrize("restart_delay", [0, 1, 3])
+def test_device_whose_downtime_began_before_its_installation_is_collected(restart_delay):
+    values, downtime = create_values(1, 500), range(START + 22, START + 122)
+    values[22:122] = math.nan
+    run = LinkRun(values, max_age=8, radio=replace(LOSSLESS, **asdict(RADIO_PROFILES["fsk"])))
+    device = run.field.devices[0]
+    device.reboot(downtime.stop)
+    change_installation(run, valid_from=START + 62)
+    run.run_until(122)
+    # A simulated device never stops sampling, so its flash has no gap of its own.
+    device.flash.find_gap = lambda second: downtime if second < downtime.stop else range(0)
+    device.sensor._doubted_second = downtime.start
+    while 0 not in run.summary.series_starts:
+        assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 300
+    run.run_until(run.elapsed_seconds + restart_delay).start_collector(Epoch(3, 1))
+    ((start, end),) = run.run_until(400).summary.covered[0]
+    assert start == START and end > START + 350
 
 
 @pytest.mark.parametrize("valid_until", [30, 60])

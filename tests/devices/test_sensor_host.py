@@ -245,3 +245,15 @@ def test_a_flipped_bit_in_the_backlog_is_delivered_as_sixteen_lost_readings():
     device.program_bytes(sector, 0, bytes(content))
     states = link.collect_states()
     assert (set(states[16:32]), set(states[:16] + states[32:])) == ({"lost"}, {"ok"})
+
+
+@pytest.mark.parametrize("is_reassigned", [False, True])
+def test_reassigned_flash_withholds_no_downtime(is_reassigned):
+    rng, (provisioning,) = random.Random(1), provision_sensors(CONFIG)
+    flash = create_memory_flash(rng)
+    flash.append_symbols(0, np.arange(5))
+    flash.fork_series(rng, b"", is_reassigned=is_reassigned)
+    host = SensorHost(provisioning, flash, lambda *_: None, rng=rng, clock_id=1, now_us=0)
+    flash.append_symbols(50_000, np.arange(5))
+    assert flash.find_gap(5) == range(5, 50_000)
+    assert host._sensor._is_withheld(50, 60) != is_reassigned

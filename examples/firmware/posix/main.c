@@ -217,8 +217,8 @@ int main(int argument_count, char **arguments) {
     bool has_unlabeled_samples = match == LABEL_ABSENT && sensor.flash.next_index;
     if (match == LABEL_OTHER_ADDRESS || (may_reassign && has_unlabeled_samples)) {
         fork_series(&sensor.flash, (const uint8_t *)"", 0, true, (ForkPoint){0, 0});
+        /* No collector has readings of this address yet, so the downtime is not doubted. */
         mount_sensor(&sensor, &own);
-        doubt_downtime(&sensor);
     }
     if (match != LABEL_EQUAL && !write_label(&label)) {
         errx(2, "%s: the flash has no free slot for a label; use a new file", arguments[2]);

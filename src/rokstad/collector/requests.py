@@ -106,7 +106,13 @@ class RequestFinder:
         if row.resume_second > self.second:
             yield self._create_request(Need.CALL, row, GrantKind.CALL, row.resume_second + 1)
             return
-        yield from self._iterate_block_requests(row)
+        requests = list(self._iterate_block_requests(row))
+        # A device withholds its downtime until the first second of that is requested, which can
+        # precede the installation. Unanswered retries would use up its duty cycle forever.
+        if row.miss_count and any(each.need is Need.PRE_INSTALLATION for each in requests):
+            needs = Need.URGENT_BLOCK, Need.PRE_INSTALLATION
+            requests = [each for each in requests if each.need in needs]
+        yield from requests
         series = row.series
         if (
             self.second - max(series.known_end, row.newest_second) >= self.newest_interval

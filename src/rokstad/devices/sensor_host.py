@@ -89,7 +89,9 @@ class SensorHost:
             self._phase_us = mark.shift_seconds * MICROSECONDS - mark.offset_us
         if flash.clock_id == clock_id:
             self._unverified.record_stall(flash.get_end() - 1, self._local_second + 1)
-        self._sensor.doubt_downtime()
+        # No collector has readings of a reassigned flash's new address before it has settings.
+        if flash.settings or not flash.is_reassigned:
+            self._sensor.doubt_downtime()
 
     @property
     def is_displaced(self) -> bool:

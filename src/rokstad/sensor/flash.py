@@ -175,13 +175,18 @@ class Flash:
         fork_point: ForkPoint | None = None,
     ) -> None:
         """Inherit all cells, and take a related series id with `settings` in one durable write."""
-        is_reassigned |= bool(self.inherited_count and self.series_id & REASSIGNED_MASK)
+        is_reassigned |= self.is_reassigned
         original_id, self.inherited_count = self.series_id, self.cell_count
         self._fork_point = fork_point
         while self.series_id in (0, original_id):
             random_id = original_id ^ rng.getrandbits(COPY_ID_BITS)
             self.series_id = random_id & ~REASSIGNED_MASK | is_reassigned * REASSIGNED_MASK
         self.write_settings(settings)
+
+    @property
+    def is_reassigned(self) -> bool:
+        """Whether it has inherited samples from another address."""
+        return bool(self.inherited_count and self.series_id & REASSIGNED_MASK)
 
     @property
     def cell_count(self) -> int:
