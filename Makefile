@@ -8,7 +8,7 @@ unexport PYTHONDONTWRITEBYTECODE
 PYTEST := $(BIN)/pytest --numprocesses 2 --dist loadfile --no-loadscope-reorder
 # Keep their CPU time below three minutes, which is under two minutes on 2 cores.
 FAST_TESTS := alarms codec delivery formats gateway importer prediction protocol release report \
-	sensor server storage $(addprefix collector/,test_devices.py test_rate_versions.py) \
+	node sensor storage web $(addprefix collector/,test_devices.py test_rate_versions.py) \
 	$(addprefix cluster/,test_failover.py test_history_validators.py test_quorums.py) \
 	$(addprefix control/,test_election.py test_placement.py test_sensor_changes.py) \
 	$(addprefix devices/,test_components.py test_file_flash.py)
@@ -27,7 +27,7 @@ lint: .venv/installed-test
 	$(BIN)/lint-imports
 	$(DENO) lint
 	$(DENO) fmt --check
-	$(DENO) check src/rokstad/server/dashboard/static/main.js
+	$(DENO) check src/rokstad/web/dashboard/static/main.js
 
 kernels: .venv/installed
 	$(BIN)/python -c 'from rokstad.kernel_loading import compile_kernels; compile_kernels()'

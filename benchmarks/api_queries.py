@@ -27,12 +27,12 @@ from benchmarks.storage_workload import (
     measure_latency,
     read_cpu_seconds,
 )
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import LocalCluster, find_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.delivery.times import convert_to_datetime
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import LocalCluster, find_base_port
 from rokstad.storage.coverage import DAY_SECONDS
 from rokstad.storage.files import evict_cached_pages
 from rokstad.storage.rollups import ROLLUP_SECONDS

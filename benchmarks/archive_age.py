@@ -14,8 +14,8 @@ import numpy as np
 
 from benchmarks.storage_archive import PERIOD_SECONDS, install_periods, list_periods
 from benchmarks.storage_workload import LINK, Workload, create_parser
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS
 from rokstad.storage.store import Store
 from tests.support.cluster import ProcessCluster

@@ -21,17 +21,17 @@ from msgspec.structs import replace
 
 from benchmarks.storage_archive import install_periods, list_periods
 from benchmarks.storage_workload import LINK, Workload, create_parser, format_percentiles
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.formats.scenario import load_scenario
 from rokstad.net.gateway_driver import GatewayDriver
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.processes import run_until_first_result, run_until_signal, wait_for_event
 from rokstad.protocol.inventory import assign_addresses
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.api.limits import MAX_LARGE_QUERIES, MAX_STREAMS
 from rokstad.simulation.field import create_field
 from rokstad.simulation.live.workers import build_link_configs
+from rokstad.web.api.limits import MAX_LARGE_QUERIES, MAX_STREAMS
 from tests.support.cluster import ProcessCluster
 from tests.support.preloaded import create_http_client
 

@@ -19,15 +19,15 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.collector.link import LinkCollector, Step
 from rokstad.configuration.model import Freshness
 from rokstad.gateway.host import GatewayHost
+from rokstad.ownership.collector_host import CollectorHost
+from rokstad.ownership.data_plane import DataPlane
+from rokstad.ownership.runtime import NodeRuntime
+from rokstad.ownership.worker_messages import ENCODER, FRAME_DECODER, REQUEST_DECODER
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.rates import Coding, Mode, Rate, RateVersion
 from rokstad.protocol.records import Block, RateRecord, SeriesStart
-from rokstad.replication.collector_host import CollectorHost
 from rokstad.replication.coverage import count_readings
-from rokstad.replication.data_plane import DataPlane
-from rokstad.replication.runtime import Runtime
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
-from rokstad.replication.worker_messages import ENCODER, FRAME_DECODER, REQUEST_DECODER
 from rokstad.storage.store import Store
 from tests.support.simulated_cluster.cluster import (
     START_SECOND,
@@ -76,7 +76,7 @@ class Harness:
         self.stores = {name: Store(directory / name) for name in configuration.nodes}
         self.planes, self.pools, self.hosts = {}, {}, {}
         for name, store in self.stores.items():
-            runtime = Runtime(name, store, rng, lambda: True, time.time)
+            runtime = NodeRuntime(name, store, rng, lambda: True, time.time)
             self.planes[name] = DataPlane(runtime, configuration, RADIO_KEY)
             self.pools[name], self.hosts[name] = runtime.workers, CollectorHost(BlockGenerator)
         budgets = dict.fromkeys(configuration.links, RadioBudget())

@@ -16,20 +16,20 @@ from types import SimpleNamespace
 import numpy as np
 import uvloop
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.formats import ArrowEncoder, NdjsonEncoder
 from rokstad.delivery.schemas import READING_SCHEMA
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.serving.service import DeliveryService
 from rokstad.net.credentials import Credentials
 from rokstad.net.transport import Transport
+from rokstad.ownership.events import OwnedLink, OwnershipStarted, RecordsCommitted
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary
-from rokstad.replication.events import OwnedLink, OwnershipStarted, RecordsCommitted
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.delivery.service import DeliveryService
 from rokstad.storage.summary import merge_records
 
 BLOCK_SECONDS = 58

@@ -3,7 +3,7 @@
 from hypothesis import HealthCheck, settings
 
 import rokstad.cli  # noqa: F401  # Limits BLAS to one thread, before NumPy is imported.
-from rokstad.server.admin import local_cluster
+from rokstad.admin import local_cluster
 
 settings.register_profile(
     "deterministic", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]

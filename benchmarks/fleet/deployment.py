@@ -13,9 +13,9 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.fleet.workload import Workload, add_workload_options, generate_workload
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.client import Client
 from rokstad.processes import interrupt_on_signals, start_process
-from rokstad.server.admin.local_cluster import find_base_port
 from tests.support.cluster import ROKSTAD, ProcessCluster, run_command, wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 300

@@ -21,7 +21,7 @@ from benchmarks.fleet.consumers import follow_stream, start_consumers, wait_for_
 from benchmarks.fleet.deployment import Deployment, create_parser, start_deployment
 from benchmarks.fleet.monitor import ProcessMonitor, run_periodically
 from benchmarks.fleet.report import print_figures
-from rokstad.server.api.limits import MAX_LARGE_QUERIES, MAX_STREAMS, SEND_TIMEOUT_SECONDS
+from rokstad.web.api.limits import MAX_LARGE_QUERIES, MAX_STREAMS, SEND_TIMEOUT_SECONDS
 from tests.support.preloaded import create_http_client
 
 # The simulated time of one reported peak.

@@ -20,7 +20,10 @@ _PACKAGES = (
     "drift",
     "delivery",
     "alarms",
-    "server",
+    "ownership",
+    "notifications",
+    "web",
+    "node",
 )
 
 

@@ -8,13 +8,13 @@ from pathlib import Path
 
 import msgspec
 
+from rokstad.admin.administrator import Administrator
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.register import SensorFields
 from rokstad.formats.scenario import load_scenario
 from rokstad.processes import interrupt_on_signals
 from rokstad.protocol.inventory import SensorInfo, group_by_link
-from rokstad.server.admin.administrator import Administrator
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.live.workers import FieldOptions, run_links
 

@@ -6,8 +6,8 @@ from collections.abc import Iterable
 
 from benchmarks.upgrade.site import NODES, Site
 from benchmarks.upgrade.snapshot import read_rows, read_stream, take_snapshot
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.delivery.times import format_time
-from rokstad.server.admin.local_cluster import find_base_port
 from tests.release import workload
 from tests.release.workload import START
 from tests.support.receivers import HOST, WebhookServer

@@ -10,11 +10,11 @@ from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.state import CHECKPOINT_KEY
 from rokstad.errors import UnavailableError
+from rokstad.node.alarms.commits import StateCommitter
+from rokstad.node.link_evaluation import Checkpoint
+from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary
-from rokstad.replication.events import OwnedLink
-from rokstad.server.alarms.commits import StateCommitter
-from rokstad.server.link_evaluation import Checkpoint
 from tests.support.alarms import NOW, MonitorHarness
 
 

@@ -21,7 +21,7 @@ CHANNELS = (WebhookChannel(name="hook", url="http://127.0.0.1/", reminder_second
 
 @pytest.fixture(autouse=True)
 def shrink_outbox(monkeypatch):
-    monkeypatch.setattr("rokstad.server.alarms.notifier._WEBHOOK_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("rokstad.notifications.notifier._WEBHOOK_INTERVAL_SECONDS", 0)
     for name, value in (("PAGE_EVENT_COUNT", 2), ("RETAINED_PAGE_COUNT", 4), ("MAX_PAGE_COUNT", 6)):
         monkeypatch.setattr(f"rokstad.alarms.event_log.{name}", value)
     monkeypatch.setattr("rokstad.alarms.chunks.CHUNK_ENTRY_COUNT", 8)
@@ -195,7 +195,7 @@ def test_owner_with_an_empty_disk_restores_a_shelved_alarm_and_repeats_few_event
         assert actual.is_cancelled == is_rule_deleted != actual.is_active
         assert [event.type for event in second.received[40:]] == ["shelved"]
 
-    monkeypatch.setattr("rokstad.server.alarms.merger._ARRIVAL_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr("rokstad.node.alarms.merger._ARRIVAL_TIMEOUT_SECONDS", 0)
     run_owners(tmp_path, run_scenario)
 
 
@@ -491,5 +491,5 @@ def test_blocks_that_return_after_the_merge_are_not_counted_again(
         assert sum(alarm.occurrence_count for alarm in second.worker.committer.open_alarms) == 3
 
     for name in ("_ARRIVAL_TIMEOUT_SECONDS", "_READ_QUORUM_TIMEOUT_SECONDS"):
-        monkeypatch.setattr(f"rokstad.server.alarms.merger.{name}", 0)
+        monkeypatch.setattr(f"rokstad.node.alarms.merger.{name}", 0)
     run_owners(tmp_path, run_scenario)

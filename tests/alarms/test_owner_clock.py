@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from rokstad.alarms.rules import DEFAULT_RULES
-from rokstad.server.alarms import link_clock, worker
+from rokstad.node.alarms import link_clock, worker
 from tests.support.alarm_owner import run_owners
 from tests.support.alarms import NOW, MonitorHarness, create_sensors
 

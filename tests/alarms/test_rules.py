@@ -20,9 +20,9 @@ from rokstad.alarms.rules import (
     Rule,
     RuleIndex,
 )
+from rokstad.alarms.settings import AlarmSettings
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.errors import ConflictError, InvalidFieldError, InvalidInputError
-from rokstad.server.alarms.settings import AlarmSettings
 from tests.support.alarms import MonitorHarness, create_sensors
 
 SENSORS = create_sensors(2)

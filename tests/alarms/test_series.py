@@ -163,5 +163,5 @@ def test_wall_clock_of_one_node_ends_no_installation(
         assert [each.is_active for each in owner.worker.committer.open_alarms] == [is_active]
 
     vote = AsyncMock(return_value=(voted_second, 2000))
-    monkeypatch.setattr("rokstad.server.alarms.worker.vote_link_time", vote)
+    monkeypatch.setattr("rokstad.node.alarms.worker.vote_link_time", vote)
     run_owners(tmp_path, run_scenario)

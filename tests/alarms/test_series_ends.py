@@ -25,7 +25,7 @@ FINAL_END = create_final_end(LinkSummary(), 0, 10, 12, 1)
 
 @pytest.fixture(autouse=True)
 def _set_voted_time(monkeypatch):
-    monkeypatch.setattr("rokstad.server.alarms.worker.vote_link_time", AsyncMock(return_value=[0]))
+    monkeypatch.setattr("rokstad.node.alarms.worker.vote_link_time", AsyncMock(return_value=[0]))
 
 
 def replace_device(owner, **old_fields):

@@ -14,8 +14,8 @@ import pytest
 from rokstad.client.settings import load_client_settings
 from rokstad.delivery.times import format_time
 from rokstad.errors import UnavailableError
+from rokstad.node.etcd.keys import LOCK_KEY
 from rokstad.protocol.records import SeriesStart
-from rokstad.server.control.etcd_keys import LOCK_KEY
 from tests.support.delivery import create_block, create_sensor
 from tests.support.preloaded import START, create_http_client, start_cluster_with_records
 

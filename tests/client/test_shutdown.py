@@ -5,7 +5,7 @@ import asyncio
 import httpx
 from fastapi import FastAPI
 
-from rokstad.server.api.app import CancellationMiddleware
+from rokstad.web.api.app import CancellationMiddleware
 
 
 def test_cancelled_request_gets_a_retryable_error():

@@ -18,8 +18,8 @@ import pytest
 
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.errors import InvalidInputError
-from rokstad.server.api import limits
-from rokstad.server.api.authentication import PUBLIC_PATHS
+from rokstad.web.api import limits
+from rokstad.web.auth.authentication import PUBLIC_PATHS
 from tests.support import preloaded
 from tests.support.cluster import ROKSTAD, run_command, wait_until
 from tests.support.delivery import list_rows, parse_document

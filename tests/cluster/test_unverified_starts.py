@@ -9,8 +9,8 @@ from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.stream import OrderedStream
+from rokstad.node.replica_waits import has_undecided_change
 from rokstad.sensor.flash import create_memory_flash
-from rokstad.server.replica_waits import has_undecided_change
 from tests.cluster.test_rolled_back_devices import exchange_flash
 from tests.support.simulated_cluster.cluster import (
     LINK,

@@ -9,13 +9,13 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from rokstad.admin import certificates
+from rokstad.admin.administrator import Administrator
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.directory import ClusterDirectory, RotationStep
 from rokstad.configuration.model import NodeInfo
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin import certificates
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.directory import ClusterDirectory, RotationStep
 from tests.control.test_transport import create_transport, echo_request
 from tests.support.configuration_nodes import start_configuration_nodes
 

@@ -9,6 +9,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from rokstad.admin.administrator import Administrator
 from rokstad.configuration.model import Role, Token
 from rokstad.configuration.node_changes import add_nodes
 from rokstad.configuration.node_commands import CancelDrain, ChangeSettings, DrainNode
@@ -20,9 +21,8 @@ from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
+from rokstad.node.control.configuration_writer import EXECUTE_COMMAND, MAX_CONFIGURATION_BYTES
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.control.configuration_writer import EXECUTE_COMMAND, MAX_CONFIGURATION_BYTES
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration, build_nodes, converge_placement
 

@@ -8,15 +8,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.directory import ClusterDirectory
 from rokstad.configuration import encoding as codec
 from rokstad.configuration.local_copy import AcceptorState, CopyUpdate
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.sensor_changes import retire_sensors
+from rokstad.context.settings import load_settings
 from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.directory import ClusterDirectory
-from rokstad.server.control.configuration_store import ConfigurationStore, NodeConfigurationStore
-from rokstad.server.settings import load_settings
+from rokstad.node.control.configuration_store import ConfigurationStore, NodeConfigurationStore
 from tests.support.configurations import build_configuration
 
 BASE = build_configuration(3, link_count=3)

@@ -8,9 +8,9 @@ from datetime import timedelta
 import pytest
 import uvloop
 
-from rokstad.server.admin import certificates
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.directory import ClusterDirectory
+from rokstad.admin import certificates
+from rokstad.admin.administrator import Administrator
+from rokstad.admin.directory import ClusterDirectory
 from tests.support.configuration_nodes import start_configuration_nodes
 
 

@@ -11,10 +11,10 @@ from pathlib import Path
 
 import pytest
 
+from rokstad.context.settings import load_settings
 from rokstad.net.session import read_addresses
-from rokstad.server.control.etcd_binary import find_etcd
-from rokstad.server.control.etcd_process import EtcdProcess, get_peer_url
-from rokstad.server.settings import load_settings
+from rokstad.node.etcd.binary import find_etcd
+from rokstad.node.etcd.process import EtcdProcess, get_peer_url
 from tests.control.test_transport import create_directory
 
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]

@@ -8,11 +8,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from rokstad.configuration.encoding import encode_compressed
-from rokstad.server.context import NodeContext
-from rokstad.server.control import membership
-from rokstad.server.control.etcd_client import EtcdEntry
-from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY
-from rokstad.server.control.failure_detection import ForkDetector, LeaseTracker, StallDetector
+from rokstad.context.node_context import NodeContext
+from rokstad.node.control import membership
+from rokstad.node.control.failure_detection import ForkDetector, LeaseTracker, StallDetector
+from rokstad.node.etcd.client import EtcdEntry
+from rokstad.node.etcd.keys import NODE_PREFIX, OWNERS_KEY
 from tests.support.simulated_cluster.cluster import ClusterOptions, build_configuration
 
 OWNERS = {"link-0": "A", "link-1": "B", "link-2": "C"}

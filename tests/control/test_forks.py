@@ -15,8 +15,8 @@ from rokstad.configuration.model import Freshness, NodeInfo, format_node_name
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.configuration.paxos import synchronize_copy, update_outdated_nodes
 from rokstad.configuration.requests import CommandRequest
-from rokstad.server.control.configuration_store import NodeConfigurationStore
-from rokstad.server.settings import load_settings
+from rokstad.context.settings import load_settings
+from rokstad.node.control.configuration_store import NodeConfigurationStore
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration
 

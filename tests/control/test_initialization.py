@@ -1,12 +1,12 @@
 import pytest
 
+from rokstad.admin.creation import create_cluster
 from rokstad.client.settings import load_client_settings
 from rokstad.configuration.model import Role, hash_token
+from rokstad.context.settings import load_settings
 from rokstad.errors import InvalidInputError
+from rokstad.node.control.configuration_store import load_node_configuration
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.control.configuration_store import load_node_configuration
-from rokstad.server.settings import load_settings
 
 SENSORS = [SensorInfo("007", "dam", "a/b", "strain")]
 

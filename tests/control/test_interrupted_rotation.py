@@ -7,10 +7,10 @@ import pytest
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
+from rokstad.admin import directory as directory_module
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.directory import ClusterDirectory, RotationStep
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin import directory as directory_module
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.directory import ClusterDirectory, RotationStep
 from rokstad.storage.private_files import write_private_file
 
 

@@ -8,8 +8,8 @@ import pytest
 from fastapi import Request
 
 from rokstad.configuration.model import Freshness, NodeInfo
-from rokstad.server.api.sign_outs import SignOuts
-from rokstad.server.control.removal import is_node_stopped
+from rokstad.node.control.removal import is_node_stopped
+from rokstad.web.auth.sign_outs import SignOuts
 from tests.support.configurations import build_configuration
 
 

@@ -5,13 +5,13 @@ import hashlib
 
 import pytest
 
+from rokstad.admin.administrator import Administrator
 from rokstad.cli.cluster_keys import rotate_radio_key
 from rokstad.configuration.sensor_commands import AddSensors
+from rokstad.context.settings import read_radio_key
 from rokstad.errors import UnavailableError
+from rokstad.node.key_service import KEY_STATUS, KeyStatus
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.key_service import KEY_STATUS, KeyStatus
-from rokstad.server.settings import read_radio_key
 from tests.support.configuration_nodes import start_configuration_nodes
 
 

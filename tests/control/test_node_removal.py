@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from rokstad.admin.administrator import Administrator
 from rokstad.cli import cluster_nodes
 from rokstad.configuration.drain_delays import describe_drain_delay
 from rokstad.configuration.model import Freshness, Role, Token
@@ -18,8 +19,7 @@ from rokstad.configuration.node_commands import ConfirmNodeStopped, DrainNode, R
 from rokstad.configuration.revocations import confirm_revocations, list_unstopped_nodes
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.errors import InvalidInputError
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.replica_waits import find_replica_waits
+from rokstad.node.replica_waits import find_replica_waits
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration, build_nodes, converge_placement
 
@@ -70,7 +70,7 @@ def test_removed_node_is_told_to_exit_and_counts_as_running_until_its_port_close
 FIREWALL_SCRIPT = """
 import asyncio, socket, subprocess
 from rokstad.configuration.model import NodeInfo
-from rokstad.server.control.removal import is_node_stopped
+from rokstad.node.control.removal import is_node_stopped
 
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 chain = "chain input { type filter hook input priority 0; tcp dport 7001 reject; }"

@@ -6,7 +6,7 @@ import pytest
 
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Freshness
-from rokstad.server.control.configuration_store import ConfigurationStore
+from rokstad.node.control.configuration_store import ConfigurationStore
 from tests.support.cluster import run_command, start_cluster
 from tests.support.simulated_cluster.cluster import ClusterOptions, build_configuration
 from tests.support.simulated_cluster.fixtures import run_cluster

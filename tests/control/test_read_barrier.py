@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rokstad.configuration.local_copy import ConfigurationCopy, CopyUpdate
 from rokstad.configuration.model import Freshness
 from rokstad.configuration.paxos import synchronize_copy
-from rokstad.server.control.read_barrier import ReadBarrier
+from rokstad.node.control.read_barrier import ReadBarrier
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration
 

@@ -7,26 +7,24 @@ from unittest.mock import AsyncMock, MagicMock
 
 import msgspec
 
+from rokstad.alarms import request_router as directory
 from rokstad.alarms.channels import EmailChannel
 from rokstad.alarms.digest import Digest, Entry
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.configuration.requests import CommandRequest
 from rokstad.configuration.sensor_commands import AddSensors
+from rokstad.context.settings import load_settings
 from rokstad.delivery import messages
 from rokstad.delivery.grids import CalendarGrid
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.serving import calls
 from rokstad.net.connection import Frame, FrameKind
-from rokstad.server.alarms import directory, mailer
-from rokstad.server.alarms.service import AlarmService
-from rokstad.server.control.configuration_store import load_node_configuration
-from rokstad.server.control.configuration_writer import (
-    EXECUTE_COMMAND,
-    ConfigurationWriter,
-)
-from rokstad.server.delivery import calls
-from rokstad.server.replica_changes import ChangeCommitter
-from rokstad.server.settings import load_settings
+from rokstad.node.alarms.service import AlarmService
+from rokstad.node.control.configuration_store import load_node_configuration
+from rokstad.node.control.configuration_writer import EXECUTE_COMMAND, ConfigurationWriter
+from rokstad.notifications import mailer
+from rokstad.ownership.replica_changes import ChangeCommitter
 from tests.cluster.test_frame_fuzzing import mutate_frame
 from tests.control.test_transport import create_directory, create_transport
 
@@ -49,7 +47,7 @@ def list_requests(configuration):
     return [
         ("delivery/2/poll", messages.PollRequest({"link": link_poll}, 100, 1.0)),
         ("delivery/2/read", messages.ReadRequest("link", [(0, 1, 2)], CalendarGrid("day", "UTC"))),
-        ("delivery/3/gaps", messages.SurveyRequest({"link": [0]})),
+        ("delivery/3/gaps", messages.GatherRequest({"link": [0]})),
         *((directory.CHANNEL, directory.Request(["link"], each)) for each in operations),
         ("alarms.email", {"channel": channel, "digest": digest, "version": 3}),
         *((EXECUTE_COMMAND.channel, CommandRequest(b"id", 1, each)) for each in commands),

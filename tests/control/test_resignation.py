@@ -3,8 +3,8 @@
 import asyncio
 from unittest.mock import Mock
 
-from rokstad.server.control.etcd_client import EtcdEntry
-from rokstad.server.control.membership import Membership
+from rokstad.node.control.membership import Membership
+from rokstad.node.etcd.client import EtcdEntry
 from tests.support.configurations import build_configuration
 
 

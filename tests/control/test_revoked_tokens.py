@@ -14,10 +14,10 @@ from rokstad.configuration.paxos import update_outdated_nodes
 from rokstad.configuration.revoked_tokens import compute_token_digest, list_revoked_digests
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.errors import InvalidInputError
-from rokstad.server.api.authentication import _build_refusal
-from rokstad.server.api.tokens import _apply_command
-from rokstad.server.control import revoked_token_store
-from rokstad.server.control.revoked_token_store import RevokedTokenStore
+from rokstad.node.control import revoked_token_store
+from rokstad.node.control.revoked_token_store import RevokedTokenStore
+from rokstad.web.api.tokens import _apply_command
+from rokstad.web.auth.authentication import _build_refusal
 from tests.support.cluster import wait_until
 from tests.support.configuration_nodes import start_configuration_nodes
 from tests.support.configurations import build_configuration

@@ -8,6 +8,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.configuration.model import NodeInfo
 from rokstad.configuration.node_commands import AddNodes, ChangeSettings
 from rokstad.configuration.sensor_changes import add_sensors
@@ -15,7 +16,6 @@ from rokstad.errors import UnavailableError
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.local_cluster import find_base_port
 from tests.support.configuration_nodes import start_configuration_nodes
 
 

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 from rokstad.configuration.encoding import encode_configuration
 from rokstad.errors import UnavailableError
-from rokstad.server.api.session_cookies import SessionId
-from rokstad.server.api.sign_outs import SignOuts
+from rokstad.web.auth.session_cookies import SessionId
+from rokstad.web.auth.sign_outs import SignOuts
 from tests.support.configurations import build_configuration
 
 

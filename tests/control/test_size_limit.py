@@ -10,7 +10,7 @@ from rokstad.configuration.node_changes import set_disk_abandoned
 from rokstad.configuration.node_commands import ConfirmNodeStopped, DrainNode, RemoveNode
 from rokstad.configuration.token_commands import RevokeToken
 from rokstad.errors import InvalidInputError
-from rokstad.server.control import configuration_writer
+from rokstad.node.control import configuration_writer
 from tests.control.test_concurrent_edits import build_document_edit
 from tests.support.configuration_nodes import start_configuration_nodes
 

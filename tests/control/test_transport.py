@@ -12,15 +12,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.directory import ClusterDirectory, RotationStep
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.connection import Connection, Frame, FrameKind
 from rokstad.net.credentials import Credentials
 from rokstad.net.session import read_addresses
 from rokstad.net.transport import PeerKind, Transport
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.directory import ClusterDirectory, RotationStep
-from rokstad.server.admin.local_cluster import find_base_port
 
 
 def create_directory(path: Path) -> Path:

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from rokstad.delivery.annotations import Annotation, AnnotationIndex
 from rokstad.delivery.selection import Catalog
+from rokstad.delivery.serving.service import AnnotationLog
 from rokstad.protocol.inventory import group_by_link
-from rokstad.server.delivery.service import AnnotationLog
 from tests.delivery.test_stream import MOVED
 
 

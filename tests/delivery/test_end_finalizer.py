@@ -5,17 +5,17 @@ import contextlib
 from unittest.mock import Mock
 
 import pytest
+from tests.server.test_data_plane_service import LINK, run_services, wait_until
 
 from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sensors, retire_sensors
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.serving.service import DeliveryService
 from rokstad.errors import UnavailableError
+from rokstad.node import replica_waits
+from rokstad.node.installations import InstallationService, _survey_installations
+from rokstad.ownership.events import OwnedLink, OwnershipStarted
 from rokstad.protocol.records import SeriesStart
-from rokstad.replication.events import OwnedLink, OwnershipStarted
-from rokstad.server import replica_waits
-from rokstad.server.delivery.service import DeliveryService
-from rokstad.server.installations import InstallationService, _survey_installations
-from tests.server.test_data_plane_service import LINK, run_services, wait_until
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 
@@ -165,7 +165,7 @@ def test_replica_wait_is_raised_while_the_owner_of_a_successor_surveys_the_link(
                 await asyncio.sleep(0.2)
                 assert not waits.get_findings(owned)
                 with pytest.raises(UnavailableError, match="no recovered majority"):
-                    await installations._survey_predecessors(owned.sensors[:1], 5)
+                    await installations._gather_predecessors(owned.sensors[:1], 5)
                 await wait_until(lambda: waits.get_findings(owned))
                 monkeypatch.setattr(replica_waits, "_SURVEY_EXPIRY_SECONDS", 0)
                 await wait_until(lambda: waits.get_findings(owned) == [])

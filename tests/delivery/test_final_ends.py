@@ -11,13 +11,13 @@ from rokstad.codec.quantizer import MISSING
 from rokstad.collector.inventory_guard import ENDS_KEY, InventoryEnds, encode_ends
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.cursor import LATEST, Cursor
-from rokstad.delivery.messages import ReadRequest, SurveyRequest
+from rokstad.delivery.messages import GatherRequest, ReadRequest
 from rokstad.delivery.selection import Selection, select_device
+from rokstad.delivery.serving import calls
 from rokstad.delivery.stream import OrderedStream
 from rokstad.errors import UnavailableError
+from rokstad.ownership.events import OwnershipStarted
 from rokstad.protocol.records import DEFERRED_BACKLOGS_KEY, SeriesStart, StateRecord
-from rokstad.replication.events import OwnershipStarted
-from rokstad.server.delivery import calls
 from rokstad.storage.summary import copy_summary, list_end_revocations
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_register_commands import AUTHOR, LINKS, SENSOR_ID, Register, get_values
@@ -160,7 +160,7 @@ def test_query_from_before_an_unverified_start_needs_a_read_barrier(start, is_an
         owned.sensors = [SENSORS[0], sensor]
         node.service.served.handle_event(OwnershipStarted("x", owned))
         node.data_plane.confirm_ownership = AsyncMock(side_effect=UnavailableError("no quorum"))
-        request = SurveyRequest({"x": [1]}, start, 12)
+        request = GatherRequest({"x": [1]}, start, 12)
         assert bool(await calls.EXTENTS.send_request(node, "live", request, 5)) == is_answered
 
     asyncio.run(run_test())

@@ -4,8 +4,8 @@ import pytest
 
 from rokstad.delivery.health import NodeHealth, add_health
 from rokstad.delivery.overview import build_cluster_view
-from rokstad.server.alarms.worker import LinkWorker
-from rokstad.server.health import HealthReporter
+from rokstad.node.alarms.worker import LinkWorker
+from rokstad.node.health import HealthReporter
 from tests.support.configurations import build_configuration
 
 CONFIGURATION = build_configuration(3, link_count=1)

@@ -8,12 +8,12 @@ import pytest
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.serving.service import DeliveryService
 from rokstad.errors import UnavailableError
+from rokstad.ownership.events import OwnedLink, OwnershipStarted, RecordsCommitted
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import SeriesStart
-from rokstad.replication.events import OwnedLink, OwnershipStarted, RecordsCommitted
-from rokstad.server.delivery.service import DeliveryService
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 SENSORS = [create_sensor("a", "x", 0), create_sensor("b", "y", 0)]

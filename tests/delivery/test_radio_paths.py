@@ -3,8 +3,8 @@
 from rokstad.collector.status import SensorStatus
 from rokstad.delivery.messages import LinkReport
 from rokstad.delivery.radio_paths import WeakSensor, summarize_paths
+from rokstad.node.metrics import _collect_links
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.metrics import _collect_links
 
 
 def summarize_losses(losses, addresses=None):

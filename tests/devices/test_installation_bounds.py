@@ -8,11 +8,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from rokstad.admin.administrator import Administrator
 from rokstad.delivery.times import format_time, parse_time
 from rokstad.errors import InvalidInputError
 from rokstad.formats.scenario import ScenarioSettings, load_scenario, write_scenario
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.administrator import Administrator
 from rokstad.simulation.live.conflicts import validate_stored_readings
 from rokstad.storage.coverage import DAY_SECONDS
 from tests.support.cluster import run_command, start_cluster

@@ -10,11 +10,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from rokstad.admin.backup import create_backup
 from rokstad.alarms.chunks import decode_entries
 from rokstad.alarms.event_log import PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
 from rokstad.configuration.actions import get_queued_actions
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
-from rokstad.server.backup import create_backup
 from rokstad.storage.store import Store
 from tests.monitoring.test_administration import invoke_command, send_request
 from tests.support.alarms import create_sensors

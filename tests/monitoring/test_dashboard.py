@@ -65,7 +65,7 @@ def cluster(tmp_path_factory):
     hosts = ["localhost", socket.gethostname().lower(), socket.gethostname().lower()]
     with (
         # The names belong to one machine, so the nodes need different ports.
-        mock.patch("rokstad.server.admin.directory._identify_machine", return_value="local"),
+        mock.patch("rokstad.admin.directory._identify_machine", return_value="local"),
         start_cluster(
             directory / "cluster", SENSORS, max_age=6, node_count=3, hosts=hosts
         ) as cluster,

@@ -10,9 +10,9 @@ from fastapi.testclient import TestClient
 from playwright.sync_api import expect
 
 from rokstad.client.settings import load_client_settings
-from rokstad.server.api.session_cookies import SessionCookies
-from rokstad.server.dashboard.handover import SessionTickets
-from rokstad.server.dashboard.routes import create_page_router
+from rokstad.web.auth.session_cookies import SessionCookies
+from rokstad.web.dashboard.login_transfer import SessionTickets
+from rokstad.web.dashboard.routes import create_page_router
 from tests.support.browser import send_request
 from tests.support.cluster import start_cluster
 from tests.support.delivery import create_sensor

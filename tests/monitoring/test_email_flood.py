@@ -9,6 +9,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.alarms.channels import EmailChannel, WebhookChannel
 from rokstad.alarms.digest import MAX_ENTRY_COUNT, create_digest, format_digest, merge_digests
 from rokstad.alarms.rate_limit import BURST_EMAIL_COUNT, EmailRateLimit
@@ -16,11 +18,9 @@ from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.net.credentials import Credentials
 from rokstad.net.transport import Transport
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.alarms import mailer
-from rokstad.server.alarms.notifier import LinkNotifier, Outbox
-from rokstad.server.alarms.senders import NotificationSender
+from rokstad.notifications import mailer
+from rokstad.notifications.notifier import LinkNotifier, Outbox
+from rokstad.notifications.senders import NotificationSender
 from tests.support.alarms import MonitorHarness, create_sensors
 from tests.support.cluster import wait_until
 from tests.support.receivers import HOST, start_smtp_server, start_webhook_server
@@ -225,7 +225,7 @@ def test_deferred_recipient_is_retried_without_delaying_or_repeating_for_the_oth
 def test_critical_alarm_ends_the_webhook_interval_and_is_repeated_until_acknowledged(
     tmp_path, mailbox, channel, monkeypatch
 ):
-    monkeypatch.setattr("rokstad.server.alarms.notifier._WEBHOOK_INTERVAL_SECONDS", 3600)
+    monkeypatch.setattr("rokstad.notifications.notifier._WEBHOOK_INTERVAL_SECONDS", 3600)
 
     async def send_alarms(webhook):
         hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=1)
@@ -275,7 +275,7 @@ def test_server_that_is_slower_than_the_other_timeouts_gets_one_email(
             link.raise_alarms(WARNING_VALUE, 1)
             await asyncio.to_thread(wait_until, link.is_notified)
 
-    monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 2)
+    monkeypatch.setattr("rokstad.notifications.senders.SEND_TIMEOUT_SECONDS", 2)
     monkeypatch.setattr(mailer, "_RELAY_TIMEOUT_SECONDS", 2)
     monkeypatch.setattr(mailer, "_RELAY_WAIT_SECONDS", 0.05)
     mailbox.delay_seconds = 2.5

@@ -19,15 +19,15 @@ from msgspec.structs import replace
 from rokstad.alarms.channels import EmailChannel, WebhookChannel
 from rokstad.devices.device_files import write_device_files
 from rokstad.net.session import read_addresses
+from rokstad.node.control.removal import is_node_stopped
+from rokstad.node.etcd.client import EtcdClient
+from rokstad.node.etcd.lease import Lease
+from rokstad.notifications.mqtt.session import BrokerSession
+from rokstad.notifications.mqtt.settings import BrokerSettings
+from rokstad.notifications.senders import NotificationSender
 from rokstad.processes import run_until_signal
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import LinkConfig
-from rokstad.server.alarms.senders import NotificationSender
-from rokstad.server.control.etcd_client import EtcdClient
-from rokstad.server.control.lease import Lease
-from rokstad.server.control.removal import is_node_stopped
-from rokstad.server.mqtt.session import BrokerSession
-from rokstad.server.mqtt.settings import BrokerSettings
 from tests.control.test_transport import create_directory, create_transport, start_server
 from tests.support.cluster import ROKSTAD
 from tests.support.receivers import start_smtp_server, start_webhook_server

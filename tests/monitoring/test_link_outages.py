@@ -2,7 +2,7 @@
 
 import time
 
-from rokstad.server.alarms.watchdog import SURVEY_INTERVAL_SECONDS
+from rokstad.node.alarms.watchdog import SURVEY_INTERVAL_SECONDS
 from tests.monitoring.test_administration import invoke_command
 from tests.support.alarms import create_sensors
 from tests.support.cluster import start_cluster

@@ -5,13 +5,13 @@ import contextlib
 import numpy as np
 import pytest
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.cli.cluster_sensors import commit_command
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.times import format_time
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import SeriesStart
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.storage.store import Store
 from tests.monitoring.test_administration import invoke_command
 from tests.support.cluster import ProcessCluster, run_command

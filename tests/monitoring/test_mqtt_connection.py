@@ -10,11 +10,11 @@ import pytest
 
 from rokstad.codec.quantizer import quantize_values
 from rokstad.delivery.batches import LOST, RowOptions, build_reading_batch
+from rokstad.notifications.mqtt.connection import BrokerConnection
+from rokstad.notifications.mqtt.messages import FEED_SCHEMA
+from rokstad.notifications.mqtt.session import BrokerError, BrokerSession
+from rokstad.notifications.mqtt.settings import BrokerSettings
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.mqtt.connection import BrokerConnection
-from rokstad.server.mqtt.messages import FEED_SCHEMA
-from rokstad.server.mqtt.session import BrokerError, BrokerSession
-from rokstad.server.mqtt.settings import BrokerSettings
 from tests.support.cluster import wait_until
 from tests.support.receivers import HOST, start_broker, subscribe_to_feed, write_server_identity
 

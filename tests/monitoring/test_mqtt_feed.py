@@ -13,12 +13,12 @@ import pytest
 from rokstad.delivery.batches import RowOptions, build_reading_batch
 from rokstad.delivery.cursor import encode_cursor
 from rokstad.delivery.selection import Catalog
+from rokstad.notifications.mqtt.service import MqttService
+from rokstad.notifications.mqtt.settings import BrokerSettings, FeedSettings
+from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary
-from rokstad.replication.events import OwnedLink
-from rokstad.server.mqtt.service import MqttService
-from rokstad.server.mqtt.settings import BrokerSettings, FeedSettings
 from tests.support.receivers import HOST
 
 SENSOR = SensorInfo("weir", "dam-a", "a", "seepage", unit="l/s", address=0)
@@ -113,7 +113,7 @@ def test_delayed_start_skips_no_reading_that_was_stored_since_the_request(monkey
             settings = FeedSettings().replace_broker(msgspec.structs.replace(broker, start=start))
         return settings.replace_broker(msgspec.structs.replace(broker, start=None))
 
-    survey_owners = AsyncMock(return_value={"a": {0: Mock(second=1300)}})
-    monkeypatch.setattr("rokstad.server.delivery.calls.survey_owners", survey_owners)
+    gather_from_owners = AsyncMock(return_value={"a": {0: Mock(second=1300)}})
+    monkeypatch.setattr("rokstad.delivery.serving.calls.gather_from_owners", gather_from_owners)
     _, [cursor] = run_feed({"a": [SENSOR]}, 1, create_settings=create_settings)
     assert 800 < (cursor.sensors["weir"].second if cursor.sensors else cursor.start) <= 1001

@@ -13,7 +13,7 @@ from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
 from rokstad.alarms.digest import create_digest
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.views import create_event_view
-from rokstad.server.alarms.senders import NotificationError, NotificationSender
+from rokstad.notifications.senders import NotificationError, NotificationSender
 from tests.support.alarms import MonitorHarness, create_sensors
 from tests.support.receivers import (
     HOST,

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from rokstad.alarms.channels import WebhookChannel
-from rokstad.server.alarms.senders import DeferralError, NotificationSender
+from rokstad.notifications.senders import DeferralError, NotificationSender
 from tests.monitoring.test_email_flood import CRITICAL_VALUE, WARNING_VALUE, start_links
 from tests.monitoring.test_refusals import clear_first_alarm, list_first_arrivals, wait_until
 from tests.support.receivers import start_webhook_server
@@ -21,7 +21,7 @@ PASS_SECONDS = 20
 @pytest.fixture
 def webhook(monkeypatch):
     monkeypatch.setattr("rokstad.net.outbound._MAX_RETRY_SECONDS", 0.02)
-    monkeypatch.setattr("rokstad.server.alarms.notifier._WEBHOOK_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr("rokstad.notifications.notifier._WEBHOOK_INTERVAL_SECONDS", 0.02)
     with start_webhook_server() as webhook:
         yield webhook
 
@@ -43,7 +43,7 @@ class PassClock:
     def __init__(self, monkeypatch):
         self.now, self._has_trial = 0, False
         clock = Mock(monotonic=lambda: self.now)
-        monkeypatch.setattr("rokstad.server.alarms.webhooks.time", clock)
+        monkeypatch.setattr("rokstad.notifications.webhooks.time", clock)
 
     def record_request(self, body):
         sequences = list_sequences(body)
@@ -95,7 +95,7 @@ def test_repaired_webhook_gets_a_new_alarm_before_the_events_that_timed_out(
             return list(range(start, link.log.committed_sequence))
 
     limit_retries(monkeypatch, allowed_count := [0])
-    monkeypatch.setattr("rokstad.server.alarms.webhooks._MIN_RECHECK_SECONDS", 30)
+    monkeypatch.setattr("rokstad.notifications.webhooks._MIN_RECHECK_SECONDS", 30)
     webhook.get_status = lambda body: 504 if b'"s0"' in body else 200
     expected = asyncio.run(send_alarms())
     assert [event["sequence"] for event in webhook.get_events()][-len(expected) :] == expected
@@ -125,8 +125,8 @@ def test_critical_events_that_time_out_cost_one_short_request(tmp_path, monkeypa
     requests, is_finished, send_webhook = [], threading.Event(), NotificationSender.send_webhook
     limit_retries(monkeypatch, [0])
     monkeypatch.setattr(NotificationSender, "send_webhook", record_request)
-    monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 3600)
-    monkeypatch.setattr("rokstad.server.alarms.webhooks._MIN_RECHECK_SECONDS", 0.2)
+    monkeypatch.setattr("rokstad.notifications.senders.SEND_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr("rokstad.notifications.webhooks._MIN_RECHECK_SECONDS", 0.2)
     webhook.get_status = lambda body: 504 if b'"s0"' in body else 200
     try:
         assert asyncio.run(send_alarms()) == 1

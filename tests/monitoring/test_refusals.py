@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from rokstad.alarms.channels import WebhookChannel
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
-from rokstad.server.alarms.notifier import LinkNotifier, Outbox
-from rokstad.server.alarms.senders import NotificationError, NotificationSender
+from rokstad.notifications.notifier import LinkNotifier, Outbox
+from rokstad.notifications.senders import NotificationError, NotificationSender
 from tests.monitoring import test_email_flood
 from tests.monitoring.test_email_flood import (
     CRITICAL_VALUE,
@@ -238,7 +238,7 @@ def test_known_refusal_is_not_repeated_with_delays_for_each_event(
         return status if any(e["sequence"] % 2 for e in json.loads(body)["events"]) else 200
 
     compute_delay = Mock(return_value=0)
-    monkeypatch.setattr("rokstad.server.alarms.webhooks.compute_retry_delay", compute_delay)
+    monkeypatch.setattr("rokstad.notifications.webhooks.compute_retry_delay", compute_delay)
     assert post_alarms(tmp_path, 9, get_status)[0] == [0, 2, 4, 6, 8]
     assert compute_delay.call_count == delay_count
 
@@ -338,7 +338,7 @@ def test_critical_alarm_does_not_wait_for_the_retry_of_a_rejected_email(
             await wait_until(link.is_notified)
 
     monkeypatch.setattr(
-        "rokstad.server.alarms.notifier.compute_retry_delay", lambda count: 3600 * (count - 1)
+        "rokstad.notifications.notifier.compute_retry_delay", lambda count: 3600 * (count - 1)
     )
     smtp_filter["DATA"] = b"/ s0:"
     asyncio.run(send_alarms())
@@ -354,7 +354,7 @@ def test_long_rate_limit_does_not_split_a_request(tmp_path, monkeypatch):
 
     accepted, compute_delay = [], Mock(return_value=0)
     monkeypatch.setattr(
-        "rokstad.server.alarms.notifier.compute_retry_delay",
+        "rokstad.notifications.notifier.compute_retry_delay",
         lambda count: compute_delay() if count > 1 else 0,
     )
     assert post_alarms(tmp_path, 8, get_status)[0] == list(range(8))
@@ -412,7 +412,7 @@ def test_refused_event_blocks_no_webhook_with_a_request_limit(
         return status if b'"s0"' in body else 200
 
     token_count = burst_count
-    monkeypatch.setattr("rokstad.server.alarms.notifier.compute_retry_delay", refill_tokens)
+    monkeypatch.setattr("rokstad.notifications.notifier.compute_retry_delay", refill_tokens)
     assert post_alarms(tmp_path, 3, get_status)[0] == [1, 2]
 
 
@@ -428,7 +428,7 @@ def test_later_event_that_fails_once_is_tried_again(tmp_path, monkeypatch):
         return 422 if b'"s0"' in body else next(statuses, 200) if b'"s1"' in body else 200
 
     statuses = iter([422])
-    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("rokstad.notifications.webhooks._RETRIAL_INTERVAL_SECONDS", 0)
     assert post_alarms(tmp_path, 2, get_status)[0] == [1]
 
 
@@ -451,7 +451,7 @@ def test_critical_alarm_cancels_the_retry_of_a_refused_event(tmp_path, monkeypat
             await wait_until(link.is_notified)
 
     link, is_retrying, is_finished = None, threading.Event(), threading.Event()
-    monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr("rokstad.notifications.senders.SEND_TIMEOUT_SECONDS", 3600)
     with start_webhook_server() as webhook:
         webhook.get_status = get_status
         try:
@@ -522,7 +522,7 @@ def test_refused_events_beyond_the_checkpoint_limit_are_reloaded_from_the_log(
             await wait_until(lambda: not link.notifier.count_pending_entries()["hook"])
             assert link.log.dropped_notification_count == 0
 
-    for module in "rokstad.alarms.refused_events", "rokstad.server.alarms.retrier":
+    for module in "rokstad.alarms.refused_events", "rokstad.notifications.retrier":
         monkeypatch.setattr(f"{module}.MAX_REFUSED_COUNT", 2)
     with start_webhook_server() as webhook:
         webhook.get_status = lambda body: 422 if b'"raised"' in body else 200
@@ -589,7 +589,7 @@ def test_refused_event_beyond_the_checkpoint_limit_is_retried_while_the_newest_f
             end = webhook.refused_count + 10
             await wait_until(lambda: webhook.refused_count > end)
 
-    for module in "rokstad.alarms.refused_events", "rokstad.server.alarms.retrier":
+    for module in "rokstad.alarms.refused_events", "rokstad.notifications.retrier":
         monkeypatch.setattr(f"{module}.MAX_REFUSED_COUNT", 1)
     with start_webhook_server() as webhook:
         webhook.get_status = lambda body: 422 if re.search(b'"s[01]"', body) else 200
@@ -626,8 +626,8 @@ def test_critical_event_that_fails_its_trial_is_in_the_next_retrial(
         return 200 if not ids or (ids == [f"s{count} high_high"] and ids in requests[:-1]) else 422
 
     requests = []
-    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0)
-    monkeypatch.setattr("rokstad.server.alarms.webhooks._MAX_RETRIAL_SECONDS", 3600)
+    monkeypatch.setattr("rokstad.notifications.webhooks._RETRIAL_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("rokstad.notifications.webhooks._MAX_RETRIAL_SECONDS", 3600)
     post_critical_alarm(tmp_path, get_status, value, count)
     first, second, *_ = (
         index for index, ids in enumerate(requests) if ids == [f"s{count} high_high"]
@@ -647,7 +647,7 @@ def test_new_refused_events_do_not_postpone_a_retrial(tmp_path, monkeypatch):
         link.raise_alarms(WARNING_VALUE, 0)
 
     requests, seconds = [], itertools.count(1)
-    monkeypatch.setattr("rokstad.server.alarms.webhooks._RETRIAL_INTERVAL_SECONDS", 0.3)
+    monkeypatch.setattr("rokstad.notifications.webhooks._RETRIAL_INTERVAL_SECONDS", 0.3)
     post_critical_alarm(tmp_path, get_status, WARNING_VALUE, 1, toggle_alarm)
     assert requests.count(["s1 high_high"]) >= 2
 
@@ -665,7 +665,7 @@ def test_critical_event_does_not_wait_for_each_event_that_times_out(tmp_path, mo
         return 200 if ids in ([], ["s3 high_high"]) else 422
 
     requests = []
-    monkeypatch.setattr("rokstad.server.alarms.senders.SEND_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr("rokstad.notifications.senders.SEND_TIMEOUT_SECONDS", 0.2)
     post_critical_alarm(tmp_path, get_status, WARNING_VALUE, 3)
     assert ["s2 high"] not in requests[: requests.index(["s3 high_high"])]
 
@@ -727,7 +727,7 @@ def test_critical_event_that_is_committed_during_a_pass_ends_the_retry_delay(tmp
 
     link, is_requested, is_committed = None, threading.Event(), threading.Event()
     monkeypatch.setattr(
-        "rokstad.server.alarms.notifier.compute_retry_delay", lambda count: 3600 * (count > 2)
+        "rokstad.notifications.notifier.compute_retry_delay", lambda count: 3600 * (count > 2)
     )
     with start_webhook_server() as webhook:
         webhook.get_status = get_status
@@ -756,7 +756,7 @@ def test_retrials_of_refused_events_back_off(tmp_path, monkeypatch, value, statu
 
     # Each pass takes 20 s of this clock.
     requests, now = [], 0
-    monkeypatch.setattr("rokstad.server.alarms.webhooks.time", Mock(monotonic=lambda: now))
+    monkeypatch.setattr("rokstad.notifications.webhooks.time", Mock(monotonic=lambda: now))
     with start_webhook_server() as webhook:
         webhook.get_status = get_status
         asyncio.run(send_alarms())

@@ -6,8 +6,8 @@ import pytest
 
 from rokstad.alarms.channels import EmailChannel
 from rokstad.net.tcp import connect_socket
+from rokstad.notifications.senders import NotificationError, NotificationSender
 from rokstad.resolver import run_event_loop
-from rokstad.server.alarms.senders import NotificationError, NotificationSender
 from tests.support.receivers import start_smtp_server
 
 

@@ -10,6 +10,8 @@ import httpx
 import pytest
 from fastapi import APIRouter
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.cli.cluster_sensors import commit_command
 from rokstad.configuration.model import Role, Token
 from rokstad.configuration.sensor_commands import AddSensors
@@ -19,11 +21,9 @@ from rokstad.delivery.times import format_time
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import SeriesStart
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.api.app import create_app
-from rokstad.server.api.dam_scope import NO_DAM_DATA, CallerScope
 from rokstad.storage.store import Store
+from rokstad.web.api.app import create_app
+from rokstad.web.auth.dam_scope import NO_DAM_DATA, CallerScope
 from tests.monitoring.test_administration import invoke_command
 from tests.support.cluster import ProcessCluster, run_command
 from tests.support.delivery import create_block
@@ -262,7 +262,7 @@ def test_new_route_is_closed_until_it_declares_how_it_filters(dams, expected):
     router.get("/neutral", dependencies=[NO_DAM_DATA])(lambda: "data")
     router.get("/filtered")(get_dams)
     context.find_valid_token.return_value = Token("kari", Role.VIEWER, dams=dams)
-    app = create_app(context, MagicMock(get_catalog=AsyncMock()), [router])
+    app = create_app(context, MagicMock(get_catalog=AsyncMock()), [router], AsyncMock())
 
     async def get_statuses():
         options = {"base_url": "https://node.test", "headers": {"Authorization": "Bearer secret"}}

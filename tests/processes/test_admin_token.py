@@ -2,13 +2,13 @@
 
 import pytest
 
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.configuration.revoked_tokens import compute_token_digest
 from rokstad.errors import InvalidInputError
+from rokstad.node.control.revoked_token_store import add_revoked_tokens
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.control.revoked_token_store import add_revoked_tokens
 from tests.support.cluster import run_command, start_cluster
 
 NODE = "node-00"

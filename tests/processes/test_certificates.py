@@ -7,12 +7,12 @@ import ssl
 
 import pytest
 
+from rokstad.admin.administrator import Administrator
+from rokstad.admin.certificates import extract_certificate
+from rokstad.admin.directory import ClusterDirectory, RotationStep
 from rokstad.cli.cluster_keys import renew_certificates, rotate_authorities
 from rokstad.errors import UnavailableError
 from rokstad.net.credentials import Credentials
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.certificates import extract_certificate
-from rokstad.server.admin.directory import ClusterDirectory, RotationStep
 from tests.support.cluster import start_cluster
 from tests.support.consumer import BackgroundConsumer
 

@@ -8,7 +8,7 @@ from functools import partial
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.formats.inventory_file import write_inventory
 from rokstad.net.credentials import Credentials
-from rokstad.server.control.etcd_client import EtcdClient
+from rokstad.node.etcd.client import EtcdClient
 from rokstad.simulation.live.verification import verify_readings
 from tests.processes.test_certificates import is_answered
 from tests.support.cluster import run_command, start_cluster, wait_until

@@ -8,11 +8,11 @@ from unittest.mock import Mock
 import pyarrow.compute as pc
 import pytest
 
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.processes import start_process, stop_processes
-from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.simulation.live.conflicts import validate_stored_readings
 from rokstad.simulation.live.verification import verify_readings
 from tests.support.cluster import ROKSTAD, find_processes, run_command

@@ -2,13 +2,13 @@
 
 import socket
 
+from rokstad.admin.administrator import Administrator
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.configuration.node_commands import ChangeSettings
+from rokstad.node.etcd.client import EtcdClient, EtcdEntry
+from rokstad.node.etcd.keys import STATE_PREFIX
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
-from rokstad.server.control.etcd_keys import STATE_PREFIX
 from tests.support.cluster import ProcessCluster, run_command, start_cluster
 
 SENSORS = [SensorInfo("sensor", "dam", "link", "strain")]
@@ -17,7 +17,7 @@ SENSORS = [SensorInfo("sensor", "dam", "link", "strain")]
 def test_nodes_replace_etcd_members_that_have_no_live_majority(tmp_path, monkeypatch):
     # Release 0.2.0 could leave three nodes with two members, of which one is dead.
     monkeypatch.setattr(
-        "rokstad.server.admin.creation.choose_etcd_nodes", lambda *_: {"node-01", "node-02"}
+        "rokstad.admin.creation.choose_etcd_nodes", lambda *_: {"node-01", "node-02"}
     )
     create_cluster(tmp_path, SENSORS, base_port=find_base_port(3), node_count=3)
     with ProcessCluster(tmp_path) as cluster:

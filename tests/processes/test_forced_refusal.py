@@ -2,13 +2,13 @@
 
 import pytest
 
+from rokstad.admin.administrator import Administrator
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.errors import UnavailableError
+from rokstad.node.etcd.client import EtcdClient
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.control.etcd_client import EtcdClient
 from tests.support.cluster import ProcessCluster, run_command
 
 SENSORS = [SensorInfo("sensor", "dam", "link", "strain")]

@@ -7,12 +7,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from rokstad.admin.administrator import Administrator
+from rokstad.admin.directory import ClusterDirectory
 from rokstad.configuration.node_commands import CancelDrain, RemoveNode
 from rokstad.errors import RokstadError
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.directory import ClusterDirectory
 from tests.support.cluster import run_command, start_cluster
 
 START = 1_767_225_600

@@ -9,17 +9,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from rokstad.admin.administrator import Administrator
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.configuration.model import ANCESTORS_KEY, Role, Token
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.node.etcd.binary import build_etcd_environment, find_etcd
+from rokstad.node.etcd.client import EtcdClient
+from rokstad.node.etcd.keys import VERSION_KEY
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.administrator import Administrator
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.control.etcd_binary import build_etcd_environment, find_etcd
-from rokstad.server.control.etcd_client import EtcdClient
-from rokstad.server.control.etcd_keys import VERSION_KEY
 from tests.support.cluster import ProcessCluster, start_cluster, wait_until
 
 A, B, C = NODES = ("node-00", "node-01", "node-02")

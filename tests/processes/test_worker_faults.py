@@ -5,11 +5,11 @@ import sys
 import numpy as np
 import pytest
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.processes import start_process
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
 from tests.support.cluster import ProcessCluster
 from tests.support.faulty_node import START
 from tests.support.metrics import read_metric

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
+from rokstad.admin.administrator import Administrator
 from rokstad.configuration.model import Role, Token, hash_token
 from rokstad.configuration.token_commands import CreateToken
 from rokstad.devices.file_flash import Installation, open_flash
@@ -23,7 +24,6 @@ from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.protocol.rates import Coding, Epoch, Mode, Rate, RateVersion
 from rokstad.protocol.records import Block, LostRange, RateRecord, SeriesStart, StateRecord
 from rokstad.sensor.flash import Bounds
-from rokstad.server.admin.administrator import Administrator
 from rokstad.storage.store import Store
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon
 from tests.support.cluster import start_cluster

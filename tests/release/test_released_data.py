@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts
+from rokstad.alarms.settings import AlarmSettings
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.alarms.table import AlarmTable
 from rokstad.alarms.views import create_alarm_view, create_event_view
@@ -26,21 +27,20 @@ from rokstad.collector import risk
 from rokstad.configuration.encoding import decode_compressed
 from rokstad.configuration.local_copy import AcceptorState
 from rokstad.configuration.model import hash_token
+from rokstad.context.settings import load_settings
 from rokstad.delivery.cursor import decode_cursor
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.serving.service import AnnotationLog
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.drift.state import decode_state
+from rokstad.node.alarms.commits import StateCommitter
+from rokstad.node.alarms.log_reader import LogReader
+from rokstad.node.control.configuration_store import load_node_configuration
+from rokstad.node.link_evaluation import Checkpoint
+from rokstad.notifications.mqtt.service import find_position
+from rokstad.notifications.mqtt.settings import FeedSettings
+from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.rates import Mode
-from rokstad.replication.events import OwnedLink
-from rokstad.server.alarms.commits import StateCommitter
-from rokstad.server.alarms.log_reader import LogReader
-from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.control.configuration_store import load_node_configuration
-from rokstad.server.delivery.service import AnnotationLog
-from rokstad.server.link_evaluation import Checkpoint
-from rokstad.server.mqtt.service import find_position
-from rokstad.server.mqtt.settings import FeedSettings
-from rokstad.server.settings import load_settings
 from rokstad.storage.alarm_log_migration import list_segment_files
 from rokstad.storage.backup import merge_store
 from rokstad.storage.store import Store

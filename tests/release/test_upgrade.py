@@ -13,6 +13,7 @@ import msgspec
 import pytest
 
 from rokstad.alarms.rules import LimitRule
+from rokstad.alarms.settings import AlarmSettings
 from rokstad.codec.quantizer import ERROR_BOUND
 from rokstad.collector.link import LinkCollector
 from rokstad.delivery.cursor import decode_cursor
@@ -22,12 +23,11 @@ from rokstad.devices.datagram import derive_datagram_key
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.udp_radio import UdpRadio
+from rokstad.node.control.configuration_store import ConfigurationStore
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.protocol.rates import Epoch
 from rokstad.sensor.provisioning import provision_sensors
-from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.control.configuration_store import ConfigurationStore
 from rokstad.storage.store import Store
 from tests.release import workload
 from tests.support.delivery import DeliveryHarness, create_block

@@ -10,8 +10,8 @@ from rokstad.alarms.rules import DEFAULT_RULES, LimitRule
 from rokstad.alarms.views import EventList, create_action_view, create_event_view
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.report.alarm_history import AlarmHistory
-from rokstad.report.limit_history import list_limit_spans
+from rokstad.web.report.alarm_history import AlarmHistory
+from rokstad.web.report.limit_history import list_limit_spans
 from tests.support.alarms import NOW, MonitorHarness
 
 SENSORS = [SensorInfo("a", "dam", "link", "strain", address=0)]

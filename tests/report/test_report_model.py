@@ -11,9 +11,9 @@ from rokstad.alarms.triggers import TriggerResolver
 from rokstad.alarms.views import EventList, create_action_view
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.report.alarm_history import AlarmHistory
-from rokstad.report.limit_history import LimitSpan, list_limit_spans
-from rokstad.report.readings import Aggregate, SpanReadings, compute_completeness
+from rokstad.web.report.alarm_history import AlarmHistory
+from rokstad.web.report.limit_history import LimitSpan, list_limit_spans
+from rokstad.web.report.readings import Aggregate, SpanReadings, compute_completeness
 
 PERIOD = (100, 200)
 SENSORS = [

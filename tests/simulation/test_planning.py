@@ -16,7 +16,7 @@ from rokstad.formats.scenario import (
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.simulation.planning.assignment import LinkAssigner
-from rokstad.simulation.planning.trials import estimate_late_fractions
+from rokstad.simulation.planning.simulations import estimate_late_fractions
 from rokstad.simulation.planning.workload import write_workload
 
 START = 1_798_761_600
@@ -68,7 +68,7 @@ def test_the_plan_of_an_overloaded_link_is_on_time(tmp_path):
 
 @pytest.mark.parametrize("second_dam", ["a", "b"])
 def test_each_link_is_planned_for_its_own_busiest_period(tmp_path, monkeypatch, second_dam):
-    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_TRIALS", 0)
+    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_SIMULATIONS", 0)
     # The onset of so short a storm delays over 1% of its readings, with any number of links.
     monkeypatch.setattr("rokstad.simulation.planning.planner.MAX_LATE_FRACTION", 0.15)
     # Each storm overloads one link. The first has more sensors.
@@ -109,8 +109,8 @@ def test_the_reported_room_holds_that_many_new_sensors(tmp_path):
 
 
 def test_an_import_is_planned_at_its_recorded_interval(tmp_path, monkeypatch):
-    # Further trials only refine the room, which another test checks.
-    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_TRIALS", 1)
+    # Further simulations only refine the room, which another test checks.
+    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_SIMULATIONS", 1)
     # At one row per second, these sensors would need several links.
     lines = ["time," + ",".join(f"p{index}" for index in range(100))]
     for row, values in enumerate(1e4 * draw_noise(200, 100)):
@@ -186,7 +186,7 @@ def test_no_link_is_empty_or_too_large(sensor_count, link_count):
 
 
 def test_a_correlated_storm_does_not_hide_a_costlier_one(tmp_path, monkeypatch):
-    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_TRIALS", 0)
+    monkeypatch.setattr("rokstad.simulation.planning.spare_sensors._MAX_SIMULATIONS", 0)
     series = draw_noise(60, 2400)
     series /= series.std()
     series *= np.where((np.arange(2400) >= 1700) & (np.arange(2400) < 2300), 20, 0.01)

@@ -2,7 +2,7 @@ from contextlib import closing
 
 import pytest
 
-from rokstad.server.admin.creation import create_cluster
+from rokstad.admin.creation import create_cluster
 from rokstad.storage.store import Store
 from tests.support.stopped_node import StoppedNode, create_sensor
 

@@ -5,19 +5,19 @@ import zlib
 import msgspec
 import pytest
 
+from rokstad.admin.backup import create_backup, restore_backup
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.directory import ClusterDirectory
 from rokstad.alarms.channels import EmailChannel, WebhookChannel
 from rokstad.alarms.rules import LimitRule
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.directory import ClusterDirectory
-from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.backup import create_backup, restore_backup
-from rokstad.server.control.configuration_store import (
+from rokstad.alarms.settings import AlarmSettings
+from rokstad.context.settings import load_settings
+from rokstad.node.control.configuration_store import (
     ConfigurationStore,
     NodeConfigurationStore,
     load_node_configuration,
 )
-from rokstad.server.mqtt.settings import BrokerSettings, FeedSettings
-from rokstad.server.settings import load_settings
+from rokstad.notifications.mqtt.settings import BrokerSettings, FeedSettings
 from rokstad.storage.store import Store
 from tests.support.alarms import create_sensors
 

@@ -12,12 +12,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.configuration.local_copy import get_recovery_epoch
 from rokstad.configuration.sensor_changes import add_sensors, reinstall_sensors
 from rokstad.protocol.records import StateRecord
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.storage.backup import merge_store
 from rokstad.storage.coverage import MAX_SECOND
 from rokstad.storage.errors import DiskFullError

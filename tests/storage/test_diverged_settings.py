@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from rokstad.configuration.model import NodeInfo, Role, Token
 from rokstad.configuration.revoked_tokens import compute_token_digest
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
-from rokstad.server.control.configuration_store import ConfigurationStore
-from rokstad.server.control.revoked_token_store import read_revoked_tokens
+from rokstad.node.control.configuration_store import ConfigurationStore
+from rokstad.node.control.revoked_token_store import read_revoked_tokens
 
 pytestmark = pytest.mark.parametrize("node", ["current"], indirect=True)
 

@@ -8,13 +8,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.cli.main import app
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.protocol.inventory import assign_addresses
 from rokstad.protocol.records import SeriesStart
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.storage.backup import merge_store
 from rokstad.storage.coverage import DAY_SECONDS
 from rokstad.storage.database import DATABASE_NAME

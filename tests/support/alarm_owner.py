@@ -8,14 +8,14 @@ from unittest.mock import Mock
 import numpy as np
 
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts
+from rokstad.alarms.settings import AlarmSettings
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.delivery.selection import Selection
+from rokstad.node.alarms.worker import LinkWorker, WorkerResources
+from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, NewestReading, StateRecord
-from rokstad.replication.events import OwnedLink
-from rokstad.server.alarms.settings import AlarmSettings
-from rokstad.server.alarms.worker import LinkWorker, WorkerResources
 from rokstad.storage.store import Store
 from rokstad.storage.summary import merge_records
 from tests.support.alarms import create_sensors

@@ -20,21 +20,21 @@ from typing import TypeVar
 
 import httpx
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.directory import ClusterDirectory
+from rokstad.admin.local_cluster import LocalCluster, find_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.configuration.encoding import decode_compressed
 from rokstad.configuration.model import Configuration, format_url
+from rokstad.context.settings import load_settings
 from rokstad.errors import UnavailableError
 from rokstad.net.credentials import Credentials
+from rokstad.node.control.configuration_store import load_node_configuration
+from rokstad.node.etcd.client import EtcdClient, EtcdEntry
+from rokstad.node.etcd.keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX
 from rokstad.processes import start_process, stop_processes
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.directory import ClusterDirectory
-from rokstad.server.admin.local_cluster import LocalCluster, find_base_port
-from rokstad.server.control.configuration_store import load_node_configuration
-from rokstad.server.control.etcd_client import EtcdClient, EtcdEntry
-from rokstad.server.control.etcd_keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX
-from rokstad.server.settings import load_settings
 
 _Result = TypeVar("_Result")
 

@@ -6,15 +6,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from unittest.mock import AsyncMock, patch
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
+from rokstad.context.settings import load_settings
 from rokstad.net.transport import Transport
+from rokstad.node.control import configuration_writer
+from rokstad.node.control.configuration_replica import ConfigurationReplica
+from rokstad.node.control.configuration_store import NodeConfigurationStore
+from rokstad.node.control.configuration_writer import ConfigurationWriter
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
-from rokstad.server.control import configuration_writer
-from rokstad.server.control.configuration_replica import ConfigurationReplica
-from rokstad.server.control.configuration_store import NodeConfigurationStore
-from rokstad.server.control.configuration_writer import ConfigurationWriter
-from rokstad.server.settings import load_settings
 
 
 @dataclass

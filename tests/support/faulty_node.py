@@ -4,7 +4,7 @@ import ctypes
 import runpy
 
 from rokstad.collector.link import LinkCollector
-from rokstad.replication import link_faults
+from rokstad.ownership import link_faults
 
 START = 1_767_225_600
 FAULT_SECONDS = {"exception": START + 20, "crash": START + 40, "loop": START + 60}

@@ -8,12 +8,12 @@ from pathlib import Path
 import httpx
 import numpy as np
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import find_base_port
 from rokstad.client.settings import load_client_settings
 from rokstad.delivery.times import parse_time
 from rokstad.processes import stop_processes
 from rokstad.protocol.records import LostRange, SeriesStart
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import find_base_port
 from rokstad.storage.store import Store
 from tests.support.cluster import ProcessCluster
 from tests.support.delivery import create_block, create_sensor

@@ -20,7 +20,7 @@ import paho.mqtt.client as mqtt
 import pytest
 from aiosmtpd.controller import Controller
 
-from rokstad.server.admin.certificates import create_authority, extract_certificate, issue_identity
+from rokstad.admin.certificates import create_authority, extract_certificate, issue_identity
 from tests.support.cluster import wait_until
 
 HOST = "127.0.0.1"

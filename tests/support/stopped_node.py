@@ -7,14 +7,14 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from rokstad.admin.backup import create_backup, restore_backup
 from rokstad.configuration.ancestry import advance_generation
 from rokstad.configuration.encoding import encode_compressed
 from rokstad.configuration.sensor_changes import add_sensors
+from rokstad.context.settings import load_settings
+from rokstad.node.control.configuration_store import NodeConfigurationStore
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import SeriesStart
-from rokstad.server.backup import create_backup, restore_backup
-from rokstad.server.control.configuration_store import NodeConfigurationStore
-from rokstad.server.settings import load_settings
 from rokstad.storage.store import Store
 from tests.support.storage import LINK, START, create_block, generate_symbols, run_maintenance
 

@@ -32,7 +32,7 @@ def back_up_node(
     ] = False,
 ) -> None:
     """Add the data of a node, which may be running, to BACKUP."""
-    from rokstad.server.backup import create_backup
+    from rokstad.admin.backup import create_backup
 
     _validate_report(
         _run_merge(partial(create_backup, node_directory, output, verify=verify), output)
@@ -44,9 +44,9 @@ def restore_node(
     node_directory: _NodeArgument,
 ) -> None:
     """Add the data in BACKUP to a stopped node. The node's newer data is kept."""
-    from rokstad.server.backup import restore_backup
-    from rokstad.server.control.configuration_store import load_node_configuration
-    from rokstad.server.settings import load_settings
+    from rokstad.admin.backup import restore_backup
+    from rokstad.context.settings import load_settings
+    from rokstad.node.control.configuration_store import load_node_configuration
 
     report = _run_merge(partial(restore_backup, backup_directory, node_directory), backup_directory)
     if time_ns := load_node_configuration(load_settings(node_directory)).updated_at_ns:
@@ -69,7 +69,7 @@ def _format_report(report: "MergeReport") -> str:
 def _run_merge(
     merge: Callable[[Callable[["MergeReport"], None]], "MergeReport"], backup_directory: Path
 ) -> "MergeReport":
-    from rokstad.server.backup import list_superseded_backups
+    from rokstad.node.backup_records import list_superseded_backups
 
     with create_progress() as progress:
         task = progress.add_task("Reading", total=None)

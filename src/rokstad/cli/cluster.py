@@ -39,7 +39,7 @@ def initialize_cluster(
     ] = DEFAULT_MAX_AGE,
 ) -> None:
     """Write the keys and the configuration of a new cluster to DIR."""
-    from rokstad.server.admin.creation import create_cluster
+    from rokstad.admin.creation import create_cluster
 
     inventory = cluster_sensors.read_checked_inventory(sensors)
     configuration = create_cluster(
@@ -65,9 +65,9 @@ def initialize_cluster(
 @cluster_app.command("up")
 def run_cluster(directory: DirectoryArgument) -> None:
     """Run all the nodes of a local cluster, and any that are added, until SIGINT or SIGTERM."""
+    from rokstad.admin.local_cluster import LocalCluster
     from rokstad.errors import RokstadError
     from rokstad.processes import interrupt_on_signals
-    from rokstad.server.admin.local_cluster import LocalCluster
 
     interrupt_on_signals()
     started: set[str] = set()

@@ -20,10 +20,10 @@ def create_admin_token(
     name: Annotated[str, typer.Argument(help="A new name, other than that of the lost token.")],
 ) -> None:
     """Create an admin token with the certificate in DIR/admin, and print its secret."""
+    from rokstad.admin.administrator import Administrator
     from rokstad.alarms.rules import Name
     from rokstad.configuration.model import Role, Token, generate_token_secret, hash_token
     from rokstad.configuration.token_commands import CreateToken
-    from rokstad.server.admin.administrator import Administrator
 
     try:
         msgspec.convert(name, Name)
@@ -41,7 +41,7 @@ def create_admin_token(
 
 def renew_certificates(directory: DirectoryArgument) -> None:
     """Write new TLS keys and certificates, under the same authorities."""
-    from rokstad.server.admin.directory import ClusterDirectory
+    from rokstad.admin.directory import ClusterDirectory
 
     cluster_directory = ClusterDirectory(directory)
     with cluster_directory.hold_lock():
@@ -51,8 +51,8 @@ def renew_certificates(directory: DirectoryArgument) -> None:
 
 def rotate_authorities(directory: DirectoryArgument, force: _ForceOption = False) -> None:
     """Take the next of three steps after which no old TLS key is accepted."""
-    from rokstad.server.admin.administrator import Administrator
-    from rokstad.server.admin.directory import ClusterDirectory, RotationStep
+    from rokstad.admin.administrator import Administrator
+    from rokstad.admin.directory import ClusterDirectory, RotationStep
 
     def print_step(step: RotationStep) -> None:
         typer.echo(f"Step {list(RotationStep).index(step) + 1} of 3: {step.value}.")
@@ -74,7 +74,7 @@ def rotate_link_key(
     force: _ForceOption = False,
 ) -> None:
     """Replace a link's keys. Its sensors buffer until they are given their new keys."""
-    from rokstad.server.admin.administrator import Administrator
+    from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         administrator.rotate_link_key(link, is_forced=force)
@@ -83,7 +83,7 @@ def rotate_link_key(
 
 def rotate_radio_key(directory: DirectoryArgument) -> None:
     """Add a radio key, from which each later rotate-link-key derives the link's keys."""
-    from rokstad.server.admin.directory import ClusterDirectory
+    from rokstad.admin.directory import ClusterDirectory
 
     cluster_directory = ClusterDirectory(directory)
     with cluster_directory.hold_lock():

@@ -17,7 +17,7 @@ from rokstad.cli.cluster_options import (
 from rokstad.configuration.model import NodeInfo
 
 if TYPE_CHECKING:
-    from rokstad.server.admin.administrator import Administrator
+    from rokstad.admin.administrator import Administrator
 
 # A wait without progress is diagnosed at this interval.
 _DIAGNOSIS_SECONDS = 20.0
@@ -54,7 +54,7 @@ def add_nodes(
     base_port: BasePortOption = None,
 ) -> None:
     """Add nodes to a running cluster. Links move to them once they run."""
-    from rokstad.server.admin.administrator import Administrator
+    from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         added = administrator.add_nodes(nodes, split_list(hosts), split_list(zones), base_port)
@@ -69,8 +69,8 @@ def drain_node(
     force: ForceOption = False,
 ) -> None:
     """Move a node's replicas and etcd member to other nodes, and wait until they have moved."""
+    from rokstad.admin.administrator import Administrator
     from rokstad.configuration.node_commands import CancelDrain
-    from rokstad.server.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         if cancel:
@@ -115,7 +115,7 @@ def remove_node(
     ] = False,
 ) -> None:
     """Drain a node, alive or dead, and then remove it."""
-    from rokstad.server.admin.administrator import Administrator
+    from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         if name not in administrator.fetch_configuration().removed_nodes:
@@ -150,7 +150,7 @@ def replace_node(
     force: ForceOption = False,
 ) -> None:
     """Add a node in the same zone, wait until it runs, and remove the old one."""
-    from rokstad.server.admin.administrator import Administrator
+    from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         added = administrator.add_successor(name, host, base_port, is_forced=force)

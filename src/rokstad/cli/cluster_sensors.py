@@ -41,7 +41,7 @@ TimeOption = Annotated[
 
 
 def commit_command(directory: Path, command: "AnyCommand") -> None:
-    from rokstad.server.admin.administrator import Administrator
+    from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         _print_generation(administrator.execute_command(command).generation)
@@ -70,8 +70,8 @@ def add_sensors(
     ] = False,
 ) -> None:
     """Add sensors, on existing or new links."""
+    from rokstad.admin.administrator import Administrator
     from rokstad.configuration.sensor_commands import AddSensors
-    from rokstad.server.admin.administrator import Administrator
 
     command = AddSensors(tuple(read_checked_inventory(sensors)), create_author(reason))
     with Administrator(directory) as administrator:
@@ -189,9 +189,9 @@ def _end_installations(
     fields: SensorFields | None,
     abandons_backlog: bool = False,
 ) -> None:
+    from rokstad.admin.administrator import Administrator
     from rokstad.configuration.sensor_commands import EndInstallations
-    from rokstad.server.admin.administrator import Administrator
-    from rokstad.server.admin.calls import EndRequest
+    from rokstad.node.administrator_calls import EndRequest
 
     ids, author = tuple(sensor_ids), create_author(reason)
     requested_second = None if at is None else parse_time("--at", at)

@@ -16,7 +16,7 @@ from rokstad.errors import InvalidInputError, UnavailableError
 
 def show_configuration(directory: DirectoryArgument) -> None:
     """Print the settings, the nodes and the links that are moving, as JSON."""
-    from rokstad.server.admin.administrator import Administrator
+    from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
         configuration = administrator.fetch_configuration()
@@ -70,8 +70,8 @@ def change_settings(
 
 def _check_retention(directory: Path, retention_days: int, *, is_confirmed: bool) -> None:
     """Print what a shorter retention would delete, and raise unless `is_confirmed`."""
-    from rokstad.server.admin.administrator import Administrator
-    from rokstad.server.retention import describe_expiries
+    from rokstad.admin.administrator import Administrator
+    from rokstad.node.retention import describe_expiries
 
     with Administrator(directory) as administrator:
         current_days = administrator.fetch_configuration().retention_days

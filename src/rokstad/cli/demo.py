@@ -42,8 +42,8 @@ def run_demo(
     import pyarrow.parquet as pq
 
     from rokstad.kernel_loading import compile_kernels
+    from rokstad.node.etcd.binary import find_etcd
     from rokstad.processes import interrupt_on_signals
-    from rokstad.server.control.etcd_binary import find_etcd
     from rokstad.simulation.live.verification import verify_readings
     from rokstad.simulation.simulate import simulate_scenario
 

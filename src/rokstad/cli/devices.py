@@ -51,11 +51,11 @@ def provision_link(
 ) -> None:
     """Write the settings and keys of a link's gateway and of each of its sensors."""
     from rokstad.configuration.model import Configuration
+    from rokstad.context.settings import SENSOR_DIRECTORY, read_radio_key
     from rokstad.devices.device_files import GATEWAY_FILE, write_device_files
     from rokstad.net.session import ClusterSession
     from rokstad.net.transport import PeerKind
     from rokstad.processes import run_until_signal
-    from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
 
     async def fetch_configuration() -> Configuration:
         async with aclosing(ClusterSession(cluster, PeerKind.ADMIN)) as session:
@@ -99,8 +99,8 @@ def start_gateway(
 
     from rokstad.devices.device_files import GatewayFile, read_device_file
     from rokstad.devices.gateway_process import drive_gateway
+    from rokstad.node.logs import configure_logging
     from rokstad.processes import run_until_signal
-    from rokstad.server.logs import configure_logging
 
     address, settings = _parse_address("--listen", listen), read_device_file(file, GatewayFile)
     configure_logging(link=settings.link)
@@ -129,7 +129,7 @@ def start_sensor(
     """Run one sensor. It samples a pipe or terminal each second, or replays a regular file."""
     from rokstad.devices.local_clock import LocalClock
     from rokstad.devices.sample_input import open_sample_input
-    from rokstad.server.logs import configure_logging
+    from rokstad.node.logs import configure_logging
 
     # Sampling starts before the slow imports.
     configure_logging()

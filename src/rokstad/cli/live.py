@@ -58,7 +58,7 @@ def start_field(
 ) -> None:
     """Run a scenario's sensors, radios and gateways until a cluster has acknowledged them."""
     from rokstad.formats.scenario import load_scenario, read_row_interval
-    from rokstad.server.logs import configure_logging
+    from rokstad.node.logs import configure_logging
     from rokstad.simulation.live.workers import FieldOptions, run_field
 
     scenario = load_scenario(scenario_path)

@@ -11,13 +11,13 @@ def start_node(
     directory: Annotated[Path, typer.Argument(help="A node's directory, such as DIR/node-00.")],
 ) -> None:
     """Run one node in the foreground, until SIGINT or SIGTERM."""
-    from rokstad.server.settings import load_settings
+    from rokstad.context.settings import load_settings
 
     settings = load_settings(directory)
 
     from rokstad.kernel_loading import call_with_cached_kernels, compile_kernels
-    from rokstad.server.logs import configure_logging
-    from rokstad.server.node import run_node
+    from rokstad.node.logs import configure_logging
+    from rokstad.node.process import run_node
 
     configure_logging(node=settings.name)
     with contextlib.suppress(KeyboardInterrupt):

@@ -60,8 +60,8 @@ def _describe_refusal(cluster: Path, message: str) -> str:
 
 
 def _check_authority(cluster: Path) -> None:
+    from rokstad.admin.certificates import has_unconstrained_authority
     from rokstad.client.settings import load_client_settings
-    from rokstad.server.admin.certificates import has_unconstrained_authority
 
     path = Path(load_client_settings(cluster).ca_file)
     if has_unconstrained_authority(path.read_bytes()):

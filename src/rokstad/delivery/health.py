@@ -2,31 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from typing import Literal
 
 import msgspec
 
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.revocations import describe_revocation
+from rokstad.context.components import Component
 from rokstad.delivery.views import ClusterView
 
-Component = Literal[
-    "disk_space",
-    "disk_writes",
-    "disk_integrity",
-    "archive",
-    "replicas",
-    "collectors",
-    "load",
-    "configuration",
-    "etcd_member",
-    "etcd_lease",
-    "certificates",
-    "alarms",
-    "notifications",
-    "mqtt",
-    "drift",
-]
 # Those whose problems concern every dam on a node, and name no link, channel or feed.
 _MACHINE_COMPONENTS: set[Component] = {
     "disk_space",

@@ -73,7 +73,7 @@ class ReadRequest(_Message):
     sensors: dict[int, SensorInfo] = {}
 
 
-class SurveyRequest(_Message):
+class GatherRequest(_Message):
     """Asks for metadata of several links. The reply omits links for which it has no answer."""
 
     addresses: dict[str, list[int]]

@@ -127,12 +127,12 @@ async def choose_start(
     if start is not None and start < valid_from and is_movable:
         start = _skip_samples_before_service(series, start)
         start = await _skip_preempted_readings(chain, start, valid_from, survey_installations)
-        pairs = await _survey_predecessors(predecessors, start, survey_installations)
+        pairs = await _gather_predecessors(predecessors, start, survey_installations)
         if (earliest := await _skip_other_devices(source, address, pairs, read_symbols)) is None:
             return None
         if earliest > start:
             start = earliest
-            pairs = await _survey_predecessors(predecessors, start, survey_installations)
+            pairs = await _gather_predecessors(predecessors, start, survey_installations)
         is_spare = await _has_samples_of_spare(source, address, pairs, read_symbols)
         if is_spare is not False:
             return Redating(valid_from) if is_spare else None
@@ -177,7 +177,7 @@ async def _skip_preempted_readings(
     return start
 
 
-async def _survey_predecessors(
+async def _gather_predecessors(
     predecessors: Sequence[SensorInfo], start: int, survey_installations: SurveyInstallations
 ) -> list[tuple[SensorInfo, InstallationReport]]:
     return list(zip(predecessors, await survey_installations(predecessors, start), strict=True))

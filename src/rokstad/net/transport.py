@@ -29,7 +29,7 @@ RequestHandler = Callable[[str, bytes], Awaitable[bytes]]
 # A node is authenticated as "<node name>.<this domain>", whatever its address.
 NODE_DOMAIN = "node.rokstad.internal"
 # The version of the wire format, negotiated by ALPN.
-_PROTOCOL = "rokstad/4"
+_PROTOCOL = "rokstad/5"
 _CONNECT_TIMEOUT_SECONDS = 3.0
 _RECONNECT_DELAY_SECONDS = 0.2
 

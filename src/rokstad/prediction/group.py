@@ -12,20 +12,20 @@ from rokstad.prediction.evidence import CLEANED
 from rokstad.prediction.factor_predictor import FactorPredictor
 from rokstad.prediction.fitter import CONVERGED_ROWS
 from rokstad.prediction.history import History, create_trace, has_implausible_jumps
+from rokstad.prediction.model_evaluation import ModelEvaluations
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.recovery import DISTURBANCE_SECONDS
 from rokstad.prediction.regression_predictor import RegressionPredictor
-from rokstad.prediction.trials import Trials
 
 # Between reviews of the models: in general, and while the field is steady.
 _REVIEW_SECONDS = (6, 18)
 # A younger factor model improves faster than a regression that beats it would pay.
-_MIN_TRIAL_ROWS = 56
+_MIN_EVALUATION_ROWS = 56
 # If no more sensors than this have left the factors, their readings would mislead the factors.
 _MAX_FAULTY_SHARE = 0.1
 # While the cost is rising, the adaptive predictor is tried on the blocks that exceed the usual cost
 # by this many bits per reading.
-_ADAPTIVE_TRIAL_BITS = 0.7
+_ADAPTIVE_EVALUATION_BITS = 0.7
 # The adaptive predictor's entropies are as accurate as those of a model of this many rows.
 _ADAPTIVE_ROWS = 48
 
@@ -48,7 +48,7 @@ class Group:
         self._factors = FactorPredictor(self._history, readings.phases[rows])
         self._regressions = RegressionPredictor(readings, self._history, rows.start)
         self._adaptive = AdaptivePredictor(readings, self._history, rows)
-        self._trials = Trials(rows.stop - rows.start)
+        self._evaluations = ModelEvaluations(rows.stop - rows.start)
         # The sensors whose last block had implausible jumps. They have no model until those stop.
         self._faulty: set[int] = set()
         # The rows of the regressions while most sensors use them, and otherwise 0.
@@ -114,7 +114,7 @@ class Group:
 
     def estimate_jump_probability(self, index: int, length: int) -> float:
         """Return the probability that `length` readings have a jump beyond the search's reach."""
-        if self._trials.uses_regression[index]:
+        if self._evaluations.uses_regression[index]:
             return 0.0
         return self._factors.sensors.estimate_jump_probability(index, length)
 
@@ -129,7 +129,7 @@ class Group:
         end = start + len(symbols)
         if estimate is None:
             self._extend_to(end)
-        predictor = self._regressions if self._trials.uses_regression[index] else self._factors
+        predictor = self._regressions if self._evaluations.uses_regression[index] else self._factors
         prediction = estimate.prediction if estimate and not estimate.is_adaptive else None
         prediction = prediction or predictor.predict_block(index, start, end)
         if prediction:
@@ -137,8 +137,8 @@ class Group:
             self._history.record_cost(cost / len(symbols))
             if prediction.is_regression and self._regression_share > _MAX_FAULTY_SHARE:
                 self._factors.weigh_trace(index, trace)
-            if self._needs_trial(index, cost, len(symbols)):
-                self._run_trial(index, start, symbols, cost)
+            if self._needs_evaluation(index, cost, len(symbols)):
+                self._run_evaluation(index, start, symbols, cost)
         else:
             cost, trace = None, create_trace(symbols)
         if self._adaptive.is_preferred or cost is None or self._is_costly(cost / len(symbols)):
@@ -160,22 +160,22 @@ class Group:
     def review_models(self) -> None:
         """Fit the factors again if that is due, and update the group's properties."""
         self._extend_to(self._readings.head)
-        history, trials = self._history, self._trials
-        uses_regression, regime_start = trials.uses_regression, history.regime_start
-        is_needed = trials.usual_regression_share <= 0.5
+        history, evaluations = self._history, self._evaluations
+        uses_regression, regime_start = evaluations.uses_regression, history.regime_start
+        is_needed = evaluations.usual_regression_share <= 0.5
         if self._factors.review_model(uses_regression, is_needed=is_needed):
-            trials.raise_rates()
+            evaluations.raise_rates()
         if history.head > regime_start + DISTURBANCE_SECONDS:
             self._disturbance_end = None
         if history.regime_start != regime_start:
             self._disturbance_end = self._disturbance_end or history.head + DISTURBANCE_SECONDS
             # The factors learn a new regime sooner, since all sensors' readings train them.
-            for index in () if self._is_unstable else trials.restore_factors():
+            for index in () if self._is_unstable else evaluations.restore_factors():
                 self._regressions.remove_sensor(index)
         is_stationary = self._factors.row_count >= CONVERGED_ROWS and history.is_steady
         self._review_second = history.head + _REVIEW_SECONDS[is_stationary]
         if not history.is_rising and history.head >= (self._disturbance_end or history.head):
-            trials.save_choices()
+            evaluations.save_choices()
         self._regressions.shape.review_costs()
         self._adaptive.shape.review_costs()
         self._regression_share = sum(uses_regression) / len(uses_regression)
@@ -194,12 +194,14 @@ class Group:
         if index in self._faulty:
             return ()
         self._extend_to(end)
-        fitted = self._regressions if self._trials.uses_regression[index] else self._factors
+        fitted = self._regressions if self._evaluations.uses_regression[index] else self._factors
         return (self._adaptive, fitted) if self._adaptive.is_preferred else (fitted, self._adaptive)
 
     def _is_costly(self, bits_per_reading: float) -> bool:
         history = self._history
-        return bits_per_reading > history.usual_cost + _ADAPTIVE_TRIAL_BITS and history.is_rising
+        return (
+            bits_per_reading > history.usual_cost + _ADAPTIVE_EVALUATION_BITS and history.is_rising
+        )
 
     def _compare_adaptive(
         self, symbols: IntArray, prediction: Prediction, fitted_cost: float | None,
@@ -223,23 +225,27 @@ class Group:
             self._history.move_to(readings.head)
             self._factors.move_to(readings.head)
 
-    def _needs_trial(self, index: int, cost: float, length: int) -> bool:
-        trials = self._trials
+    def _needs_evaluation(self, index: int, cost: float, length: int) -> bool:
+        evaluations = self._evaluations
         # A regression that is discarded during a change would be fitted again to the old regime.
-        if trials.uses_regression[index] and self._history.is_rising:
+        if evaluations.uses_regression[index] and self._history.is_rising:
             return False
-        return trials.is_running(index) or trials.claim_trial(index, cost, length)
+        return evaluations.is_running(index) or evaluations.claim_evaluation(index, cost, length)
 
-    def _run_trial(self, index: int, start: int, symbols: IntArray, cost: float) -> None:
+    def _run_evaluation(self, index: int, start: int, symbols: IntArray, cost: float) -> None:
         """Code a block with the predictor that its sensor does not use, and compare the costs."""
-        trials, regressions = self._trials, self._regressions
-        has_regression = trials.uses_regression[index] or trials.is_running(index)
-        is_trial_eligible = self._factors.row_count >= _MIN_TRIAL_ROWS or self._is_unstable
-        if not (has_regression or (is_trial_eligible and regressions.add_sensor(index, start))):
+        evaluations, regressions = self._evaluations, self._regressions
+        has_regression = evaluations.uses_regression[index] or evaluations.is_running(index)
+        is_evaluation_eligible = (
+            self._factors.row_count >= _MIN_EVALUATION_ROWS or self._is_unstable
+        )
+        if not (
+            has_regression or (is_evaluation_eligible and regressions.add_sensor(index, start))
+        ):
             return
-        other = self._factors if trials.uses_regression[index] else regressions
+        other = self._factors if evaluations.uses_regression[index] else regressions
         if prediction := other.predict_block(index, start, start + len(symbols)):
             other_cost = other.learn_block(index, start, symbols, prediction)[0]
-            trials.record_saving(index, cost - other_cost, len(symbols))
-        if not (trials.uses_regression[index] or trials.is_running(index)):
+            evaluations.record_saving(index, cost - other_cost, len(symbols))
+        if not (evaluations.uses_regression[index] or evaluations.is_running(index)):
             regressions.remove_sensor(index)

@@ -1,1 +1,1 @@
-"""The data plane: ownership of links, quorum writes and repair."""
+"""A link's replicas: their votes, writes and repair, and the messages between nodes."""

@@ -64,10 +64,10 @@ class Repairer:
         context: LinkContext,
         promise: Promise,
         transfers: TransferScheduler,
-        on_handover: Callable[[], None],
+        on_former_member_copy: Callable[[], None],
     ) -> None:
-        """`on_handover` runs when a copy from a former member begins, and when it ends."""
-        self._on_handover = on_handover
+        """`on_former_member_copy` runs when a copy from a former member begins or ends."""
+        self._on_former_member_copy = on_former_member_copy
         self._context = context
         self._promise = promise
         self._transfers = transfers
@@ -84,7 +84,7 @@ class Repairer:
 
     @property
     def is_recovered(self) -> bool:
-        return self._has_merged_peers and not self._handover_sources
+        return self._has_merged_peers and not self._former_member_sources
 
     def list_awaited_peers(self) -> tuple[str, ...]:
         """Return the peers that have been silent during a recovery in progress."""
@@ -112,7 +112,7 @@ class Repairer:
         # Whether each completely merged peer had recovered.
         self._merged_peers: dict[str, bool] = {}
         # The former members among `_sources` that hold records which this replica lacked.
-        self._handover_sources: set[str] = set()
+        self._former_member_sources: set[str] = set()
         # The nodes outside the replica set that have answered, and the end of the wait for others.
         self._answered_non_members: set[str] = set()
         self._non_member_deadline: float | None = None
@@ -171,8 +171,8 @@ class Repairer:
                 if peer not in self._context.replica_set.nodes:
                     self._answered_non_members.add(peer)
                     if records or lacks_payloads(local, reply.summary):
-                        self._handover_sources.add(peer)
-                        self._on_handover()
+                        self._former_member_sources.add(peer)
+                        self._on_former_member_copy()
                 self._continue_merges()
 
         self._promise.sync_records(records, copy_blocks)
@@ -264,9 +264,9 @@ class Repairer:
     def _remove_source(self, peer: str) -> None:
         del self._sources[peer]
         self._contact_times[peer] = self._clock.now
-        if peer in self._handover_sources:
-            self._handover_sources.remove(peer)
-            self._on_handover()
+        if peer in self._former_member_sources:
+            self._former_member_sources.remove(peer)
+            self._on_former_member_copy()
 
     def _list_unanswered_non_members(self) -> list[str]:
         excluded = self._answered_non_members.union(self._context.replica_set.nodes)

@@ -12,12 +12,9 @@ from rokstad.configuration.model import Freshness, NodeInfo
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.protocol.records import LinkSummary
 from rokstad.replication.disk import DiskQueue
-from rokstad.replication.events import Event
 from rokstad.replication.frames import Outbox
-from rokstad.replication.gateway_selection import GatewaySelector
 from rokstad.replication.messages import NodeMessage
 from rokstad.replication.timers import Clock
-from rokstad.replication.workers import WorkerPool
 from rokstad.storage.identities import Identities
 from rokstad.storage.store import Store
 
@@ -40,12 +37,7 @@ class Runtime:
     outbox: Outbox = field(default_factory=Outbox)
     # Messages from this node to itself, as (link, fingerprint, message).
     loopback: deque[tuple[str, int, NodeMessage]] = field(default_factory=deque)
-    events: list[Event] = field(default_factory=list)
     counters: Counter[str] = field(default_factory=Counter)
-    max_worker_count: int = 1
-
-    def __post_init__(self) -> None:
-        self.workers = WorkerPool(self.clock, self.max_worker_count)
 
     def send_message(
         self, node: str, link: str, message: NodeMessage, fingerprint: int = 0
@@ -63,7 +55,6 @@ class LinkContext:
     runtime: Runtime
     link: str
     replica_set: ReplicaSet
-    gateways: GatewaySelector = field(default_factory=GatewaySelector)
     # Whether this node, which is no member, may soon become one.
     may_join: bool = False
     # Whether the link was created while this node ran, and its first recovery is in progress.

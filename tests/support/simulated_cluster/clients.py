@@ -9,9 +9,9 @@ from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.reader import read_blocks
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.stream import OrderedStream
+from rokstad.ownership.owner import Owner
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.records import LinkSummary
-from rokstad.replication.owner import Owner
 from rokstad.storage.summary import copy_summary, merge_summary
 from tests.support.simulated_cluster.history import (
     COUNTER_KEY,

@@ -9,8 +9,8 @@ from rokstad.arrays import FloatArray
 from rokstad.configuration.model import Configuration, NodeInfo
 from rokstad.configuration.replica_set import ReplicaSet, get_majority_size
 from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
+from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.replication.events import OwnedLink
 from rokstad.sensor.flash import DEFAULT_CAPACITY
 from tests.support.simulated_cluster.clients import Clients
 from tests.support.simulated_cluster.coordinator import Coordinator

@@ -10,8 +10,8 @@ from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration, Freshness
 from rokstad.configuration.replica_moves import complete_changes
 from rokstad.configuration.replica_set import ChangeReady, ReplicaSet
-from rokstad.replication import events
-from rokstad.server.context import ConfigurationEdit
+from rokstad.context.node_context import ConfigurationEdit
+from rokstad.ownership import events
 from tests.support.simulated_cluster.node import SimulatedNode
 from tests.support.simulated_cluster.scheduler import Scheduler
 

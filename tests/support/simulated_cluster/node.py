@@ -9,15 +9,15 @@ from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.delivery.source import LinkSource
+from rokstad.ownership import events, worker_messages
+from rokstad.ownership.data_plane import DataPlane
+from rokstad.ownership.owner import Owner
+from rokstad.ownership.runtime import NodeRuntime
+from rokstad.ownership.workers import RemoteObject, WorkerPool
 from rokstad.protocol.records import Block, Record
-from rokstad.replication import events, worker_messages
 from rokstad.replication.coverage import list_sensor_ranges
-from rokstad.replication.data_plane import DataPlane
 from rokstad.replication.disk import DiskOperation, WriteOperation
-from rokstad.replication.owner import Owner
-from rokstad.replication.runtime import Runtime
 from rokstad.replication.timers import Clock
-from rokstad.replication.workers import RemoteObject, WorkerPool
 from rokstad.storage.batches import unpack_records
 from rokstad.storage.errors import DiskFullError
 from rokstad.storage.store import Store
@@ -100,7 +100,7 @@ class SimulatedNode(Process):
     def start_process(self) -> None:
         if self.is_running:
             return
-        runtime = Runtime(
+        runtime = NodeRuntime(
             self.name,
             self.store,
             self.scheduler.create_rng(),

@@ -2,9 +2,9 @@
 
 from functools import partial
 
-from rokstad.replication import worker_messages as messages
-from rokstad.replication.collector_host import CollectorHost
-from rokstad.replication.workers import WorkerPool
+from rokstad.ownership import worker_messages as messages
+from rokstad.ownership.collector_host import CollectorHost
+from rokstad.ownership.workers import WorkerPool
 from tests.support.simulated_cluster.scheduler import Process
 
 

@@ -4,10 +4,10 @@ from collections.abc import Collection
 from pathlib import Path
 
 from rokstad.configuration.model import Configuration
+from rokstad.context.settings import SENSOR_DIRECTORY, read_radio_key
 from rokstad.errors import InvalidInputError
 from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import LinkConfig
-from rokstad.server.settings import SENSOR_DIRECTORY, read_radio_key
 
 
 def build_link_configs(

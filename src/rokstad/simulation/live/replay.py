@@ -13,6 +13,8 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from rokstad.admin.creation import create_cluster
+from rokstad.admin.local_cluster import LocalCluster, find_base_port
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
 from rokstad.formats.scenario import Scenario
@@ -26,8 +28,6 @@ from rokstad.processes import (
     run_until_signal,
 )
 from rokstad.protocol.link import LinkConfig
-from rokstad.server.admin.creation import create_cluster
-from rokstad.server.admin.local_cluster import LocalCluster, find_base_port
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.driver import FieldDriver
 from rokstad.simulation.live.provisioning import build_link_configs

@@ -22,9 +22,9 @@ from rokstad.formats.scenario import Scenario, load_scenario
 from rokstad.kernel_loading import compile_kernels
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind
+from rokstad.node.logs import configure_logging
 from rokstad.processes import request_parent_death_signal, run_until_signal
 from rokstad.protocol.link import LinkConfig
-from rokstad.server.logs import configure_logging
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.conflicts import validate_stored_readings
 from rokstad.simulation.live.driver import FieldDriver

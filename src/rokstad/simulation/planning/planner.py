@@ -25,8 +25,8 @@ from rokstad.formats.scenario import (
 )
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.simulation.planning.assignment import LinkAssigner
+from rokstad.simulation.planning.simulations import LinkPlan, ProgressFactory, SimulationRunner
 from rokstad.simulation.planning.spare_sensors import measure_spare_sensors
-from rokstad.simulation.planning.trials import LinkPlan, ProgressFactory, TrialRunner
 from rokstad.simulation.planning.workload import write_workload
 from rokstad.simulation.report.findings import MAX_LATE_FRACTION
 
@@ -65,14 +65,14 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 # Returns a runner for the busiest period of the given sensors, with or without side information.
-_RunnerFactory = Callable[[list[SensorInfo], bool], TrialRunner]
+_RunnerFactory = Callable[[list[SensorInfo], bool], SimulationRunner]
 
 
 @dataclasses.dataclass(frozen=True)
-class _Trial:
+class _Simulation:
     """The figures of the links of `sensors` in the period of `runner`."""
 
-    runner: TrialRunner
+    runner: SimulationRunner
     sensors: list[SensorInfo]
     links: list[LinkPlan]
 
@@ -89,7 +89,7 @@ def plan_links(
     claim_directory(output_directory / PLAN_FILE)
     sensors: list[SensorInfo] = []
     links: list[LinkPlan] = []
-    with tempfile.TemporaryDirectory(prefix=".trials-", dir=output_directory) as directory:
+    with tempfile.TemporaryDirectory(prefix=".simulations-", dir=output_directory) as directory:
         workload = write_workload(scenario, Path(directory), targets.seconds, targets.max_age)
         if not workload.activity.any():
             raise InvalidInputError(f"{scenario.path}: no sensor has two readings")
@@ -99,9 +99,11 @@ def plan_links(
         for members in dams.values():
             with tempfile.TemporaryDirectory(dir=directory) as dam_directory:
                 factory = partial(_create_runner, scenario, dam_directory, targets, start_progress)
-                trials = _find_fewest_links(members, len(links), factory, targets)
-                sensors += trials[0].sensors
-                links += _merge_trials([_measure_reserves(trial, targets) for trial in trials])
+                simulations = _find_fewest_links(members, len(links), factory, targets)
+                sensors += simulations[0].sensors
+                links += _merge_simulations(
+                    [_measure_reserves(simulation, targets) for simulation in simulations]
+                )
         _write_planned_scenario(output_directory, scenario, workload.scenario, sensors)
     plan = Plan(links, scenario.radio, targets)
     (output_directory / PLAN_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
@@ -115,13 +117,13 @@ def _create_runner(
     start_progress: ProgressFactory,
     sensors: list[SensorInfo],
     uses_neighbours: bool,
-) -> TrialRunner:
+) -> SimulationRunner:
     directory = Path(tempfile.mkdtemp(dir=parent_directory))
     selection = dataclasses.replace(source, sensors=sensors)
     workload = write_workload(
         selection, directory, targets.seconds, targets.max_age, uses_neighbours=uses_neighbours
     )
-    return TrialRunner(workload, targets.max_age, start_progress)
+    return SimulationRunner(workload, targets.max_age, start_progress)
 
 
 def _find_fewest_links(
@@ -129,15 +131,15 @@ def _find_fewest_links(
     first_number: int,
     create_runner: _RunnerFactory,
     targets: PlanTargets,
-) -> list[_Trial]:
+) -> list[_Simulation]:
     """Narrow the range between a link count that misses the targets and one that meets them.
 
-    Return the trials of the latter, beginning with that of the whole dam.
+    Return the simulations of the latter, beginning with that of the whole dam.
     """
     runner = create_runner(sensors, False)
     assigner = LinkAssigner(sensors, runner.workload.scenario.radio, targets.max_age)
     failed_count = math.ceil(len(sensors) / MAX_LINK_ADDRESSES) - 1
-    best: list[_Trial] | None = None
+    best: list[_Simulation] | None = None
     # The step doubles, for links that are late although their mean load fits.
     step = 1
     while best is None or len(best[0].links) > failed_count + 1:
@@ -155,14 +157,14 @@ def _find_fewest_links(
         ]
         links = runner.measure_links(assigned, f"a link count of {link_count}")
         links.sort(key=lambda link: names.index(link.link))
-        trials = [_Trial(runner, assigned, links)]
+        simulations = [_Simulation(runner, assigned, links)]
         if all(_meets_targets(link, targets) for link in links):
-            trials += _measure_link_peaks(trials[0], create_runner)
-            links = _merge_trials(trials)
+            simulations += _measure_link_peaks(simulations[0], create_runner)
+            links = _merge_simulations(simulations)
         assigner.update_loads(link_indices, [1 - link.headroom for link in links])
         failures = [link for link in links if not _meets_targets(link, targets)]
         if not failures:
-            best = trials
+            best = simulations
         elif best is None and not any(map(_may_gain_from_split, failures)):
             raise RokstadError(_describe_failure(failures[0], targets))
         else:
@@ -170,40 +172,42 @@ def _find_fewest_links(
     return best
 
 
-def _measure_link_peaks(dam_trial: _Trial, create_runner: _RunnerFactory) -> list[_Trial]:
-    """Return a trial of each link that is busier in another period than in that of its dam.
+def _measure_link_peaks(
+    dam_simulation: _Simulation, create_runner: _RunnerFactory
+) -> list[_Simulation]:
+    """Return a simulation of each link that is busier in another period than in that of its dam.
 
     Side information saves between nothing and all that sensors share, so both extremes count.
     """
-    trials = []
-    for link in dam_trial.links:
-        sensors = [sensor for sensor in dam_trial.sensors if sensor.link == link.link]
-        simulated = [dam_trial.runner.workload]
+    simulations = []
+    for link in dam_simulation.links:
+        sensors = [sensor for sensor in dam_simulation.sensors if sensor.link == link.link]
+        simulated = [dam_simulation.runner.workload]
         for uses_neighbours in (False, True):
             runner = create_runner(sensors, uses_neighbours)
             if any(map(runner.workload.is_busiest_during, simulated)):
                 continue
             simulated.append(runner.workload)
             links = runner.measure_links(sensors, f"the busiest period of {link.link}")
-            trials.append(_Trial(runner, sensors, links))
-    return trials
+            simulations.append(_Simulation(runner, sensors, links))
+    return simulations
 
 
-def _measure_reserves(trial: _Trial, targets: PlanTargets) -> _Trial:
-    """Return `trial` with each link's `recovery_hours` and `spare_sensor_count`."""
-    hours = trial.runner.measure_recovery(trial.sensors, targets.outage_hours)
-    counts = measure_spare_sensors(trial.runner, trial.sensors, trial.links)
+def _measure_reserves(simulation: _Simulation, targets: PlanTargets) -> _Simulation:
+    """Return `simulation` with each link's `recovery_hours` and `spare_sensor_count`."""
+    hours = simulation.runner.measure_recovery(simulation.sensors, targets.outage_hours)
+    counts = measure_spare_sensors(simulation.runner, simulation.sensors, simulation.links)
     links = [
         replace(link, recovery_hours=hours.get(link.link), spare_sensor_count=counts[link.link])
-        for link in trial.links
+        for link in simulation.links
     ]
-    return dataclasses.replace(trial, links=links)
+    return dataclasses.replace(simulation, links=links)
 
 
-def _merge_trials(trials: list[_Trial]) -> list[LinkPlan]:
+def _merge_simulations(simulations: list[_Simulation]) -> list[LinkPlan]:
     """Return the worst value of each figure of each link."""
     merged: dict[str, LinkPlan] = {}
-    for link in (link for trial in trials for link in trial.links):
+    for link in (link for simulation in simulations for link in simulation.links):
         other = merged.get(link.link, link)
         hours, other_hours = link.recovery_hours, other.recovery_hours
         merged[link.link] = replace(

@@ -9,12 +9,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
-from rokstad.simulation.planning.trials import LinkPlan, TrialRunner
+from rokstad.simulation.planning.simulations import LinkPlan, SimulationRunner
 from rokstad.simulation.planning.workload import write_doubled_workload
 from rokstad.simulation.report.findings import MAX_LATE_FRACTION
 
 # Each simulation halves the uncertainty for all links of a dam.
-_MAX_TRIALS = 4
+_MAX_SIMULATIONS = 4
 # The largest link that is on time varies by a few percent between readings of the same kind.
 _SIZE_MARGIN = 0.05
 
@@ -31,7 +31,7 @@ class _Bisection:
         self.on_time_count, self._late_count = 0, min(max_count, full_count) + 1
         self.next_count = max_count if max_count <= full_count else self._late_count // 2
 
-    def record_trial(self, *, is_on_time: bool) -> None:
+    def record_simulation(self, *, is_on_time: bool) -> None:
         if is_on_time:
             self.on_time_count = self.next_count
         else:
@@ -44,7 +44,7 @@ class _Bisection:
 
 
 def measure_spare_sensors(
-    runner: TrialRunner, sensors: list[SensorInfo], links: list[LinkPlan]
+    runner: SimulationRunner, sensors: list[SensorInfo], links: list[LinkPlan]
 ) -> dict[str, int]:
     """Return the sensors that each of one dam's `links` can add on time, with `_SIZE_MARGIN`."""
     searches = {link.link: _Bisection(link) for link in links}
@@ -54,7 +54,7 @@ def measure_spare_sensors(
     with tempfile.TemporaryDirectory(dir=runner.workload.scenario.path.parent) as directory:
         workload = write_doubled_workload(runner.workload, sensors, Path(directory))
         runner = dataclasses.replace(runner, workload=workload)
-        for trial_index in range(_MAX_TRIALS):
+        for simulation_index in range(_MAX_SIMULATIONS):
             if all(search.next_count == search.on_time_count for search in searches.values()):
                 break
             indices = list(range(len(sensors)))
@@ -66,7 +66,11 @@ def measure_spare_sensors(
             enlarged = [
                 replace(sensors[index % len(sensors)], sensor_id=str(index)) for index in indices
             ]
-            description = f"more sensors, trial {trial_index + 1} of at most {_MAX_TRIALS}"
+            description = (
+                f"more sensors, simulation {simulation_index + 1} of at most {_MAX_SIMULATIONS}"
+            )
             for link in runner.measure_links(enlarged, description):
-                searches[link.link].record_trial(is_on_time=link.late_fraction <= MAX_LATE_FRACTION)
+                searches[link.link].record_simulation(
+                    is_on_time=link.late_fraction <= MAX_LATE_FRACTION
+                )
     return {name: search.compute_spare_count() for name, search in searches.items()}

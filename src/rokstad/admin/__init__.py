@@ -1,0 +1,1 @@
+"""What an administrator runs: certificates, the cluster directory, backup and restore."""

@@ -1,0 +1,1 @@
+"""What the services of a node share: its settings, resources and view of the cluster."""

@@ -1,0 +1,158 @@
+"""Typed requests to the owners of links."""
+
+import asyncio
+import time
+import zlib
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
+from itertools import starmap
+from typing import Any, TypeVar
+
+import msgspec
+
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery import messages
+from rokstad.delivery.health import NodeHealth
+from rokstad.errors import UnavailableError
+from rokstad.net.calls import Call
+from rokstad.ownership.side_information import remove_editable_fields
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range
+
+_Request = TypeVar("_Request")
+_Reply = TypeVar("_Reply")
+
+# How long a query waits for a link's next owner before it fails.
+FAILOVER_TIMEOUT_SECONDS = 10.0
+GATHER_TIMEOUT_SECONDS = 3.0
+_RETRY_DELAY_SECONDS = 0.25
+
+
+NODE_HEALTH = Call("node.health", type(None), NodeHealth)
+POLL = Call("delivery/2/poll", messages.PollRequest, dict[str, messages.LinkDelta])
+READ = Call("delivery/2/read", messages.ReadRequest, bytes)
+EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])
+GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, messages.LinkGaps])
+LATEST = Call(
+    "delivery/2/latest", messages.GatherRequest, dict[str, dict[int, messages.LatestReport]]
+)
+SENSORS = Call(
+    "delivery/2/sensors", messages.GatherRequest, dict[str, dict[int, messages.SensorReport]]
+)
+# Any replica answers it, with the end of each stored series by address.
+STORED_ENDS = Call("delivery/2/ends", list[str], dict[str, list[int]])
+# The request has the dams whose sensors are reported, or none for all.
+NODE = Call("delivery/3/node", tuple[str, ...], messages.NodeReport)
+
+
+def group_by_owner(links: Iterable[str], owners: Mapping[str, str]) -> dict[str, list[str]]:
+    """Return the links that have an owner, by node."""
+    groups = defaultdict(list)
+    for link in links:
+        if link in owners:
+            groups[owners[link]].append(link)
+    return groups
+
+
+def compute_inventory_checksum(sensors: Sequence[SensorInfo], addresses: Iterable[int]) -> int:
+    """Return a checksum of the fields on which a gather request of `addresses` depends."""
+    selected = remove_editable_fields([sensors[address] for address in addresses])
+    return zlib.crc32(msgspec.msgpack.encode(selected))
+
+
+def discard_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel `tasks`, and mark their exceptions as retrieved."""
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+
+async def request_from_owners(
+    context: NodeContext,
+    links: Iterable[str],
+    send_request: Callable[[str, list[str]], Coroutine[Any, Any, Iterable[str]]],
+    *,
+    is_partial: bool = False,
+) -> list[str]:
+    """Call `send_request` with each owner and its `links`. It returns those that were answered.
+
+    With `is_partial` there is one attempt, and the unanswered links are returned. Otherwise they
+    are retried for `FAILOVER_TIMEOUT_SECONDS`, and then raise UnavailableError.
+    """
+    missing = set(links)
+    errors: dict[str, str] = {}
+
+    async def request_from_node(node: str, owned: list[str]) -> None:
+        task = asyncio.create_task(send_request(node, owned))
+        try:
+            # A slow owner and a paused one differ only in that the latter gets replaced.
+            while not task.done() and node in map(context.owners.get, owned):
+                await asyncio.wait([task], timeout=_RETRY_DELAY_SECONDS)
+            missing.difference_update(task.result() if task.done() else ())
+        except UnavailableError as error:
+            errors.update(dict.fromkeys(owned, str(error)))
+        finally:
+            discard_tasks([task])
+
+    deadline = time.monotonic() + FAILOVER_TIMEOUT_SECONDS
+    while True:
+        errors.clear()
+        groups = group_by_owner(sorted(missing), context.owners)
+        await asyncio.gather(*starmap(request_from_node, groups.items()))
+        if not missing or is_partial:
+            return sorted(missing)
+        if time.monotonic() >= deadline:
+            reason = errors.get(
+                min(missing),
+                "no owner with a recovered majority of replicas and the same inventory",
+            )
+            raise UnavailableError(
+                f"{len(missing)} selected link(s) have no answer, among them {min(missing)!r}: "
+                f"{reason}"
+            )
+        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+
+async def gather_from_owners(
+    context: NodeContext,
+    call: Call[messages.GatherRequest, dict[str, _Reply]],
+    request: messages.GatherRequest,
+) -> dict[str, _Reply]:
+    """Return the reply for each link of `request`. With `is_partial`, links can be missing."""
+    replies: dict[str, _Reply] = {}
+
+    async def gather_node_report(node: str, links: list[str]) -> Iterable[str]:
+        addresses = {link: request.addresses[link] for link in links}
+        # Computed for each attempt, since this node can be the one whose inventory is older.
+        checksums = {
+            link: compute_inventory_checksum(context.configuration.links[link], addresses[link])
+            for link in links
+            if not request.is_partial
+        }
+        node_request = msgspec.structs.replace(request, addresses=addresses, checksums=checksums)
+        reply = await call.send_request(
+            context.transport, node, node_request, GATHER_TIMEOUT_SECONDS
+        )
+        replies.update(reply)
+        return reply
+
+    await request_from_owners(
+        context, request.addresses, gather_node_report, is_partial=request.is_partial
+    )
+    return replies
+
+
+async def call_owner(
+    context: NodeContext, link: str, call: Call[_Request, _Reply], request: _Request
+) -> _Reply:
+    """Return the reply of the owner of `link` to an idempotent `request`."""
+    replies = []
+
+    async def call_node(node: str, links: list[str]) -> list[str]:
+        replies.append(
+            await call.send_request(context.transport, node, request, FAILOVER_TIMEOUT_SECONDS)
+        )
+        return links
+
+    await request_from_owners(context, [link], call_node)
+    return replies[0]

@@ -1,0 +1,221 @@
+"""The owner's answers about extents, gaps, newest readings and health."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Iterable
+
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery import reader
+from rokstad.delivery.messages import (
+    GatherRequest,
+    LatestReport,
+    LinkGaps,
+    LinkReport,
+    NodeReport,
+    SensorReport,
+)
+from rokstad.delivery.overview import compute_delay
+from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
+from rokstad.delivery.selection import get_installed_range
+from rokstad.delivery.series import report_gaps
+from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.final_ends import EndFinalizer
+from rokstad.delivery.serving.owned import ServedLink, ServedLinks
+from rokstad.delivery.serving.workers import WorkerPool
+from rokstad.errors import UnavailableError
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.events import OwnedLink
+from rokstad.protocol.inventory import is_in_service
+from rokstad.protocol.ranges import Range
+from rokstad.storage.summary import get_horizon
+
+_BARRIER_TIMEOUT_SECONDS = calls.GATHER_TIMEOUT_SECONDS / 2
+# A handler lets replication run at this interval. On a busy node each pause lasts a whole round.
+_SLICE_SECONDS = 0.025
+
+
+class GatherHandlers:
+    """Serves metadata. A claim that something is absent needs a read barrier first.
+
+    Without it, an owner that was paused or partitioned would report an old end of a series.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        data_plane: DataPlaneService,
+        served: ServedLinks,
+        workers: WorkerPool,
+        finalizer: EndFinalizer,
+    ) -> None:
+        self._context = context
+        self._data_plane = data_plane
+        self._served = served
+        self._workers = workers
+        self._finalizer = finalizer
+        calls.EXTENTS.register_handler(context.transport, self._answer_extents)
+        calls.GAPS.register_handler(context.transport, self._answer_gaps)
+        calls.LATEST.register_handler(context.transport, self._answer_latest)
+        calls.SENSORS.register_handler(context.transport, self._answer_sensors)
+        calls.NODE.register_handler(context.transport, self._answer_node)
+
+    async def _answer_extents(self, request: GatherRequest) -> dict[str, dict[int, Range]]:
+        max_age, extents = self._context.configuration.max_age, {}
+        async for link, served in self._iterate_answerable(request):
+            if not request.is_device_query and any(
+                get_installed_range(sensor)[1] < request.end
+                and sensor.address in request.addresses[link]
+                for sensor in await self._finalizer.list_pending_installations(served)
+            ):
+                continue  # The sender repeats the request.
+            silent_before = served.compute_silence_threshold(max_age)
+            extents[link] = {
+                series.sensor.address: series.find_extent(
+                    request.start,
+                    request.end,
+                    silent_before,
+                    is_device_query=request.is_device_query,
+                )
+                for series in map(served.source.get_series, request.addresses[link])
+            }
+        return extents
+
+    async def _answer_gaps(self, request: GatherRequest) -> dict[str, LinkGaps]:
+        return {
+            link: report_gaps(
+                list(map(served.source.get_series, request.addresses[link])),
+                request.start,
+                request.end,
+                served.estimate_second(),
+            )
+            async for link, served in self._iterate_answerable(request)
+        }
+
+    async def _answer_latest(self, request: GatherRequest) -> dict[str, dict[int, LatestReport]]:
+        return {
+            link: await self._read_latest(served, request.addresses[link])
+            async for link, served in self._iterate_answerable(request)
+        }
+
+    async def _answer_sensors(self, request: GatherRequest) -> dict[str, dict[int, SensorReport]]:
+        await self._data_plane.refresh_statuses(request.addresses, includes_sensors=True)
+        return {
+            link: _report_sensors(served, request.addresses[link])
+            async for link, served in self._iterate_answerable(request)
+        }
+
+    async def _answer_node(self, dams: tuple[str, ...]) -> NodeReport:
+        await self._data_plane.refresh_statuses(self._served.links, includes_sensors=False)
+        self._served.sample_links()
+        links = [served for served in self._served.links.values() if served.has_quorum]
+        reports = {
+            link: self._report_link(served, dams)
+            async for link, served in _iterate_in_slices(links)
+        }
+        recovering_links = [
+            link
+            for link, status in self._data_plane.get_replica_statuses().items()
+            if status.state == "recovering"
+        ]
+        return NodeReport(reports, sorted(recovering_links))
+
+    async def _iterate_answerable(
+        self, request: GatherRequest
+    ) -> AsyncIterator[tuple[str, ServedLink]]:
+        checks = (self._confirm_link(link, request) for link in request.addresses)
+        async for item in _iterate_in_slices(filter(None, await asyncio.gather(*checks))):
+            yield item
+
+    async def _confirm_link(self, link: str, request: GatherRequest) -> ServedLink | None:
+        served, addresses = self._served.links.get(link), request.addresses[link]
+        # The sender can have a newer inventory. It then repeats the request.
+        if served is None or max(addresses, default=0) >= len(served.source.sensors):
+            return None
+        if link in request.checksums and request.checksums[link] != (
+            calls.compute_inventory_checksum(served.source.sensors, addresses)
+        ):
+            return None
+        if request.is_partial or all(
+            served.source.get_series(address).is_fully_covered(
+                request.start, request.end, is_device_query=request.is_device_query
+            )
+            and not served.source.has_unverified_prefix(address, request.start, request.end)
+            for address in addresses
+        ):
+            return served
+        try:
+            async with asyncio.timeout(_BARRIER_TIMEOUT_SECONDS):
+                owned = await self._data_plane.confirm_ownership(link)
+        except (TimeoutError, UnavailableError):
+            return None
+        return served if owned is served.owned else None
+
+    async def _read_latest(
+        self, served: ServedLink, addresses: list[int]
+    ) -> dict[int, LatestReport]:
+        reports: dict[int, LatestReport] = {}
+        while True:
+            ready, plans = served.latest.plan_reads(addresses, served.estimate_second())
+            reports |= ready
+            if not plans:
+                return reports
+            blocks = await self._workers.run_function(
+                reader.read_blocks, self._context.store, served.owned.link, plans
+            )
+            for plan, block in zip(plans, blocks, strict=True):
+                served.latest.examine_block(block, plan.list_covered())
+            addresses = [address for address in addresses if address not in reports]
+
+    def _report_link(self, served: ServedLink, dams: tuple[str, ...]) -> LinkReport:
+        owned, now = served.owned, served.estimate_second()
+        addresses = {
+            sensor.address
+            for sensor in owned.sensors
+            if is_in_service(sensor, now) and (not dams or sensor.dam in dams)
+        }
+        delays = (_measure_delay(owned, address, now) for address in addresses)
+        statuses = owned.collector.get_sensor_statuses() if owned.collector else []
+        drift = served.drift
+        return LinkReport(
+            epoch=owned.epoch.number,
+            is_recovered=owned.has_read_quorum,
+            status=owned.collector.get_status() if owned.collector else None,
+            gateway_idle_seconds=served.sample_idle_seconds(),
+            age=max((delay for delay in delays if delay is not None), default=None),
+            drifting_count=len(addresses.intersection(drift.drifting_since)) if drift else None,
+            paths=summarize_paths(owned.sensors, statuses, addresses, now) if statuses else None,
+            link_second=now,
+        )
+
+
+async def _iterate_in_slices(links: Iterable[ServedLink]) -> AsyncIterator[tuple[str, ServedLink]]:
+    deadline = time.monotonic() + _SLICE_SECONDS
+    for served in links:
+        yield served.owned.link, served
+        if time.monotonic() >= deadline:
+            await asyncio.sleep(0)
+            deadline = time.monotonic() + _SLICE_SECONDS
+
+
+def _report_sensors(served: ServedLink, addresses: list[int]) -> dict[int, SensorReport]:
+    owned, now, reports = served.owned, served.estimate_second(), {}
+    statuses = owned.collector.get_sensor_statuses() if owned.collector else []
+    weak_addresses = find_weak_sensors(owned.sensors, statuses, now)
+    horizon = get_horizon(owned.summary)
+    for address in addresses:
+        reports[address] = SensorReport(
+            statuses[address] if address < len(statuses) else None,
+            owned.summary.series_starts.get(address),
+            _measure_delay(owned, address, now),
+            is_drifting=address in served.drift.drifting_since if served.drift else None,
+            drift_score=served.drift.get_score(address) if served.drift else None,
+            is_weak=address in weak_addresses,
+            horizon=horizon,
+            link_second=now,
+        )
+    return reports
+
+
+def _measure_delay(owned: OwnedLink, address: int, now: int) -> int | None:
+    covered = owned.summary.covered.get(address)
+    return compute_delay(owned.sensors[address], now - covered[-1][1] + 1) if covered else None

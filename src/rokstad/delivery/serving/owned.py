@@ -1,0 +1,131 @@
+"""The links that this node serves to consumers, kept current from the collection's events."""
+
+import asyncio
+import math
+import time
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery.latest import LatestSamples
+from rokstad.delivery.source import LinkSource
+from rokstad.delivery.times import MIN_SECOND
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.events import (
+    LinkEvent,
+    OwnedLink,
+    OwnershipEnded,
+    OwnershipStarted,
+    RecordsCommitted,
+)
+
+# How long a query waits for a silent sensor to report its first sample, in units of max_age.
+_SILENCE_FACTOR = 10
+
+
+class DriftVerdicts(Protocol):
+    """What drift surveillance has found on a link. `drifting_since` is by address."""
+
+    @property
+    def drifting_since(self) -> Mapping[int, int]: ...
+
+    def get_score(self, address: int) -> float | None: ...
+
+
+@dataclass
+class ServedLink:
+    """An owned link, with a clock that keeps running while its gateway is silent."""
+
+    owned: OwnedLink
+    source: LinkSource
+    latest: LatestSamples
+    has_quorum: bool = True
+    # None until the link's drift state is loaded.
+    drift: DriftVerdicts | None = None
+    # The monotonic time of the last survey by an owner that has to fix a successor's start.
+    redating_survey_time: float = -math.inf
+    _sampled_second: int | None = None
+    _sampled_at: float = field(default_factory=time.monotonic)
+
+    @property
+    def has_read_quorum(self) -> bool:
+        """Whether the summary is known to have everything that was acknowledged until recently."""
+        return self.owned.has_read_quorum and self.has_quorum
+
+    def sample_idle_seconds(self) -> float:
+        """Return the time since a call first saw the current link time."""
+        now = time.monotonic()
+        if self.owned.second != self._sampled_second:
+            self._sampled_second, self._sampled_at = self.owned.second, now
+        return now - self._sampled_at
+
+    def estimate_second(self) -> int:
+        """Return the extrapolated link time.
+
+        Before the first tick, that is the wall clock. But all stored readings then precede this
+        ownership, so link time is at least the newest stored second plus the ownership's duration.
+        """
+        if self.owned.second is None:
+            earliest = self.source.get_link_end() - 1 + int(self.sample_idle_seconds())
+            return max(int(time.time()), earliest)
+        return self.owned.second + int(self.sample_idle_seconds())
+
+    def compute_silence_threshold(self, max_age: int) -> int:
+        """Return the second before which a series must end for its sensor to count as silent."""
+        if not self.has_read_quorum:
+            return MIN_SECOND
+        second = self.source.get_link_end() if self.owned.second is None else self.owned.second
+        return second + int(self.sample_idle_seconds()) - _SILENCE_FACTOR * max_age
+
+
+class ServedLinks:
+    """The served links by name, and the polls that are waiting for their next records."""
+
+    def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
+        self._context = context
+        self._data_plane = data_plane
+        self.links: dict[str, ServedLink] = {}
+        self._waiters: dict[str, set[asyncio.Event]] = defaultdict(set)
+        data_plane.add_listener(self.handle_event)
+
+    def sample_links(self) -> None:
+        """Update each link's clock, and whether a majority of its replicas answered recently."""
+        for link, served in self.links.items():
+            served.sample_idle_seconds()
+            placement = self._context.configuration.placements.get(link)
+            reachable = self._data_plane.get_reachable_replicas(link)
+            served.has_quorum = placement is not None and placement.is_quorum(reachable)
+
+    def handle_event(self, event: LinkEvent) -> None:
+        match event:
+            case RecordsCommitted() if event.link in self.links:
+                source = self.links[event.link].source
+                if event.records:
+                    source.note_records(event.records)
+                else:
+                    source.scan_summary()
+            case OwnershipStarted():
+                source = LinkSource(event.owned.summary, event.owned.sensors)
+                self.links[event.link] = ServedLink(event.owned, source, LatestSamples(source))
+            case OwnershipEnded():
+                self.links.pop(event.link, None)
+            case _:
+                return
+        for waiter in self._waiters.get(event.link, ()):
+            waiter.set()
+
+    async def wait_for_change(self, links: Collection[str], timeout_seconds: float) -> bool:
+        """Wait until one of `links` changes. Return False after a timeout."""
+        waiter = asyncio.Event()
+        for link in links:
+            self._waiters[link].add(waiter)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await waiter.wait()
+        except TimeoutError:
+            return False
+        finally:
+            for link in links:
+                self._waiters[link].discard(waiter)

@@ -1,0 +1,96 @@
+"""A node's answers to the requests of streams and queries for stored readings."""
+
+import random
+import time
+
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery import reader
+from rokstad.delivery.messages import LinkDelta, PollRequest, ReadRequest
+from rokstad.delivery.series import SpanPlan, StoredSeries
+from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.delivery.serving.workers import WorkerPool
+from rokstad.errors import UnavailableError
+
+
+class ReadHandlers:
+    """Serves readings. A durable block is right whoever serves it, so there is no barrier."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        served: ServedLinks,
+        stream_workers: WorkerPool,
+        query_workers: WorkerPool,
+    ) -> None:
+        self._context = context
+        self._store = context.store
+        self._served = served
+        self._stream_workers = stream_workers
+        self._query_workers = query_workers
+        calls.POLL.register_handler(context.transport, self._answer_poll)
+        calls.READ.register_handler(context.transport, self._answer_read)
+        calls.STORED_ENDS.register_handler(context.transport, self._answer_stored_ends)
+
+    async def _answer_stored_ends(self, links: list[str]) -> dict[str, list[int]]:
+        inventory = self._context.configuration.links
+
+        def read_ends(link: str) -> list[int]:
+            summary = self._store.get_summary(link)
+            return [StoredSeries(sensor, summary).get_stored_end() for sensor in inventory[link]]
+
+        return {
+            link: await self._stream_workers.run_function(read_ends, link)
+            for link in inventory.keys() & links & set(self._store.get_links())
+        }
+
+    async def _answer_poll(self, request: PollRequest) -> dict[str, LinkDelta]:
+        deadline = time.monotonic() + request.wait_seconds
+        deltas, reads = self._plan_poll(request)
+        while not reads and not any(each.blocks or each.completed for each in deltas.values()):
+            if not await self._served.wait_for_change(request.links, deadline - time.monotonic()):
+                break
+            deltas, reads = self._plan_poll(request)
+        for link, plans in reads.items():
+            try:
+                deltas[link].blocks += await self._stream_workers.run_function(
+                    reader.read_blocks, self._store, link, plans
+                )
+            except UnavailableError:
+                del deltas[link]
+        return deltas
+
+    def _plan_poll(
+        self, request: PollRequest
+    ) -> tuple[dict[str, LinkDelta], dict[str, list[SpanPlan]]]:
+        links = [link for link in request.links if link in self._served.links]
+        random.shuffle(links)  # A link with a long backlog must not always take all the rows.
+        deltas, reads, remaining_rows = {}, {}, request.max_rows
+        for link in links:
+            served = self._served.links[link]
+            deltas[link], plans, row_count = served.source.plan_poll(
+                request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
+            )
+            deltas[link].link_second = served.estimate_second()
+            remaining_rows -= row_count
+            if plans:
+                reads[link] = plans
+            elif not served.has_quorum and not deltas[link].blocks:
+                # "Nothing new" may be false: another node may own the link by now.
+                del deltas[link]
+        return deltas, reads
+
+    async def _answer_read(self, request: ReadRequest) -> bytes:
+        served = self._served.links.get(request.link)
+        if served is None:
+            raise UnavailableError("its elected owner has no majority of replicas")
+        hidden_ends = {} if served.owned.has_read_quorum else served.source.find_hidden_ends()
+        plans = []
+        for address, start, end in request.spans:
+            if end > hidden_ends.get(address, end):
+                raise UnavailableError("only an absent node has the latest change of its devices")
+            sensor = request.sensors.get(address, served.source.get_series(address).sensor)
+            plans.append(StoredSeries(sensor, served.owned.summary).plan_span(start, end))
+        if not served.owned.has_read_quorum and any(plan.uncovered for plan in plans):
+            raise UnavailableError("a majority of its replicas has not recovered")
+        return await self._query_workers.run_function(reader.read_page, self._store, request, plans)

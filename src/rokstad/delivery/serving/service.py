@@ -1,0 +1,229 @@
+"""Streams and range queries over the links of all owners."""
+
+import asyncio
+import math
+import time
+from collections import deque
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, replace
+from typing import Literal
+
+import pyarrow as pa
+
+from rokstad.context.documents import Document, DocumentHandle
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery.annotations import Annotation, AnnotationIndex, upgrade_annotations
+from rokstad.delivery.batches import RowOptions
+from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.grids import Grid
+from rokstad.delivery.messages import GatherRequest
+from rokstad.delivery.query import Page, QueryPlan
+from rokstad.delivery.schemas import READING_SCHEMA, State
+from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
+from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.final_ends import EndFinalizer
+from rokstad.delivery.serving.gather_handlers import GatherHandlers
+from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.delivery.serving.polling import OwnerPoller, resolve_latest_positions
+from rokstad.delivery.serving.read_handlers import ReadHandlers
+from rokstad.delivery.serving.workers import WorkerPool
+from rokstad.delivery.stream import OrderedStream
+from rokstad.delivery.times import MIN_SECOND
+from rokstad.delivery.views import Checkpoint
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.protocol.inventory import SensorInfo
+
+# Slightly longer than the tick of a link, so that a live stream needs no empty batches.
+_HEARTBEAT_SECONDS = 1.1
+_PREFETCHED_PAGE_COUNT = 3
+
+
+@dataclass(frozen=True)
+class CheckpointedBatch:
+    """Readings of a stream, and the state of the stream after them."""
+
+    readings: pa.RecordBatch
+    checkpoint: Checkpoint
+
+
+class AnnotationLog(Document, frozen=True):
+    """All flags and notes, including undone ones, in the order of their creation."""
+
+    annotations: tuple[Annotation, ...] = ()
+    # In version 1, a sensor's annotation applied in every dam, and named only the newest one.
+    version: Literal[1, 2] = 2  # type: ignore[assignment]
+
+    def upgrade_entries(self, catalog: Catalog) -> tuple[Annotation, ...]:
+        """Return `annotations` in the current version."""
+        if self.version == 1:
+            return tuple(upgrade_annotations(self.annotations, catalog.chains))
+        return self.annotations
+
+
+class DeliveryService:
+    """Answers other nodes for the links owned here, and local consumers for all links."""
+
+    def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
+        # Separate pools, so that no number of queries delays a stream.
+        self.stream_workers = WorkerPool("stream", 1)
+        self.query_workers = WorkerPool("query", 2)
+        self._context = context
+        self.served = ServedLinks(context, data_plane)
+        self._catalog = Catalog({}, 0)
+        self._annotation_log = DocumentHandle(context, "annotations", AnnotationLog)
+        self._indexed_log, self._annotation_index = AnnotationLog(), AnnotationIndex()
+        self._indexed_catalog = self._catalog
+        self._stream_count = 0
+        self._catalog_lock = asyncio.Lock()
+        ReadHandlers(context, self.served, self.stream_workers, self.query_workers)
+        self._finalizer = EndFinalizer(data_plane, self.served, self.get_catalog)
+        GatherHandlers(context, data_plane, self.served, self.stream_workers, self._finalizer)
+
+    async def run(self) -> None:
+        """Sample the state of the served links and record their final ends, until cancelled."""
+        with closing(self.stream_workers), closing(self.query_workers):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._finalizer.run())
+                while True:
+                    self.served.sample_links()
+                    await asyncio.sleep(0.5)
+
+    async def get_catalog(self) -> Catalog:
+        """Return the index of the current inventory."""
+        async with self._catalog_lock:
+            configuration = self._context.configuration
+            if configuration.links is not self._catalog.links:
+                self._catalog = await self.stream_workers.run_function(
+                    Catalog, configuration.links, configuration.generation
+                )
+            return self._catalog
+
+    def get_annotations(self) -> AnnotationIndex:
+        """Return the flags and notes. Call `get_catalog` first."""
+        log, catalog = self._annotation_log.get_value(), self._catalog
+        if log is not self._indexed_log or catalog is not self._indexed_catalog:
+            self._indexed_log, self._indexed_catalog = log, catalog
+            self._annotation_index = AnnotationIndex(log.upgrade_entries(catalog))
+        return self._annotation_index
+
+    async def update_annotations(
+        self, edit: Callable[[tuple[Annotation, ...]], tuple[Annotation, ...]]
+    ) -> None:
+        """Apply the pure function `edit` to the log, and return once a majority has stored it."""
+        catalog = await self.get_catalog()
+        await self._annotation_log.update_value(
+            lambda log: AnnotationLog(annotations=edit(log.upgrade_entries(catalog)))
+        )
+
+    async def follow_stream(
+        self, cursor: Cursor, schema: pa.Schema = READING_SCHEMA
+    ) -> AsyncGenerator[CheckpointedBatch, None]:
+        """Yield the readings after `cursor` indefinitely.
+
+        The first batch is empty, and waits only for the nodes that must resolve a position
+        LATEST. An idle stream has an empty batch per second.
+        """
+        unavailable_links: set[str] = set()
+        previous: OrderedStream | None = None
+        request_time, is_new_request = time.monotonic(), cursor.request_second is None
+        if cursor.request_second is None:
+            cursor = replace(cursor, request_second=int(time.time()))
+        else:
+            request_time -= max(time.time() - cursor.request_second, 0)
+        while True:
+            catalog = await self.get_catalog()
+            stream = await self.stream_workers.run_function(OrderedStream, cursor, catalog)
+            if previous:
+                stream.copy_waiting_sensors(previous)
+            previous = stream
+            if is_new_request:
+                await resolve_latest_positions(self._context, stream)
+            is_new_request, unresolved_links = False, stream.list_unresolved_links()
+            unavailable_links = {
+                link
+                for link in stream.links
+                if link in unavailable_links or link not in self._context.owners
+            }.union(unresolved_links)
+            readings = stream.apply_deltas({}, RowOptions(schema))
+            yield CheckpointedBatch(readings, stream.build_checkpoint(unavailable_links))
+            with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
+                poller.unavailable_links = unavailable_links
+                heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
+                while catalog is await self.get_catalog():
+                    deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
+                    if late_links := deltas.keys() & unresolved_links:
+                        # The link may have been collected while this node could not reach it.
+                        rewind_seconds = math.ceil(time.monotonic() - request_time)
+                        rewind_seconds += 2 * self._context.configuration.max_age
+                        for link in late_links:
+                            start = max(deltas[link].link_second - rewind_seconds, MIN_SECOND)
+                            stream.resolve_positions(link, deltas[link], start)
+                        # A new stream finds the installation that has each of these positions.
+                        break
+                    options = RowOptions(schema, annotations=self.get_annotations())
+                    readings = stream.apply_deltas(deltas, options)
+                    if readings.num_rows or time.monotonic() >= heartbeat_at:
+                        heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
+                        checkpoint = stream.build_checkpoint(poller.unavailable_links)
+                        yield CheckpointedBatch(readings, checkpoint)
+            cursor = stream.get_cursor()
+
+    async def plan_query(
+        self,
+        sensors: Sequence[SensorInfo],
+        start: int,
+        end: int,
+        grid: Grid | None,
+        schema: pa.Schema = READING_SCHEMA,
+        states: Sequence[State] = (),
+    ) -> QueryPlan:
+        """Return the plan of a query, or raise UnavailableError if it has no full answer.
+
+        With `grid`, the rows have `INTERVAL_SCHEMA`. Otherwise `schema` and `states` apply.
+        """
+        workers, count = self.query_workers, len(sensors)
+        addresses = await workers.run_sized(group_addresses, sensors, sensor_count=count)
+        is_device_query = count == 1 and isinstance(sensors[0], SelectedDevice)
+        request = GatherRequest(addresses, start, end, is_device_query=is_device_query)
+        extents = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
+        options = RowOptions(schema, states, self.get_annotations())
+        return await workers.run_sized(
+            QueryPlan, sensors, extents, (start, end), grid, options, sensor_count=count
+        )
+
+    async def execute_query(self, plan: QueryPlan) -> AsyncGenerator[pa.RecordBatch, None]:
+        """Yield the rows of `plan`, or raise UnavailableError at the first unreadable page."""
+        pages = plan.iterate_pages()
+        pending: deque[tuple[Page, dict[str, asyncio.Task[bytes]]]] = deque()
+        try:
+            while True:
+                while len(pending) < _PREFETCHED_PAGE_COUNT and (page := next(pages, None)):
+                    pending.append((page, self._request_page(page)))
+                if not pending:
+                    return
+                page, tasks = pending[0]
+                replies = {link: await task for link, task in tasks.items()}
+                pending.popleft()
+                # A row takes at least one byte of a reply.
+                yield await self.query_workers.run_sized(
+                    page.build_batch, replies, row_count=sum(map(len, replies.values()))
+                )
+        finally:
+            calls.discard_tasks(task for _, tasks in pending for task in tasks.values())
+
+    @contextmanager
+    def _count_stream(self) -> Iterator[None]:
+        self._stream_count += 1
+        try:
+            yield
+        finally:
+            self._stream_count -= 1
+
+    def _request_page(self, page: Page) -> dict[str, asyncio.Task[bytes]]:
+        return {
+            request.link: asyncio.create_task(
+                calls.call_owner(self._context, request.link, calls.READ, request)
+            )
+            for request in page.build_requests()
+        }

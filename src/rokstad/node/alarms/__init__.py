@@ -1,0 +1,1 @@
+"""The drivers of alarm evaluation on the owner of each link."""

@@ -1,0 +1,108 @@
+"""Replication of one link's alarm state and log."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable, Sequence
+
+from rokstad.alarms.chunks import ChunkWriter
+from rokstad.alarms.model import LogEntry
+from rokstad.alarms.state import LinkAlarmState, encode_page
+from rokstad.errors import UnavailableError
+from rokstad.node.link_evaluation import Checkpoint
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.events import OwnedLink
+from rokstad.ownership.link_tasks import require_ownership, write_owned_state
+from rokstad.protocol.records import Record
+
+# Without events, a checkpoint only bounds the readings that a successor evaluates again.
+_CHECKPOINT_SECONDS = 30.0
+# A new peak of an open alarm causes no event, and becomes visible after this delay.
+_REVISION_DELAY_SECONDS = 2.0
+
+
+class StateCommitter:
+    """Writes `state` to a majority, and then passes the new log entries to `on_commit`.
+
+    `open_alarms` and `action_id` are as of the last commit, so no failover can revert them.
+    `is_failing` says that the last commit failed, as on full disks. None starts once `is_closed`.
+    `next_commit` is set if the next commit that starts succeeds.
+    """
+
+    def __init__(
+        self,
+        data_plane: DataPlaneService,
+        owned: OwnedLink,
+        checkpoint: Checkpoint,
+        state: LinkAlarmState,
+        on_commit: Callable[[Sequence[LogEntry]], None],
+    ) -> None:
+        self.open_alarms, self.action_id = state.table.get_open_alarms(), state.progress.action_id
+        self.is_failing = self.is_closed = False
+        self.next_commit = asyncio.Event()
+        self._data_plane, self._owned, self._checkpoint = data_plane, owned, checkpoint
+        self._state, self._on_commit = state, on_commit
+        self._deadline = time.monotonic() + _CHECKPOINT_SECONDS
+        self._chunk_writer = ChunkWriter(lambda: secrets.token_hex(8))
+        # The entries before this sequence number have been passed to the chunk writer.
+        self._chunked_sequence = state.log.archived_sequence
+        self._unwritten_chunks: dict[str, Record] = {}
+
+    def request_commit(self) -> None:
+        """Make the next `commit_if_due` commit."""
+        self._deadline = time.monotonic()
+
+    async def commit_if_due(self) -> None:
+        """Commit new log entries at once, and other changes after their delays."""
+        now, log = time.monotonic(), self._state.log
+        if self._state.table.get_open_alarms() != self.open_alarms:
+            self._deadline = min(self._deadline, now + _REVISION_DELAY_SECONDS)
+        if self.is_failing or log.archived_sequence < log.next_sequence or now >= self._deadline:
+            await self.commit_state()
+
+    async def commit_state(self) -> None:
+        """Write the checkpoint, the chunks of its new entries, and the full pages of the outbox.
+
+        The checkpoint has those entries too, so a successor completes an interrupted commit.
+        """
+        state, log = self._state, self._state.log
+        async with self._checkpoint.lock:
+            if self.is_closed:
+                raise UnavailableError(f"the alarms of link {self._owned.link!r} were unloaded")
+            self._deadline = time.monotonic() + _CHECKPOINT_SECONDS
+            self._create_chunks()
+            checkpoint, sequence = state.encode_checkpoint(), log.next_sequence
+            open_alarms, action_id = state.table.get_open_alarms(), state.progress.action_id
+            has_committed, self.next_commit = self.next_commit, asyncio.Event()
+            try:
+                await self._checkpoint.write_value(checkpoint)
+                await self._write_chunks(sequence)
+            except UnavailableError:
+                self.is_failing = True
+                raise
+            self.open_alarms, self.action_id, self.is_failing = open_alarms, action_id, False
+            first_sequence, log.committed_sequence = log.committed_sequence, sequence
+            has_committed.set()
+            self._on_commit(log.get_committed_entries(first_sequence))
+            while page := log.get_next_page():
+                await write_owned_state(self._data_plane, self._owned, *encode_page(*page))
+                log.confirm_page(*page)
+
+    def _create_chunks(self) -> None:
+        """Divide the new entries into chunks, which the checkpoint then lists as its own."""
+        log, known = self._state.log, self._state.chunks
+        entries = log.get_entries(self._chunked_sequence, log.next_sequence)
+        if self._owned.has_read_quorum:
+            known.remove_expired_chunks(self._owned.summary.chunks)
+        for chunk in self._chunk_writer.append_entries(entries, log.notified_sequence):
+            self._unwritten_chunks[chunk.header.key] = chunk
+            known.own_ends[chunk.header.key] = chunk.header.end
+        self._chunked_sequence = log.next_sequence
+
+    async def _write_chunks(self, sequence: int) -> None:
+        log, unwritten = self._state.log, self._unwritten_chunks
+        if unwritten:
+            require_ownership(self._data_plane, self._owned)
+            await self._data_plane.write_records(self._owned.link, list(unwritten.values()))
+            unwritten.clear()
+        log.archived_sequence = sequence

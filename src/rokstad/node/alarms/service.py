@@ -1,0 +1,250 @@
+"""The owner's side of the alarms: a worker per owned link, and answers to other nodes."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
+from itertools import compress, islice
+from typing import Any
+
+from rokstad.alarms.findings import Finding
+from rokstad.alarms.listing import list_alarms
+from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
+from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Alarm, Condition, Shelf
+from rokstad.alarms.request_router import (
+    AcknowledgeAlarms,
+    ExportSeries,
+    ListAlarms,
+    RecordOutage,
+    RefreshShelves,
+    Request,
+    Response,
+    ShelveAlarms,
+    create_call,
+)
+from rokstad.alarms.settings import AlarmSettingsHandle
+from rokstad.alarms.views import AlarmList, create_alarm_view, list_dams
+from rokstad.configuration.actions import OperatorAction
+from rokstad.context.components import Component
+from rokstad.context.forwarded_requests import authorize_change, fetch_generation
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery.serving.service import DeliveryService
+from rokstad.errors import UnavailableError
+from rokstad.node.alarms.watchdog import LinkWatchdog
+from rokstad.node.alarms.worker import ConditionSource, LinkWorker, WorkerResources
+from rokstad.node.link_evaluation import LinkEvaluators
+from rokstad.notifications.mailer import Mailer
+from rokstad.notifications.senders import NotificationSender
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.events import OwnedLink
+from rokstad.processes import run_concurrently
+
+
+class AlarmService:
+    """Evaluates the alarms of the links that this node owns."""
+
+    def __init__(
+        self, context: NodeContext, data_plane: DataPlaneService, delivery: DeliveryService
+    ) -> None:
+        self.settings = AlarmSettingsHandle(context)
+        self.sender = NotificationSender()
+        mailer = Mailer(context.transport, self.sender, lambda: context.live_nodes)
+        self._sources: dict[Condition, ConditionSource] = {}
+        self._context, self._data_plane, self._delivery = context, data_plane, delivery
+        resources = WorkerResources(
+            context, data_plane, self.settings, self.sender, mailer,
+            self._estimate_second, self._list_failures, self._sources,
+        )  # fmt: skip
+        self._evaluators = LinkEvaluators(context, data_plane, partial(LinkWorker, resources))
+        self.workers = self._evaluators.workers
+        self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
+        self.watch_evaluators("alarms", self._evaluators)
+        self._watchdog = LinkWatchdog(
+            context, self.settings, self.sender, mailer, self._get_served_links, self._get_shelves
+        )
+        self.add_condition_source("notification_refused", self._take_refusals)
+        context.add_listener(self._wake_workers)
+        create_call(Response[object]).register_handler(context.transport, self._handle_request)
+
+    async def run(self) -> None:
+        """Run the workers until cancelled."""
+        await run_concurrently(self._evaluators.run(), self._watchdog.run())
+
+    def add_condition_source(self, condition: Condition, get_findings: ConditionSource) -> None:
+        """Poll `get_findings`, the only source of `condition`, for each owned link."""
+        if self._sources.setdefault(condition, get_findings) is not get_findings:
+            raise ValueError(f"condition {condition!r} already has a source")
+
+    def list_active_starts(self, link: str, condition: Condition) -> list[int]:
+        """Return the latest start of each active alarm of `condition` on the owned `link`."""
+        table = self.workers[link].state.table
+        alarms = (table.find_active_alarm(each, condition) for each in table.active_conditions)
+        return [alarm.last_raise.second for alarm in alarms if alarm]
+
+    def watch_evaluators(self, component: Component, evaluators: LinkEvaluators[Any]) -> None:
+        """Report a failure of one of `evaluators` in the node's health, and as its link's alarm."""
+        check = partial(evaluators.describe_failure, component)
+        self._context.health_checks[component] = check
+        self._failure_checks.append(check)
+
+    async def record_action(self, link: str, action: OperatorAction) -> None:
+        """Log `action` on a majority of the replicas of `link`, which this node must own."""
+        if link not in (workers := self._evaluators.find_current_workers([link])):
+            raise UnavailableError(f"{self._context.name} does not serve the alarms of {link!r}")
+        workers[link].state.log.append_action(action)
+        await workers[link].committer.commit_state()
+
+    def _take_refusals(self, owned: OwnedLink) -> list[Finding]:
+        message = "; ".join(self.workers[owned.link].notifier.take_refusals())
+        second = self._delivery.served.links[owned.link].estimate_second()
+        return [Finding(LINK_ADDRESS, second, message)] if message else []
+
+    def _wake_workers(self) -> None:
+        for worker in self.workers.values():
+            worker.feed.wakeup.set()
+
+    def _get_served_links(self) -> dict[str, str]:
+        workers = self._evaluators.find_current_workers(self.workers)
+        return {
+            link: worker.committer.action_id
+            for link, worker in workers.items()
+            if not worker.committer.is_failing
+        }
+
+    def _get_shelves(self) -> dict[str, Shelf]:
+        workers = self._evaluators.find_current_workers(self.workers)
+        return _index_shelves({link: each.committer.open_alarms for link, each in workers.items()})
+
+    def _estimate_second(self, owned: OwnedLink) -> int:
+        return self._delivery.served.links[owned.link].estimate_second()
+
+    def _list_failures(self, owned: OwnedLink) -> list[Finding]:
+        messages = filter(None, (check([owned.link]) for check in self._failure_checks))
+        return [
+            Finding(LINK_ADDRESS, self._estimate_second(owned), f"{self._context.name} {message}")
+            for message in islice(messages, 1)
+        ]
+
+    async def _handle_request(self, request: Request) -> Response[object]:
+        operation = request.operation
+        if isinstance(operation, AcknowledgeAlarms | ShelveAlarms):
+            await authorize_change(self._context, operation.token_hash)
+        else:
+            is_current = await fetch_generation(self._context, request.generation)
+            # The log includes the changes of rules that the configuration has queued.
+            if isinstance(operation, LogQuery) and not is_current:
+                raise UnavailableError(f"{self._context.name} has an outdated configuration")
+        workers = self._evaluators.find_current_workers(request.links)
+        result: object = None
+        if isinstance(operation, ListAlarms):
+            result = await self._list_alarms(workers, operation)
+        elif isinstance(operation, LogQuery):
+            checks = await asyncio.gather(*map(self._has_whole_log, workers.values()))
+            workers = dict(compress(workers.items(), checks))
+            result = await self._query_log(workers, operation)
+        elif isinstance(operation, ExportSeries):
+            result = [
+                handover
+                for worker in workers.values()
+                for handover in await worker.export_series(operation.requests)
+            ]
+        elif isinstance(operation, RefreshShelves):
+            for worker in workers.values():
+                await worker.refresh_shelves(operation.sensor_ids)
+        elif isinstance(operation, RecordOutage):
+            for worker in workers.values():
+                # A watcher and its successor can both end one outage.
+                if operation.events[0].alarm.id not in worker.state.table.index_known_alarms():
+                    worker.state.table.add_notified_events(operation.events)
+                await worker.committer.commit_state()
+        else:
+            result = await self._apply_responses(workers, operation)
+        if any(self.workers.get(link) is not worker for link, worker in workers.items()):
+            raise UnavailableError(f"{self._context.name} lost a link during the request")
+        return Response(list(workers), result)
+
+    async def _list_alarms(
+        self, workers: dict[str, LinkWorker], operation: ListAlarms
+    ) -> AlarmList:
+        alarms = {link: worker.committer.open_alarms for link, worker in workers.items()}
+        for link, worker in workers.items():
+            if operation.ended_by is not None and alarms[link]:
+                alarms[link] = await worker.find_ending_alarms(operation.ended_by, alarms[link])
+        inventory = self._context.configuration.links
+        result = list_alarms(alarms, inventory, operation.selection, operation.limit)
+        for worker in workers.values():
+            result.failing_channels += worker.notifier.failing_channels
+        return result
+
+    async def _has_whole_log(self, worker: LinkWorker) -> bool:
+        """Return whether the worker's summary has every chunk that was committed until now."""
+        owned, confirm_ownership = worker.owned, self._data_plane.confirm_ownership
+        try:
+            return owned.has_read_quorum and await confirm_ownership(owned.link) is owned
+        except UnavailableError:
+            return False
+
+    async def _query_log(self, workers: dict[str, LinkWorker], query: LogQuery) -> LogPart:
+        scan, inventory, chunks = LogScan(query), self._context.configuration.links, []
+        for link, worker in workers.items():
+            scan.add_entries(worker.list_recent_entries(), inventory[link])
+            reader = worker.create_log_reader()
+            chunks += [(reader, header) for header in reader.headers]
+            await asyncio.sleep(0)
+        for reader, header in sorted(chunks, key=lambda item: -item[1].recorded[1]):
+            if scan.needs_chunk(header):
+                scan.add_entries(await reader.read_original_entries(header), inventory[reader.link])
+        return await asyncio.to_thread(scan.create_part)
+
+    async def _apply_responses(
+        self, workers: dict[str, LinkWorker], operation: AcknowledgeAlarms | ShelveAlarms
+    ) -> list[object]:
+        def get_table_shelves() -> dict[str, Shelf]:
+            return _index_shelves({link: e.state.table.get_alarms() for link, e in workers.items()})
+
+        before = get_table_shelves()
+        try:
+            return [
+                each
+                for link, worker in workers.items()
+                for each in await self._apply_response(link, worker, operation)
+            ]
+        finally:
+            # If the commit has failed, either shelf can be in force, so none silences an outage.
+            after = dict(get_table_shelves().items() & self._get_shelves().items())
+            if isinstance(operation, ShelveAlarms):
+                await self._watchdog.announce_shelves(before, after)
+
+    async def _apply_response(
+        self, link: str, worker: LinkWorker, operation: AcknowledgeAlarms | ShelveAlarms
+    ) -> list[object]:
+        table, sensors = worker.state.table, self._context.configuration.links[link]
+        alarm_ids = operation.alarm_ids
+        if operation.dams:
+            known = table.index_known_alarms()
+            alarm_ids = {
+                alarm_id
+                for alarm_id in alarm_ids & known.keys()
+                if {*list_dams(table.resolve_alarm(known[alarm_id]), sensors)} <= {*operation.dams}
+            }
+        response = Acknowledgement(operation.user, time.time(), operation.comment)
+        if isinstance(operation, ShelveAlarms):
+            shelf = Shelf(response, response.wall_time + operation.duration_seconds)
+            shelved = table.shelve_alarms(alarm_ids, shelf)
+            await worker.committer.commit_state()
+            return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in shelved]
+        results = table.acknowledge_alarms(
+            alarm_ids, response, operation.occurrence_counts, operation.severities
+        )
+        await worker.committer.commit_state()
+        return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]
+
+
+def _index_shelves(alarms: Mapping[str, Iterable[Alarm]]) -> dict[str, Shelf]:
+    """Return the shelf of `link_unavailable` for each link of `alarms` that has one."""
+    return {
+        link: alarm.shelf
+        for link, each in alarms.items()
+        for alarm in each
+        if alarm.shelf and alarm.trigger.condition == "link_unavailable"
+    }

@@ -1,0 +1,345 @@
+"""The driver of one link's alarm monitor during one ownership."""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+import structlog
+
+from rokstad.alarms.acknowledgements import AcknowledgementSet
+from rokstad.alarms.findings import Finding, apply_findings
+from rokstad.alarms.model import (
+    ActionEvent,
+    Alarm,
+    AlarmEvent,
+    Condition,
+    LogEntry,
+)
+from rokstad.alarms.monitor import LinkMonitor
+from rokstad.alarms.moves import Handover, HandoverRequest
+from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.rules import Rule, find_matched_scopes
+from rokstad.alarms.settings import AlarmSettingsHandle
+from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
+from rokstad.alarms.triggers import compute_critical_indices, resolve_link_triggers
+from rokstad.alarms.views import create_event_view
+from rokstad.configuration.actions import get_queued_actions, list_later_actions
+from rokstad.context.node_context import NodeContext
+from rokstad.errors import UnavailableError
+from rokstad.node.alarms.commits import StateCommitter
+from rokstad.node.alarms.link_clock import LinkTimeEstimator
+from rokstad.node.alarms.log_reader import LogReader
+from rokstad.node.alarms.merger import BranchMerger
+from rokstad.node.alarms.moves import HandoverFetcher
+from rokstad.node.clocks import vote_link_time
+from rokstad.node.link_evaluation import DEFAULT_WAKEUP_COUNT, LinkEvaluator
+from rokstad.notifications.mailer import Mailer
+from rokstad.notifications.notifier import LinkNotifier, Outbox
+from rokstad.notifications.senders import NotificationSender
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.events import OwnedLink
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range, add_range, subtract_ranges
+from rokstad.protocol.rates import Limits
+from rokstad.storage.coverage import MIN_SECOND
+
+# Returns all current findings of a condition on a link, or None while they are unknown.
+ConditionSource = Callable[[OwnedLink], Iterable[Finding] | None]
+
+# The period in which the observed silence of an overdue link is committed.
+_OVERDUE_COMMIT_SECONDS = 10
+# An answer has no further handover once it has this many seconds of readings.
+_MAX_HANDOVER_SECONDS = 200_000
+
+_logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class WorkerResources:
+    """What the workers of a node share."""
+
+    context: NodeContext
+    data_plane: DataPlaneService
+    settings: AlarmSettingsHandle
+    sender: NotificationSender
+    mailer: Mailer
+    # Returns the link time, or an estimate of it.
+    get_second: Callable[[OwnedLink], int]
+    list_failures: Callable[[OwnedLink], list[Finding]]
+    sources: Mapping[Condition, ConditionSource]
+
+
+class LinkWorker(LinkEvaluator):
+    """Feeds the monitor. `state`, `committer` and `notifier` are valid only while `is_loaded`."""
+
+    def __init__(self, resources: WorkerResources, owned: OwnedLink) -> None:
+        super().__init__(resources.context, resources.data_plane, owned, CHECKPOINT_KEY)
+        self._resources, self._link = resources, owned.link
+        self._monitor: LinkMonitor | None = None
+        self._time_estimator = LinkTimeEstimator(resources.context, owned.link)
+        # The inventory and the rules that the monitor has.
+        self._inputs: tuple[Sequence[SensorInfo], Sequence[Rule]] | None = None
+
+    async def prepare_update(self, rules: Sequence[Rule]) -> RuleUpdate:
+        """Return the update to `rules` and the current inventory, with the newest readings."""
+        update = RuleUpdate(self.state, self._get_sensors(), rules)
+        # A damaged block must not keep new rules from taking effect.
+        with suppress(UnavailableError):
+            blocks = await self.feed.read_blocks(update.find_newest_ranges())
+            update.set_newest_blocks([*blocks, *self.feed.list_newest_readings()])
+        return update
+
+    async def find_ending_alarms(
+        self, rules: Sequence[Rule], alarms: Sequence[Alarm]
+    ) -> list[Alarm]:
+        """Return those of `alarms` that `rules` would cancel."""
+        update = await self.prepare_update(rules)
+        if self._monitor is None:
+            return update.find_ending_alarms(alarms)
+        return self._monitor.find_ending_alarms(update, alarms, now=time.time())
+
+    async def export_series(self, requests: Iterable[HandoverRequest]) -> list[Handover]:
+        """Return the state and the last readings of series that have moved to another link."""
+        handovers, second_count = list[Handover](), 0
+        for request in requests:
+            if self._monitor is None or second_count >= _MAX_HANDOVER_SECONDS:
+                break
+            exporter = self._monitor.handovers
+            if handover := exporter.export_series(request):
+                address, window = request.address, request.window_seconds
+                if handover.is_complete or (window and handover.has_ended):
+                    # A damaged block must not keep the alarms from continuing.
+                    with suppress(UnavailableError):
+                        inputs = exporter.find_newest_ranges(address, window)
+                        blocks = await self.feed.read_blocks(inputs)
+                        samples = exporter.compute_newest_samples(address, blocks, window)
+                        handover.newest_samples = samples
+                ranges = [(request.address, *each) for each in handover.ranges]
+                handover.blocks, read = await self.feed.read_blocks(ranges), list[Range]()
+                for block in handover.blocks:
+                    add_range(read, block.start, block.end)
+                # This node's store can lack blocks until repair has copied them.
+                unread = subtract_ranges(self.owned.summary.covered.get(request.address, ()), read)
+                handover.ranges = subtract_ranges(handover.ranges, unread)
+                second_count += sum(end - start for start, end in read)
+                handovers.append(handover)
+        return handovers
+
+    async def refresh_shelves(self, sensor_ids: Collection[str]) -> None:
+        """Commit the current shelves that the sensors have on the links from which they moved."""
+        if self._monitor is None:
+            raise UnavailableError(f"the alarms of link {self._link!r} are being loaded")
+        await self._fetcher.refresh_shelves(self._monitor.handovers, sensor_ids)
+        await self.committer.commit_state()
+
+    def list_recent_entries(self) -> list[LogEntry]:
+        """Return the committed entries and queued actions that are in no chunk yet."""
+        queue, log = get_queued_actions(self._context.configuration), self.state.log
+        actions = list_later_actions(queue, self.committer.action_id)
+        return [
+            *log.get_committed_entries(log.archived_sequence),
+            *(ActionEvent(0, each) for each in actions),
+        ]
+
+    def create_log_reader(self) -> LogReader:
+        """Return a reader of the chunks that are on a majority now."""
+        headers, ranges = self.owned.summary.chunks.values(), self.state.chunks.diverged_ranges
+        return LogReader(self._context.store, self._link, headers, ranges)
+
+    def _prepare_link(self) -> None:
+        """The limits need no replicated state, so the sensors do not wait for it."""
+        sensors = self._get_sensors()
+        triggers = resolve_link_triggers(sensors, self._resources.settings.get_rules())
+        self._publish_limits(compute_critical_indices(sensors, triggers))
+
+    def _load_state(self, group: asyncio.TaskGroup) -> None:
+        resources, states = self._resources, self.owned.summary.states
+        self.state = LinkAlarmState(self._link, {key: each.value for key, each in states.items()})
+        self.committer = StateCommitter(
+            resources.data_plane, self.owned, self._checkpoint, self.state, self._announce_entries
+        )
+        outbox = Outbox(
+            self.state.log,
+            resources.sender,
+            resources.mailer,
+            get_sensors=self._get_sensors,
+            get_open_alarms=lambda: self.committer.open_alarms,
+            request_commit=self._request_commit,
+            read_old_entries=self._read_old_entries,
+            save_state=self._wait_for_commit,
+        )
+        self.notifier = LinkNotifier(outbox, group)
+        self._update_channels()
+        self._monitor, self._acknowledgements = None, AcknowledgementSet()
+        self._merger = BranchMerger(self._context.store, self.owned, self.feed, self.state)
+        self._fetcher = HandoverFetcher(self._context, self._link, self.state, group)
+
+    def _discard_state(self) -> None:
+        super()._discard_state()
+        self.committer.is_closed = True
+
+    async def _evaluate_readings(self) -> bool:
+        self._update_channels()
+        await self._merger.load_branch()
+        monitor, feed, owned = await self._update_monitor(), self.feed, self.owned
+        is_deferred = self._merger.poll_deferral()
+        feed.is_behind &= not is_deferred
+        records, is_behind = feed.take_records(), feed.is_behind
+        stored, has_more = await feed.read_missed_blocks(monitor.find_unevaluated_ranges)
+        feed.is_behind |= is_deferred
+        is_caught_up = not (has_more or is_deferred)
+        records += stored
+        if is_caught_up:
+            records += self._merger.list_readings(self._get_sensors())
+        history = await feed.read_blocks(monitor.find_history_ranges(records))
+        if self._merger.has_new_branch():
+            feed.add_records([])  # The next step reads these again, and knows the branch's events.
+            return False
+        with self._merger.omit_repeats():
+            monitor.evaluate_blocks(records, history, now=time.time())
+        # Stored blocks that are still unevaluated would look like silence.
+        if is_caught_up:
+            second, has_time = self._resources.get_second(owned), owned.second is not None
+            link_second, voted_second = second, None
+            if not has_time:
+                newest_end = self.state.progress.newest_end
+                link_second = await self._time_estimator.correct_second(second, newest_end)
+                if monitor.is_change_due(second) or monitor.is_change_due(link_second):
+                    voted_second = await self._vote_service_second()
+            period_count = self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS
+            monitor.check_timeouts(
+                second,
+                now=time.time(),
+                is_link_time=has_time,
+                voted_second=voted_second,
+                link_second=link_second,
+            )
+            if self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS > period_count:
+                # Silent gateways take turns, and each turn ends the ownership.
+                self.committer.request_commit()
+            feed.is_behind |= self._fetcher.poll_handovers(monitor.handovers)
+            if monitor.handovers.needs_commit:
+                monitor.handovers.needs_commit = False
+                self.committer.request_commit()
+        if owned.collector:
+            owned.collector.set_urgent_starts(monitor.find_urgent_starts())
+        for condition, get_findings in self._resources.sources.items():
+            if (findings := get_findings(owned)) is not None:
+                monitor.apply_findings(condition, findings, now=time.time())
+        if is_behind:
+            await self._merge_acknowledgements()
+        if is_caught_up:
+            await self._merge_branch()
+        with self._merger.omit_repeats():
+            self._acknowledgements.restore_acknowledgements(self.state)
+        return not has_more
+
+    async def _vote_service_second(self) -> int:
+        """Return a second that link time has reached, even if this node's clock is wrong."""
+        try:
+            return (await vote_link_time(self._context, self._link, None))[0]
+        except UnavailableError:
+            return self.state.progress.service_second or MIN_SECOND
+
+    async def _commit_results(self) -> None:
+        failures = self._resources.list_failures(self.owned)
+        apply_findings(self.state, {}, "evaluation_failure", failures, now=time.time())
+        self.state.table.expire_shelves(now=time.time())
+        self._copy_actions(self.state)
+        await self.committer.commit_if_due()
+
+    def _update_channels(self) -> None:
+        settings = self._resources.settings
+        self.notifier.set_channels(settings.get_value().channels, settings.get_channel_times())
+
+    async def _update_monitor(self) -> LinkMonitor:
+        """Return the monitor, with the current inventory and rules."""
+        inputs, monitor = (self._get_sensors(), self._resources.settings.get_rules()), self._monitor
+        has_new_moves = self._fetcher.update_moves(self._resources.get_second(self.owned))
+        if not has_new_moves and monitor and inputs == self._inputs:
+            return monitor
+        update, starts = await self.prepare_update(inputs[1]), self.owned.summary.series_starts
+        with self._merger.omit_repeats():
+            if monitor:
+                monitor.apply_update(update, series_starts=starts, now=time.time())
+            else:
+                max_age = self._context.configuration.max_age
+                monitor = LinkMonitor(
+                    update,
+                    max_age=max_age,
+                    series_starts=starts,
+                    now=time.time(),
+                    covered=self.owned.summary.covered,
+                    lost=self.owned.summary.lost,
+                )
+        is_change, self._monitor, self._inputs = self._monitor is not None, monitor, inputs
+        self.feed.wakeup_count = 1 if monitor.has_value_rules else DEFAULT_WAKEUP_COUNT
+        self._publish_limits(monitor.critical_indices)
+        if is_change:
+            # A successor must not apply the new rules to readings already evaluated.
+            await self.committer.commit_state()
+        return monitor
+
+    async def _merge_branch(self) -> None:
+        assert self._inputs is not None
+        # A chunk under repair must not delay the commit of alarms.
+        with suppress(UnavailableError):
+            if await self._merger.merge_branch(*self._inputs):
+                self._inputs = None
+                await self._update_monitor()
+
+    async def _read_old_entries(self, start: int) -> list[LogEntry]:
+        has_whole_log, reader = self.owned.has_read_quorum, self.create_log_reader()
+        entries = await reader.read_own_entries(self.state.chunks, start)
+        if not (has_whole_log or (entries and entries[0].sequence == start)):
+            raise UnavailableError(f"the alarm log of link {self._link!r} lacks entry {start}")
+        return entries
+
+    async def _merge_acknowledgements(self) -> None:
+        reader, saved = self.create_log_reader(), self._acknowledgements
+        try:
+            for header in saved.find_unmerged_chunks(
+                reader.headers, self.state.log.archived_sequence
+            ):
+                saved.merge_chunk(header, await reader.read_entries(header))
+        except UnavailableError:
+            self.feed.is_behind = True  # A chunk under repair must not delay the commit of alarms.
+
+    def _publish_limits(self, limits: list[Limits]) -> None:
+        # Otherwise the inventory has changed, and a new epoch follows.
+        if len(limits) == len(self.owned.sensors):
+            self.owned.set_limits(limits)
+
+    def _copy_actions(self, state: LinkAlarmState) -> None:
+        """Log the new actions of the configuration's queue that concern this link."""
+        queue = get_queued_actions(self._context.configuration)
+        if actions := list_later_actions(queue, state.progress.action_id):
+            scopes = find_matched_scopes([each.scope for each in actions], self._get_sensors())
+            for action in actions:
+                if action.scope in scopes:
+                    state.log.append_action(action)
+            state.progress.action_id = actions[-1].id
+
+    def _announce_entries(self, entries: Sequence[LogEntry]) -> None:
+        self.notifier.notify_commit()
+        for event in (each for each in entries if isinstance(each, AlarmEvent)):
+            alarm = create_event_view(event, self._get_sensors()).alarm
+            _logger.info(
+                f"alarm_{event.type}",
+                alarm_id=alarm.id,
+                link=self._link,
+                sensor_id=alarm.sensor_id,
+                message=alarm.message,
+                acknowledged_by=alarm.acknowledged_by,
+                comment=alarm.comment,
+            )
+
+    async def _wait_for_commit(self) -> None:
+        self._request_commit()
+        await self.committer.next_commit.wait()
+
+    def _request_commit(self) -> None:
+        self.committer.request_commit()
+        self.feed.wakeup.set()

@@ -1,0 +1,1 @@
+"""The control plane of a node: owner election and the configuration."""

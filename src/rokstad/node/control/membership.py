@@ -1,0 +1,290 @@
+"""Registers this node in etcd, follows the live nodes and owners, and elects as coordinator."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Mapping
+
+import structlog
+
+from rokstad.configuration.election import elect_owners, rebalance_owners
+from rokstad.configuration.encoding import decode_compressed, encode_compressed
+from rokstad.configuration.model import Inventory
+from rokstad.configuration.placement import LinkGroup, group_links
+from rokstad.context.node_context import NodeContext
+from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.net.calls import Call, OneWayCall
+from rokstad.node.control.failure_detection import LeaseTracker
+from rokstad.node.etcd.client import EtcdClient, EtcdEntry
+from rokstad.node.etcd.keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX, VERSION_KEY
+from rokstad.node.etcd.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lease
+from rokstad.ownership.ownership_transfers import OwnershipTransfers
+from rokstad.processes import run_concurrently, wait_for_event
+
+_REFRESH = OneWayCall("membership.refresh", type(None))
+PING = Call("membership.ping", type(None), type(None))
+# The usual interval between reads of the state in etcd.
+_POLL_SECONDS = 1.0
+# The interval after a sign of a failure, and while this node has no lease.
+_FAST_POLL_SECONDS = 0.25
+# Polling is fast for this long after a sign of a failure, so that an expiry is seen at once.
+_FAST_POLL_DURATION_SECONDS = 2 * LEASE_TTL_SECONDS
+# After etcd has lost every lease, elections wait this long after the latest registration.
+_REGISTRATION_SECONDS = 3.0
+# They wait at most this long after the first registration.
+_MAX_REGISTRATION_SECONDS = 15.0
+# A node gets links from live owners only after it has been live for this long. By then, links
+# have caught up with the outage, which another change of owner would prolong.
+_STABLE_SECONDS = 300.0
+_REBALANCE_SECONDS = 5.0
+# The shortest silence that can also let a lease expire.
+_PING_TIMEOUT_SECONDS = LEASE_TTL_SECONDS - RENEWAL_SECONDS
+# A node's key has a value for this long after it resigned a link. Rebalancing avoids such nodes.
+_RESIGNED_SECONDS = 600.0
+
+_logger = structlog.get_logger()
+
+
+class Membership:
+    """The service that maintains `context.live_nodes` and `context.owners`."""
+
+    def __init__(self, context: NodeContext, etcd: EtcdClient, lease: Lease) -> None:
+        self.version_value = b""
+        self._context = context
+        self._etcd = etcd
+        self._lease = lease
+        self._nodes: dict[str, EtcdEntry] = {}
+        self._owners_entry = EtcdEntry(OWNERS_KEY)
+        self._leases = LeaseTracker()
+        self._groups: tuple[Inventory, list[LinkGroup]] = ({}, [])
+        self._election_inputs: object = None
+        self._lease_deadline = self._fast_poll_deadline = self._resigned_deadline = 0.0
+        self._rebalance_deadline = 0.0
+        self._resignation_count = 0
+        self._is_pinging = False
+        # The etcd term before an election during which no ping was outstanding, or 0.
+        self._unprobed_term = 0
+        self._transfers = OwnershipTransfers(context, self._request_election)
+        self._refresh, self._slow_read = asyncio.Event(), asyncio.Event()
+        PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
+        _REFRESH.register_handler(context.transport, lambda _: self._refresh.set())
+        context.transport.add_disconnect_listener(self._handle_disconnect)
+
+    def has_lease(self) -> bool:
+        """Return whether a recent linearizable read showed this node as live."""
+        return time.monotonic() < self._lease_deadline
+
+    def is_coordinator(self) -> bool:
+        oldest = min(self._nodes, key=lambda name: self._nodes[name].create_revision, default=None)
+        return oldest == self._context.name and self.has_lease()
+
+    def get_groups(self) -> list[LinkGroup]:
+        inventory = self._context.configuration.links
+        if self._groups[0] is not inventory:
+            self._groups = inventory, group_links(inventory)
+        return self._groups[1]
+
+    def request_refresh(self) -> None:
+        self._refresh.set()
+
+    async def run(self) -> None:
+        await run_concurrently(self._lease.run(), self._poll_etcd(), self._detect_silent_nodes())
+
+    async def refresh_state(self) -> None:
+        """Read etcd, or raise `UnavailableError`. Then attempt the writes that are due."""
+        await self._read_state()
+        with contextlib.suppress(UnavailableError):
+            await self._register_node()
+            await self._revoke_failed_nodes()
+            await self._update_owners()
+
+    async def _poll_etcd(self) -> None:
+        is_available = True
+        while True:
+            try:
+                await self.refresh_state()
+                if not is_available:
+                    _logger.info("etcd_available")
+                is_available = True
+            except UnavailableError as error:
+                if is_available:
+                    _logger.warning("etcd_unavailable", error=str(error))
+                is_available = False
+                self._slow_read.set()
+                # Their causes may end with the outage. Owners repeat those that remain valid.
+                self._context.resigned_links.clear()
+                self._fast_poll_deadline = time.monotonic() + _FAST_POLL_DURATION_SECONDS
+            is_fast = time.monotonic() < self._fast_poll_deadline or not self.has_lease()
+            await wait_for_event(self._refresh, _FAST_POLL_SECONDS if is_fast else _POLL_SECONDS)
+
+    def _request_election(self) -> None:
+        self._election_inputs = None
+        self._refresh.set()
+
+    def _handle_disconnect(self, peer: str) -> None:
+        if peer in self._nodes:
+            self._fast_poll_deadline = time.monotonic() + _FAST_POLL_DURATION_SECONDS
+            self._refresh.set()
+            # Reconnecting reveals whether the process is gone.
+            asyncio.get_running_loop().call_later(
+                _FAST_POLL_SECONDS,
+                _REFRESH.send_message,
+                self._context.transport,
+                peer,
+                None,
+            )
+
+    async def _detect_silent_nodes(self) -> None:
+        """Ping all nodes around an etcd election, to find those that died with its leader."""
+        context = self._context
+        while await self._slow_read.wait():
+            sent_at, nodes = time.monotonic(), context.live_nodes
+            term = self._unprobed_term or self._etcd.raft_term
+            self._is_pinging, self._unprobed_term = True, 0
+            responses = await PING.gather_replies(
+                context.transport, nodes, None, _PING_TIMEOUT_SECONDS
+            )
+            self._is_pinging = False
+            if context.configuration.is_majority(responses):
+                self._leases.observe_silence(
+                    nodes - responses.keys(), sent_at=sent_at, raft_term=term, now=time.monotonic()
+                )
+                self._refresh.set()
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _revoke_failed_nodes(self) -> None:
+        refusal_times, now = self._context.transport.refusal_times, time.monotonic()
+        term = self._etcd.raft_term
+        for name in self._leases.find_failed_nodes(refusal_times, raft_term=term, now=now):
+            await self._etcd.revoke_lease(self._nodes[name].lease)
+            self._leases.record_revocation(name, now=now)
+            self._broadcast_refresh()
+
+    async def _read_state(self) -> None:
+        context, started, term = self._context, time.monotonic(), self._etcd.raft_term
+        timer = asyncio.get_running_loop().call_later(_FAST_POLL_SECONDS, self._slow_read.set)
+        try:
+            entries = await self._etcd.get_entries(STATE_PREFIX)
+        finally:
+            timer.cancel()
+        # A short election delays no read, but extends the leases all the same.
+        if term != self._etcd.raft_term and not self._is_pinging:
+            self._unprobed_term = term
+        if self._unprobed_term:
+            self._slow_read.set()
+        else:
+            self._slow_read.clear()
+        self.version_value = entries.get(VERSION_KEY, EtcdEntry(VERSION_KEY)).value
+        keys = {name: NODE_PREFIX + name.encode() for name in context.configuration.nodes}
+        self._nodes = {name: entries[key] for name, key in keys.items() if key in entries}
+        # A node can start and register during a slow read, so `started` would be too early.
+        leases = {name: entry.lease for name, entry in self._nodes.items()}
+        self._leases.observe_leases(leases, now=time.monotonic())
+        is_live = self._lease.lease_id in leases.values()
+        self._lease_deadline = started + LEASE_TTL_SECONDS if is_live else 0.0
+
+        # A new etcd cluster has no owners. The known ones stay until they are written back.
+        owners, entry = context.owners, entries.get(OWNERS_KEY, EtcdEntry(OWNERS_KEY))
+        if entry.value and entry.value != self._owners_entry.value:
+            try:
+                owners = decode_compressed(entry.value, dict[str, str])
+            except InvalidInputError:
+                # etcd has no checksum on stored values. The coordinator replaces an empty one.
+                await self._write_entry(entry, b"")
+                entry.value = b""
+        self._owners_entry = entry
+        if self._nodes.keys() != context.live_nodes or owners is not context.owners:
+            context.live_nodes, context.owners = frozenset(self._nodes), owners
+            _logger.info(
+                "membership_changed",
+                dead_nodes=sorted(keys.keys() - self._nodes),
+                owned_link_count=list(owners.values()).count(context.name),
+            )
+            context.notify_listeners()
+
+    async def _register_node(self) -> None:
+        name, lease_id = self._context.name, self._lease.lease_id
+        entry = self._nodes.get(name, EtcdEntry(NODE_PREFIX + name.encode()))
+        # Each resignation changes the value, so `mod_revision` orders nodes by their latest one.
+        has_resigned = time.monotonic() < self._resigned_deadline
+        value = b"resigned %d" % self._resignation_count if has_resigned else b""
+        if lease_id is not None and (entry.lease, entry.value) != (lease_id, value):
+            await self._write_entry(entry, value, lease_id)
+
+    async def _update_owners(self) -> None:
+        context = self._context
+        resigned = {
+            link for link in context.resigned_links if context.owners.get(link) == context.name
+        }
+        context.resigned_links.intersection_update(resigned)
+        owners = self._elect_owners() if self.is_coordinator() else None
+        if owners is not None:
+            owners = self._transfers.defer_transfers(owners)
+        if resigned:
+            owners = self._pass_links(owners or context.owners, resigned)
+        if owners is not None and (owners != context.owners or not self._owners_entry.value):
+            self._election_inputs = None
+            if not await self._write_entry(self._owners_entry, encode_compressed(owners)):
+                return
+        context.resigned_links.difference_update(resigned)
+
+    def _is_registration_pending(self, now: float) -> bool:
+        """Return whether nodes without a lease may only be slower to register than this one.
+
+        A deposed etcd leader can revoke every lease (etcd issue 15247). So does a restart of all
+        nodes, after which the first to register would otherwise get the links of the others.
+        """
+        times = self._leases.first_seen_times.values()
+        deadline = min(max(times) + _REGISTRATION_SECONDS, min(times) + _MAX_REGISTRATION_SECONDS)
+        is_complete = self._context.configuration.voters <= self._context.live_nodes
+        return not is_complete and now < deadline
+
+    def _elect_owners(self) -> Mapping[str, str] | None:
+        """Return the owners, or None if no election is due."""
+        context, configuration, now = self._context, self._context.configuration, time.monotonic()
+        if self._is_registration_pending(now):
+            return None
+        inputs = (configuration.version, context.live_nodes, self._owners_entry.value)
+        if inputs == self._election_inputs and now < self._rebalance_deadline:
+            return None
+        self._election_inputs = inputs
+        planned = self._transfers.get_planned_owners()
+        owners = elect_owners(configuration, self.get_groups(), planned, context.live_nodes)
+        if now < self._rebalance_deadline:
+            return owners
+        self._rebalance_deadline = now + _REBALANCE_SECONDS
+        stable_nodes = [
+            name
+            for name, entry in self._nodes.items()
+            if not entry.value
+            and now > self._leases.first_seen_times[entry.lease] + _STABLE_SECONDS
+        ]
+        # Links that a failure did not affect keep their owners while it lasts.
+        if not context.live_nodes.issuperset(configuration.placement_nodes):
+            return owners
+        return rebalance_owners(configuration, self.get_groups(), owners, stable_nodes)
+
+    def _pass_links(self, owners: Mapping[str, str], links: set[str]) -> Mapping[str, str]:
+        context = self._context
+        self._resigned_deadline = time.monotonic() + _RESIGNED_SECONDS
+        self._resignation_count += 1
+        others = context.live_nodes - {context.name}
+        # Two nodes with the same fault must not pass a link back and forth.
+        preferred = {name for name in others if not self._nodes[name].value}
+        successors = {
+            link: min(candidates, key=lambda name: self._nodes[name].mod_revision)
+            for link in links & context.configuration.placements.keys()
+            if (candidates := others & set(context.configuration.placements[link].owner_candidates))
+        }
+        successors |= elect_owners(context.configuration, self.get_groups(), owners, preferred)
+        _logger.warning("links_resigned", links=sorted(links))
+        return {**owners, **{link: successors[link] for link in links & successors.keys()}}
+
+    async def _write_entry(self, entry: EtcdEntry, value: bytes, lease_id: int = 0) -> bool:
+        is_written = await self._etcd.compare_and_put(entry, value, lease_id=lease_id)
+        self._broadcast_refresh()
+        return is_written
+
+    def _broadcast_refresh(self) -> None:
+        for name in {self._context.name, *self._nodes}:
+            _REFRESH.send_message(self._context.transport, name, None)

@@ -1,0 +1,144 @@
+"""The driver of one link's drift monitor during one ownership."""
+
+import asyncio
+from collections.abc import Collection
+
+from rokstad.alarms.drift import list_acceptance_actions, list_drift_findings
+from rokstad.configuration.sensor_changes import index_installations
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery.serving.owned import ServedLink
+from rokstad.drift.installations import get_period, group_series
+from rokstad.drift.monitor import DriftMonitor
+from rokstad.drift.state import (
+    STATE_KEY,
+    Acceptance,
+    Departure,
+    decode_retained_references,
+    decode_state,
+    decode_unlogged_acceptances,
+    encode_state,
+)
+from rokstad.errors import UnavailableError
+from rokstad.node.alarms.service import AlarmService
+from rokstad.node.link_evaluation import LinkEvaluator
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.storage.summary import copy_summary
+
+
+class DriftWorker(LinkEvaluator):
+    """Feeds the monitor and replicates its departures. `monitor` is None until it has learned.
+
+    `departures`, `findings` and `drifting_since` are as of the last commit, so nobody sees a
+    verdict that a failover could revert.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        data_plane: DataPlaneService,
+        alarms: AlarmService,
+        served: ServedLink,
+        load_lock: asyncio.Lock,
+    ) -> None:
+        """History is loaded under `load_lock`."""
+        super().__init__(context, data_plane, served.owned, STATE_KEY)
+        self.monitor: DriftMonitor | None = None
+        self._alarms, self._served, self._load_lock = alarms, served, load_lock
+        # The installations of ended sensors, by address, and the inventory that has them.
+        self._installations: dict[int, list[SensorInfo]] = {}
+        self._inventory = context.configuration.links
+
+    def get_score(self, address: int) -> float | None:
+        """Return a sensor's recent residual in standard deviations, if it is being judged."""
+        return self.monitor.get_score(address) if self.monitor else None
+
+    async def accept_departures(
+        self, addresses: Collection[int], acceptance: Acceptance, *, is_link_wide_only: bool
+    ) -> list[Departure]:
+        """End departures on a majority, log that, and return them."""
+        async with self._checkpoint.lock:
+            if self.monitor is None:
+                raise UnavailableError(f"link {self.owned.link!r} is loading its drift history")
+            await self._commit_state(self.monitor)
+            accepted = self.monitor.accept_departures(
+                addresses, acceptance, is_link_wide_only=is_link_wide_only
+            )
+            await self._commit_state(self.monitor)
+            return accepted
+
+    def _load_state(self, group: asyncio.TaskGroup) -> None:
+        self._sensors = self._get_sensors()
+        self._publish_departures(decode_state(self.owned.summary.states))
+        self._retained = decode_retained_references(self.owned.summary.states)
+        unlogged = decode_unlogged_acceptances(self.owned.summary.states)
+        self._logged_acceptances = {each.acceptance for each in self.departures} - set(unlogged)
+        self._served.drift = self
+
+    def _discard_state(self) -> None:
+        super()._discard_state()
+        self.monitor = None
+
+    async def _evaluate_readings(self) -> bool:
+        sensors, monitor = self._get_sensors(), self.monitor
+        if monitor is None or sensors != self._sensors:
+            async with self._load_lock, self._checkpoint.lock:
+                retained = monitor.list_retained_references() if monitor else self._retained
+                monitor = DriftMonitor(sensors, (self.monitor or self).departures, retained)
+                covered = copy_summary(self.owned.summary).covered
+                await asyncio.to_thread(monitor.load_history, self._context.store, covered)
+                self.monitor = monitor
+        self._sensors = sensors
+        monitor.receive_records(records := self.feed.take_records())
+        if self.feed.is_behind or not records:
+            monitor.evaluate_blocks()
+        blocks, has_more = await self.feed.read_missed_blocks(monitor.find_missing_ranges)
+        if blocks:
+            monitor.receive_records(blocks)
+            monitor.evaluate_blocks()
+        if (second := self.owned.second) is not None:
+            monitor.drop_retired_sensors(second, lambda sensor: self._has_moved(sensor, second))
+        return not has_more
+
+    def _has_moved(self, sensor: SensorInfo, second: int) -> bool:
+        """Return whether the series of the ended `sensor` continues on another link at `second`."""
+        configuration, name = self._context.configuration, sensor.sensor_id
+        if configuration.links is not self._inventory:
+            self._inventory, self._installations = configuration.links, {}
+        if sensor.address not in self._installations:
+            self._installations[sensor.address] = index_installations(configuration, [name])[name]
+        return any(
+            (each.dam, each.kind) == (sensor.dam, sensor.kind) and get_period(each)[1] > second
+            for each in self._installations[sensor.address]
+        )
+
+    async def _commit_results(self) -> None:
+        async with self._checkpoint.lock:
+            if self.monitor:
+                await self._commit_state(self.monitor)
+
+    async def _commit_state(self, monitor: DriftMonitor) -> None:
+        departures, retained = monitor.departures, monitor.list_retained_references()
+        unlogged = [each for each in departures if each.acceptance not in self._logged_acceptances]
+        acceptances = list(dict.fromkeys(each.acceptance for each in unlogged if each.acceptance))
+        if (departures, retained) != (self.departures, self._retained):
+            await self._checkpoint.write_value(encode_state(departures, retained, acceptances))
+            self._retained = retained
+        if departures is self.departures:
+            return
+        # An alarm ends by acceptance only after the log shows who accepted.
+        for action in list_acceptance_actions(unlogged, self._sensors):
+            await self._alarms.record_action(self.owned.link, action)
+        self._logged_acceptances.update(acceptances)
+        self._publish_departures(departures)
+
+    def _publish_departures(self, departures: list[Departure]) -> None:
+        self.departures, self.findings = departures, list_drift_findings(departures)
+        starts = {each.address: each.start for each in self.findings["drift"]}
+        self.drifting_since = {
+            sensor.address: starts[departed.address]
+            for series in group_series(self._sensors)
+            for departed in series
+            if departed.address in starts
+            for sensor in series
+        }

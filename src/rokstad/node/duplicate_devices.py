@@ -1,0 +1,35 @@
+"""The source of the `duplicate_device` alarm."""
+
+from weakref import WeakKeyDictionary
+
+from rokstad.alarms.findings import Finding
+from rokstad.context.node_context import NodeContext
+from rokstad.ownership.events import OwnedLink
+from rokstad.ownership.remote_collector import RemoteCollector
+
+# A new collector has this many times `max_age` to find a duplicate again before its alarm clears.
+_DETECTION_FACTOR = 8
+# The alarm's message.
+_MESSAGE = (
+    "a second device uses this sensor's file, and its readings are not stored; stop it, or run "
+    "`rokstad cluster replace-sensors` and start it with the new file and `--reassign-flash`"
+)
+
+
+class DuplicateDevices:
+    """Reports the addresses at which a link's collector hears two devices."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._start_seconds: WeakKeyDictionary[RemoteCollector, int] = WeakKeyDictionary()
+
+    def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
+        """Return the duplicates, or None while a new collector may not have heard them yet."""
+        if owned.collector is None or owned.second is None:
+            return None
+        start_second = self._start_seconds.setdefault(owned.collector, owned.second)
+        addresses = owned.collector.list_duplicate_addresses()
+        detection_seconds = _DETECTION_FACTOR * self._context.configuration.max_age
+        if not addresses and owned.second < start_second + detection_seconds:
+            return None
+        return [Finding(address, owned.second, _MESSAGE) for address in addresses]

@@ -1,0 +1,1 @@
+"""A node's etcd member, and its client, lease and lock."""

@@ -1,0 +1,127 @@
+"""The service that maintains a node's archive and applies the retention."""
+
+import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import structlog
+
+from rokstad.context.node_context import NodeContext
+from rokstad.errors import UnavailableError
+from rokstad.node.backup_records import list_superseded_backups
+from rokstad.node.retention import PREVIEW_RETENTION, RetentionPreview, preview_retention
+from rokstad.node.store_identities import find_highest_address
+from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.processes import run_concurrently
+from rokstad.storage.archiver import Archiver
+from rokstad.storage.files import acquire_deletion_lock
+from rokstad.storage.identities import Identities
+from rokstad.storage.policy import plan_horizon
+from rokstad.storage.readdressing import readdress_link
+from rokstad.storage.summary import HORIZON_KEY, encode_horizon
+
+_PASS_INTERVAL_SECONDS = 5.0
+
+_logger = structlog.get_logger()
+
+
+class MaintenanceService:
+    """Runs the `Archiver` in its own thread, and stops the node if its database has failed."""
+
+    def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
+        self.archiver = Archiver(context.store)
+        self._context = context
+        self._data_plane = data_plane
+        self._has_pass_failed = False
+        context.health_checks["archive"] = self._check_archive
+        PREVIEW_RETENTION.register_handler(context.transport, self._preview_retention)
+
+    async def run(self) -> None:
+        """Work until cancelled."""
+        # Leaving the executor waits for the pass in progress, so the store can then be closed.
+        with ThreadPoolExecutor(1, thread_name_prefix="archiver") as executor:
+            try:
+                await run_concurrently(self._run_archiver(executor), self._supervise_store())
+            finally:
+                self.archiver.stop()
+
+    async def _run_archiver(self, executor: ThreadPoolExecutor) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            start_time, failure_count = loop.time(), self.archiver.failure_count
+            await self._readdress_links(executor)
+            has_worked = await loop.run_in_executor(
+                executor, self.archiver.run_pass, self._context.configuration.links, time.time()
+            )
+            self._has_pass_failed = self.archiver.failure_count > failure_count
+            # A backlog of short compactions takes at most half of a core.
+            delay = loop.time() - start_time if has_worked else _PASS_INTERVAL_SECONDS
+            await asyncio.sleep(min(delay, _PASS_INTERVAL_SECONDS))
+
+    async def _readdress_links(self, executor: ThreadPoolExecutor) -> None:
+        """Separate the records whose addresses the configuration assigns differently."""
+        if conflicts := self._data_plane.lock_conflicting_links():
+            for link, identities in conflicts.items():
+                await asyncio.get_running_loop().run_in_executor(
+                    executor, self._readdress_link, link, identities
+                )
+            self._data_plane.unlock_conflicting_links()
+
+    def _readdress_link(self, link: str, identities: Identities) -> None:
+        store = self._context.store
+        with (
+            self.archiver.isolate_failure(link),
+            acquire_deletion_lock(store.directory) as is_acquired,
+        ):
+            if is_acquired and (
+                directory := readdress_link(
+                    store, link, identities, find_highest_address, time.time()
+                )
+            ):
+                _logger.warning("records_superseded", link=link, directory=str(directory))
+
+    def _check_archive(self) -> str | None:
+        if self._has_pass_failed:
+            return "cannot maintain its archive; see maintenance_failed in its log"
+        if list_superseded_backups(self._context.settings.data_directory):
+            return (
+                "has records or settings in data/superseded that a restore or a rollback has "
+                "undone; restore the records, repeat the changes, and move that directory elsewhere"
+            )
+        return None
+
+    async def _preview_retention(self, retention_days: int) -> dict[str, RetentionPreview]:
+        previews = {}
+
+        async def preview_link(link: str) -> None:
+            with suppress(UnavailableError):
+                owned = await self._data_plane.confirm_ownership(link)
+                previews[link] = preview_retention(owned.summary, retention_days, time.time())
+
+        await asyncio.gather(*map(preview_link, self._data_plane.owned_links))
+        return previews
+
+    async def _supervise_store(self) -> None:
+        while self._context.store.log.database.fatal_error is None:
+            await asyncio.sleep(_PASS_INTERVAL_SECONDS)
+            for link in list(self._data_plane.owned_links):
+                await self._advance_horizon(link)
+        raise self._context.store.log.database.fatal_error
+
+    async def _advance_horizon(self, link: str) -> None:
+        retention_days = self._context.configuration.retention_days
+        owned = self._data_plane.owned_links.get(link)
+        if not (
+            retention_days and owned and owned.has_read_quorum and self._context.may_delete_data()
+        ):
+            return
+        horizon = plan_horizon(owned.summary, retention_days, time.time())
+        if horizon is None:
+            return
+        try:
+            await self._data_plane.write_state(link, HORIZON_KEY, encode_horizon(horizon))
+        except UnavailableError as error:
+            _logger.warning("expiry_delayed", link=link, error=str(error))
+        else:
+            _logger.info("readings_expired", link=link, horizon=horizon)

@@ -1,0 +1,1 @@
+"""Delivery of alarm events by webhook and email, and of readings by MQTT."""

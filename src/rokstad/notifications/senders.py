@@ -1,0 +1,182 @@
+"""Transmission of one notification by webhook or email."""
+
+import asyncio
+import contextlib
+import email.policy
+import logging
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Sequence
+from datetime import UTC, datetime
+
+import aiosmtplib
+import httpx
+import structlog
+
+from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
+from rokstad.alarms.digest import Digest
+from rokstad.alarms.messages import create_email, create_webhook_request
+from rokstad.alarms.views import EventView
+from rokstad.errors import UnavailableError
+from rokstad.net.outbound import get_tls_context
+from rokstad.notifications.smtp import open_smtp_session
+
+# The timeout of a webhook request, and of each SMTP command.
+SEND_TIMEOUT_SECONDS = 10
+# The timeout of the reply to a whole email, which the server may deliver without one (RFC 1047).
+_DATA_TIMEOUT_SECONDS = 300
+# The HTTP statuses with which a receiver can refuse the content of a request.
+_REFUSAL_STATUSES = frozenset({400, 403, 406, 409, 413, 415, 422})
+# The HTTP statuses that ask for the same request at a later time.
+_DEFERRAL_STATUSES = frozenset({429, 503})
+# The SMTP code that asks for authentication. It concerns the channel, and not a recipient.
+_AUTHENTICATION_REQUIRED = 530
+# The characters of a server's reply that an alarm's message can include.
+_MAX_REASON_LENGTH = 200
+_MAX_CONNECTIONS_PER_CHANNEL = 4
+# Retries of refused events can time out without end, and must leave connections for new events.
+_MAX_RETRY_CONNECTIONS_PER_CHANNEL = 2
+_TRANSMISSION_ERRORS = (
+    httpx.HTTPError,
+    httpx.InvalidURL,
+    aiosmtplib.SMTPException,
+    OSError,
+    ValueError,
+)
+
+_logger = structlog.get_logger()
+# httpx logs each URL at level INFO, and the URL of a webhook is often its credential.
+logging.getLogger("httpx").setLevel(logging.WARNING)
+
+
+class NotificationError(UnavailableError):
+    """The receiver did not confirm a notification. The message holds no credential."""
+
+
+class DeferralError(NotificationError):
+    """The receiver is unreachable, unavailable or overloaded, whatever the content."""
+
+
+class RefusalError(NotificationError):
+    """The receiver has refused the content of this notification."""
+
+
+class ResponseTimeoutError(NotificationError):
+    """The receiver, or the backend behind its gateway, has not responded in time."""
+
+
+class RecipientRefusalError(NotificationError):
+    """The SMTP server has rejected every recipient."""
+
+
+class SessionRefusalError(NotificationError):
+    """The SMTP server has rejected the connection, the login or the sender."""
+
+
+class NotificationSender:
+    """Each method makes one attempt, and raises `NotificationError` unless it is confirmed.
+
+    `counts` is keyed by channel name and result.
+    """
+
+    def __init__(self) -> None:
+        self.counts: Counter[tuple[str, str]] = Counter()
+        self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_MAX_CONNECTIONS_PER_CHANNEL)
+        )
+        self._retry_semaphores: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_MAX_RETRY_CONNECTIONS_PER_CHANNEL)
+        )
+
+    async def retry_webhook(self, channel: WebhookChannel, events: Sequence[EventView]) -> None:
+        """Call `send_webhook` for `events` that were refused."""
+        async with self._retry_semaphores[channel.name]:
+            await self.send_webhook(channel, events)
+
+    async def send_test_notification(self, channel: Channel) -> None:
+        """Send a notification that has no events."""
+        if isinstance(channel, WebhookChannel):
+            await self.send_webhook(channel, [])
+        else:
+            await self.send_email(channel, None)
+
+    async def send_webhook(self, channel: WebhookChannel, events: Sequence[EventView]) -> None:
+        """POST `events`. Only a 2xx status confirms them."""
+        headers, body = create_webhook_request(channel, events)
+        tls_context = get_tls_context(channel.ca_certificate)
+        async with (
+            self._track_attempt(channel),
+            asyncio.timeout(SEND_TIMEOUT_SECONDS),
+            httpx.AsyncClient(verify=tls_context, trust_env=False, timeout=None) as client,
+            client.stream("POST", channel.url, headers=headers, content=body) as response,
+        ):
+            message = f"the webhook returned status {response.status_code}"
+            if response.status_code in _REFUSAL_STATUSES:
+                raise RefusalError(message)
+            if response.status_code in _DEFERRAL_STATUSES:
+                raise DeferralError(message)
+            if response.status_code == httpx.codes.GATEWAY_TIMEOUT:
+                raise ResponseTimeoutError(message)
+            if not response.is_success:
+                raise NotificationError(message)
+
+    async def send_email(self, channel: EmailChannel, digest: Digest | None) -> list[str]:
+        """Send `digest` to at least one recipient. Return those that the server has deferred."""
+        async with (
+            self._track_attempt(channel),
+            open_smtp_session(channel, SEND_TIMEOUT_SECONDS) as client,
+        ):
+            await client.mail(channel.sender)
+            codes = {}
+            for recipient in channel.recipients:
+                try:
+                    await client.rcpt(recipient)
+                except aiosmtplib.SMTPRecipientRefused as error:
+                    codes[recipient] = error.code
+            # RFC 5321, 4.2.1: a request that failed with a 5yz code should not be repeated.
+            deferred = [
+                recipient
+                for recipient, code in codes.items()
+                if code // 100 != 5 or code == _AUTHENTICATION_REQUIRED
+            ]
+            if codes:
+                _logger.error("email_recipients_refused", channel=channel.name, refused=codes)
+                self.counts[channel.name, "recipient_refused"] += len(codes)
+            if codes.keys() == set(channel.recipients):
+                error_type = NotificationError if deferred else RecipientRefusalError
+                if _AUTHENTICATION_REQUIRED in codes.values():
+                    error_type = SessionRefusalError
+                raise error_type(
+                    f"the SMTP server refused every recipient with {sorted(set(codes.values()))}"
+                )
+            message = create_email(channel, digest, now=datetime.now(UTC))
+            await client.data(
+                message.as_bytes(policy=email.policy.SMTP), timeout=_DATA_TIMEOUT_SECONDS
+            )
+        return deferred
+
+    @contextlib.asynccontextmanager
+    async def _track_attempt(self, channel: Channel) -> AsyncIterator[None]:
+        """Limit the connections of `channel`, translate errors and count the result."""
+        result = "failed"
+        try:
+            async with self._semaphores[channel.name]:
+                yield
+            result = "sent"
+        except TimeoutError:
+            raise ResponseTimeoutError("the receiver did not respond in time") from None
+        except _TRANSMISSION_ERRORS as error:
+            raise _translate_error(error) from None
+        finally:
+            self.counts[channel.name, result] += 1
+
+
+def _translate_error(error: Exception) -> NotificationError:
+    message = f"{type(error).__name__}: {error}"
+    if isinstance(error, httpx.ConnectError):
+        return DeferralError(message)
+    if not (isinstance(error, aiosmtplib.SMTPResponseException) and error.code // 100 == 5):
+        return NotificationError(message)
+    if isinstance(error, aiosmtplib.SMTPDataError):
+        # The reply's text can quote the rejected content, which would get the alarm rejected too.
+        return RefusalError(f"the SMTP server rejected the message with {error.code}")
+    return SessionRefusalError(message[:_MAX_REASON_LENGTH])

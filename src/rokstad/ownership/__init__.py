@@ -1,0 +1,1 @@
+"""What the owner of a link does: it hosts the collector and commits its records."""

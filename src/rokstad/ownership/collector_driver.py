@@ -1,0 +1,258 @@
+"""The path from a gateway's ticks, through the collector in a worker, to quorum writes."""
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from rokstad.ownership import worker_messages
+from rokstad.ownership.gateway_session import GatewaySession
+from rokstad.ownership.publication import Publisher
+from rokstad.ownership.quorum import QuorumWriter
+from rokstad.ownership.reconciliation import Reconciler
+from rokstad.ownership.remote_collector import RemoteCollector
+from rokstad.ownership.remote_predictor import RemotePredictor
+from rokstad.ownership.runtime import ShardContext
+from rokstad.ownership.side_information import SideInformation
+from rokstad.protocol.link import LinkConfig
+from rokstad.protocol.ranges import add_range
+from rokstad.protocol.records import LostRange, Record, SeriesStart
+from rokstad.replication import messages
+from rokstad.replication.coverage import (
+    find_missing_coverage,
+    list_sensor_ranges,
+)
+from rokstad.storage.coverage import MIN_SECOND, Coverage, subtract_coverage
+from rokstad.storage.summary import get_horizon
+
+# Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
+_RATE_TABLE_TIMEOUT_SECONDS = 2.0
+# The airtime that an unknown rate costs: a status, its grant, and the retries that it delays.
+_UNKNOWN_RATE_BYTES = 45
+
+
+class CollectorDriver:
+    """Runs one collector from the gateway's first tick, through consecutive epochs of one node.
+
+    The collector's beacons, rate versions and revisions keep the epoch in which it was created.
+    Its worker has one of its ticks at a time, so a backlog delays other links by one tick.
+    """
+
+    def __init__(
+        self, context: ShardContext, config: LinkConfig, side_information: SideInformation
+    ) -> None:
+        self._context = context
+        self._clock = context.runtime.clock
+        self._config, self._side_information = config, side_information
+        self._fault = side_information.faults.get_fault(context.link)
+        self._predictor: RemotePredictor | None = None
+        self._collector: RemoteCollector | None = None
+        self._has_epoch = False
+        # Whether a tick's result is awaited, and that result until an epoch can write it.
+        self._has_pending_tick = False
+        self._tick_result: worker_messages.TickResult | None = None
+        self._is_rate_table_complete = False
+        self._pending_writes: deque[tuple[list[Record], Callable[[], None]]] = deque()
+        # The ranges that the collector expects from repair, and so does not request by radio.
+        self._repairing: Coverage = {}
+        # The ranges that sensors have reported as overwritten.
+        self._overwritten: Coverage = {}
+        # The retention horizon that the collector has been told.
+        self._horizon = MIN_SECOND
+        self.session: GatewaySession | None = None
+        self.has_quorum = True
+        self._is_outdated = False
+
+    @property
+    def needs_new_epoch(self) -> bool:
+        """Whether the collector must be replaced. Its successor needs higher revisions."""
+        parts = self._predictor, self._collector
+        return self._is_outdated or any(part and part.remote.is_closed for part in parts)
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a gateway's ticks wait for the collector's start or for its worker."""
+        return self.session is not None and (self._collector is None or self._has_pending_tick)
+
+    def begin_epoch(
+        self, writer: QuorumWriter, publisher: Publisher, reconciler: Reconciler
+    ) -> None:
+        """Write through `writer` from now on, first what the previous epoch did not commit."""
+        self._writer, self._reconciler, self._has_epoch = writer, reconciler, True
+        self._durable, self._publisher = publisher.durable, publisher
+        for records, _ in self._pending_writes:
+            writer.submit_write(records, self._confirm_write)
+        if self._collector:
+            publisher.set_collector(self._collector)
+            publisher.set_second(self._collector.submitted_second - self._has_pending_tick)
+
+    def end_epoch(self) -> None:
+        """Write nothing until the next `begin_epoch`."""
+        self._has_epoch = False
+
+    def close(self) -> None:
+        """Delete the collector. The predictor remains for the link's next one."""
+        if self._collector:
+            self._collector.remote.close()
+
+    def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
+        selected = self._context.gateways.select_session(
+            batch, now=self._clock.now, max_age=self._config.max_age
+        )
+        if self.session and self.session.session != selected:
+            # Another gateway may have another budget, and an earlier link time.
+            self._is_outdated = True
+        elif batch.session == selected:
+            self.session = self.session or GatewaySession(self._context, peer, batch)
+            self.session.receive_batch(peer, batch)
+            self.process_ticks()
+
+    def process_ticks(self) -> None:
+        """Submit the next tick. Without a quorum, ticks stay in the gateway's buffer."""
+        session = self.session
+        if session is None or not self._has_epoch:
+            return
+        if self._collector and self._tick_result:
+            self._finish_tick(self._collector, session, self._tick_result)
+        if self._has_pending_tick or not (session.ticks and self.has_quorum):
+            return
+        collector = self._collector or self._start_collector(session)
+        if collector is None or self._writer.is_congested:
+            return
+        if (horizon := get_horizon(self._durable)) > self._horizon:
+            self._horizon = horizon
+            collector.remote.submit_request(worker_messages.SetHorizon(horizon))
+        tick = session.ticks.popleft()
+        if tick.second <= self._fault.second:
+            tick = replace(tick, arrivals=[])
+        can_transmit = tick.second == session.current_second and not session.ticks
+        self._has_pending_tick = True
+        collector.process_tick(worker_messages.ProcessTick(tick, can_transmit), self._store_result)
+
+    def confirm_merge(self, metadata: list[Record], covered: Coverage) -> None:
+        """Pass on what the replicas' reports have shown to be durable."""
+        collector = self._collector
+        if collector is None:
+            self.process_ticks()
+            return
+        collector.confirm_coverage(covered)
+        collector.confirm_records([r for r in metadata if isinstance(r, SeriesStart | LostRange)])
+        self._declare_losses(collector)
+        self._repairing = find_missing_coverage(self._durable, self._repairing)
+        # Its successor knows each address's device, and collects what this one has deferred.
+        self._is_outdated |= (
+            self._reconciler.has_complete_metadata and not self._is_rate_table_complete
+        )
+        if self._reconciler.has_merged_reports(self._writer.get_reachable_replicas()):
+            available = self._reconciler.get_repairing_coverage()
+            self._is_outdated |= bool(subtract_coverage(self._repairing, available))
+
+    def _start_collector(self, session: GatewaySession) -> RemoteCollector | None:
+        link = self._context.link
+        if self._clock.now < self._fault.restart_time:
+            return None
+        predictor = self._predictor = self._predictor or self._side_information.acquire_predictor(
+            link, session.start_second, self.process_ticks
+        )
+        is_overdue = self._clock.now - session.start_time >= self._get_rate_table_timeout(session)
+        if not (
+            predictor.is_ready(link) and (self._reconciler.has_complete_metadata or is_overdue)
+        ):
+            return None
+        self._repairing = self._reconciler.get_repairing_coverage()
+        self._is_rate_table_complete = self._reconciler.has_complete_metadata
+        request = worker_messages.CreateCollector(
+            replace(self._config, budget=session.budget),
+            predictor.remote.id,
+            epoch=self._publisher.owned.epoch,
+            summary=self._durable,
+            repairing=self._repairing,
+            is_rate_table_complete=self._is_rate_table_complete,
+            second=session.start_second,
+            open_grants=session.inherited_grants,
+        )
+        remote = self._context.runtime.workers.create_object(
+            predictor.remote.worker,
+            self._record_failure,
+            sensor_count=0,
+            timeout_seconds=predictor.remote.timeout_seconds,
+        )
+        self._collector = RemoteCollector(remote, request)
+        self._publisher.set_collector(self._collector)
+        return self._collector
+
+    def _record_failure(self, failure: worker_messages.Failure) -> None:
+        assert self._collector
+        link, side_information = self._context.link, self._side_information
+        side_information.faults.record_failure(link, failure, self._collector.submitted_second)
+        side_information.release_predictor(link)
+
+    def _get_rate_table_timeout(self, session: GatewaySession) -> float:
+        """Return the seconds to wait for a recovered quorum.
+
+        Without it, each buffered periodic packet waits for a status. After a long outage,
+        the wait therefore lasts as long as the link would need to replace the table by radio.
+        """
+        if session.current_second is not None:
+            return _RATE_TABLE_TIMEOUT_SECONDS
+        byte_count = _UNKNOWN_RATE_BYTES * len(self._config.sensors)
+        return max(byte_count / session.budget.bytes_per_second, _RATE_TABLE_TIMEOUT_SECONDS)
+
+    def _store_result(self, result: worker_messages.TickResult) -> None:
+        self._tick_result = result
+        self.process_ticks()
+
+    def _finish_tick(
+        self,
+        collector: RemoteCollector,
+        session: GatewaySession,
+        result: worker_messages.TickResult,
+    ) -> None:
+        self._has_pending_tick, self._tick_result = False, None
+        second = collector.submitted_second
+        self._publisher.set_second(second)
+        records: list[Record] = []
+        for record in result.records:
+            if type(record) is LostRange:
+                add_range(
+                    self._overwritten.setdefault(record.address, []), record.start, record.end
+                )
+            else:
+                records.append(record)
+        session.mark_processed(second, has_records=bool(records))
+        if second == session.current_second:
+            self._context.gateways.count_on_air_second(session.session, result.empty_slot_count)
+        if records:
+            self._submit_write(records, partial(self._confirm_tick, collector, session, records))
+            self._side_information.publish_blocks(self._context.link, records)
+        session.send_reply(result.beacons, result.open_grants)
+        if self._overwritten:
+            self._declare_losses(collector)
+        self._publisher.set_blocked(is_blocked=bool(result.deferred_addresses or self._overwritten))
+
+    def _submit_write(self, records: list[Record], on_commit: Callable[[], None]) -> None:
+        self._pending_writes.append((records, on_commit))
+        self._writer.submit_write(records, self._confirm_write)
+
+    def _confirm_write(self) -> None:
+        _, on_commit = self._pending_writes.popleft()
+        on_commit()
+
+    def _confirm_tick(
+        self, collector: RemoteCollector, session: GatewaySession, records: list[Record]
+    ) -> None:
+        self._context.runtime.counters["committed_records"] += len(records)
+        collector.confirm_records(records)
+        session.mark_committed()
+
+    def _declare_losses(self, collector: RemoteCollector) -> None:
+        """Write as lost what sensors have overwritten, once every replica has shown it absent."""
+        if not self._reconciler.has_merged_reports(self._context.replica_set.nodes):
+            return
+        undelivered = find_missing_coverage(self._durable, self._overwritten)
+        lost = subtract_coverage(undelivered, self._reconciler.get_repairing_coverage())
+        self._overwritten = subtract_coverage(undelivered, lost)
+        records: list[Record] = [LostRange(*each) for each in list_sensor_ranges(lost)]
+        if records:
+            self._submit_write(records, partial(collector.confirm_records, records))

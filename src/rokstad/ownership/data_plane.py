@@ -1,0 +1,244 @@
+"""All replication and collection logic of one node, without I/O.
+
+A driver passes in frames, the time, the configuration and completed disk operations. After any of
+these it calls `drain_output` and performs the result. It also drives the runtime's `WorkerPool`.
+docs/replication.md explains the protocol.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from rokstad.configuration.model import Configuration, Freshness
+from rokstad.ownership.events import Event, ReplicaStatus, ResignationRequested
+from rokstad.ownership.owner import Owner
+from rokstad.ownership.runtime import NodeRuntime, ShardContext
+from rokstad.ownership.shard import Shard
+from rokstad.ownership.side_information import SideInformation
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.link import RadioBudget
+from rokstad.replication import messages
+from rokstad.replication.disk import DiskOperation
+from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, NODE_DECODER, decode_frame
+from rokstad.replication.transfers import TransferScheduler
+from rokstad.storage.identities import Identities, IdentityMap, is_prefix, list_identities
+
+
+@dataclass(slots=True)
+class Output:
+    """(peer, frame) pairs to send, operations to execute and pass back, and events to handle."""
+
+    frames: list[tuple[str, bytes]]
+    disk_operations: list[DiskOperation]
+    events: list[Event]
+
+
+class DataPlane:
+    """The shards of a node."""
+
+    def __init__(
+        self, runtime: NodeRuntime, configuration: Configuration, radio_key: bytes
+    ) -> None:
+        self._runtime = runtime
+        self._radio_key = radio_key
+        self._incarnation = runtime.rng.getrandbits(63)
+        self._shards: dict[str, Shard] = {}
+        self._placements = configuration.placements
+        # The configured identities of the links whose stored addresses denote other installations.
+        self._conflicts: IdentityMap = {}
+        self._locked_links: set[str] = set()
+        # By link: its sensors in the last configuration, and their identities.
+        self._identity_cache: dict[str, tuple[Sequence[SensorInfo], Identities]] = {}
+        self._transfers = TransferScheduler()
+        self._side_information = SideInformation(runtime, configuration)
+        self.apply_configuration(configuration, {}, Freshness.UNCHECKED)
+
+    def get_owner(self, link: str) -> Owner | None:
+        """Return the local owner of `link` if a quorum has synced its epoch."""
+        shard = self._shards.get(link)
+        return shard.get_owner() if shard else None
+
+    def get_replica_statuses(self) -> dict[str, ReplicaStatus]:
+        return {link: shard.get_status() for link, shard in self._shards.items()} | {
+            link: ReplicaStatus("recovering", self._runtime.store.get_epoch(link), 0)
+            for link in self._conflicts
+        }
+
+    def lock_conflicting_links(self) -> IdentityMap:
+        """Return the links to readdress. They stay unused until `unlock_conflicting_links`."""
+        runtime = self._runtime
+        # Otherwise the configuration may be older than the store.
+        if runtime.configuration_freshness is Freshness.RECOVERED:
+            self._locked_links = {
+                link for link in self._conflicts if not runtime.disk.has_pending_write(link)
+            }
+        return {link: self._conflicts[link] for link in self._locked_links}
+
+    def unlock_conflicting_links(self) -> None:
+        """Let the next `apply_configuration` compare the locked links with the store again."""
+        self._locked_links = set()
+
+    def prepare_ownership(self, link: str) -> bool:
+        """See `Shard.prepare_ownership`."""
+        return link not in self._shards or self._shards[link].prepare_ownership()
+
+    def apply_configuration(
+        self,
+        configuration: Configuration,
+        owners: Mapping[str, str],
+        freshness: Freshness,
+        has_recovery_epoch: bool = False,
+    ) -> None:
+        """Follow `configuration` and the elected owner of each link."""
+        runtime = self._runtime
+        # Only a recovered configuration shows that a link did not exist before, and only if no
+        # restore or forced recovery can have undone its creation.
+        was_recovered = runtime.configuration_freshness is Freshness.RECOVERED
+        is_history_complete = was_recovered and not has_recovery_epoch
+        known_links = self._placements if is_history_complete else configuration.placements
+        runtime.configuration_freshness = freshness
+        runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
+        self._placements = configuration.placements
+        self._side_information.apply_configuration(configuration, dict(owners))
+        # The data of a link that is not configured stays on disk: the configuration may be old.
+        for link in [link for link in self._shards if link not in self._placements]:
+            self._shards.pop(link).release_roles()
+        stored_links = set(runtime.store.get_links())
+        self._conflicts = {}
+        for link, replica_set in self._placements.items():
+            if not (
+                link in self._shards or runtime.name in replica_set.nodes or link in stored_links
+            ):
+                continue
+            identities = self._get_identities(link, configuration.links[link])
+            if self._has_conflict(link, identities):
+                self._suspend_link(link, identities, is_owner=owners.get(link) == runtime.name)
+                continue
+            if link not in self._shards:
+                is_unknown = link not in known_links and link not in stored_links
+                is_new = is_unknown and replica_set.version == 1
+                context = ShardContext(runtime, link, replica_set, is_new_link=is_new)
+                self._shards[link] = Shard(context, self._transfers, self._side_information)
+            context = self._shards[link].context
+            context.set_identities(identities)
+            context.may_join = _may_join(configuration, runtime.name, link)
+            config = None
+            if owners.get(link) == runtime.name and runtime.name in replica_set.nodes:
+                config = configuration.build_link_config(link, self._radio_key, RadioBudget())
+            self._shards[link].assign_roles(replica_set, config)
+
+    def advance_time(self, now: float) -> None:
+        """Run the timers. `now` is the machine's monotonic time in seconds."""
+        self._runtime.clock.advance_time(now)
+        self._runtime.workers.advance_time()
+        self._side_information.advance_time()
+        for link, shard in list(self._shards.items()):
+            shard.advance_time()
+            if shard.is_finished:
+                del self._shards[link]
+
+    def receive_node_frame(self, node: str, frame: bytes) -> None:
+        entries = decode_frame(frame, NODE_DECODER)
+        if entries is None:
+            self._runtime.counters["malformed_frames"] += 1
+        for entry in entries or ():
+            self._route_node_message(node, *entry)
+
+    def receive_gateway_frame(self, peer: str, frame: bytes) -> None:
+        entries = decode_frame(frame, GATEWAY_REQUEST_DECODER)
+        if entries is None:
+            self._runtime.counters["malformed_frames"] += 1
+        for link, _, request in entries or ():
+            shard = self._shards.get(link)
+            if not (shard and shard.receive_gateway_request(peer, request)):
+                self._send_owner_report(peer, link, request.session)
+
+    def finish_disk_operation(self, operation: DiskOperation) -> None:
+        if operation.errors:
+            self._runtime.counters["disk_errors"] += 1
+        self._runtime.disk.finish_operation(operation)
+
+    def report_damage(self, link: str) -> None:
+        """Account for blocks of `link` that the store has lost."""
+        if shard := self._shards.get(link):
+            shard.report_damage()
+
+    def start_disk_operations(self) -> list[DiskOperation]:
+        """Return the disk operations of the next `drain_output`, which then omits them."""
+        runtime = self._runtime
+        while runtime.loopback:
+            self._route_node_message(runtime.name, *runtime.loopback.popleft())
+        return runtime.disk.start_operations()
+
+    def drain_output(self) -> Output:
+        runtime, operations = self._runtime, self.start_disk_operations()
+        events, runtime.events = runtime.events, []
+        return Output(runtime.outbox.drain_frames(), operations, events)
+
+    def _get_identities(self, link: str, sensors: Sequence[SensorInfo]) -> Identities:
+        cached = self._identity_cache.get(link)
+        if cached is None or cached[0] is not sensors:
+            cached = self._identity_cache[link] = sensors, list_identities(sensors)
+        return cached[1]
+
+    def _has_conflict(self, link: str, identities: Identities) -> bool:
+        """Return whether an address that is stored or in use has another of `identities`."""
+        if self._runtime.store.identities.get_pending_transfer(link):
+            return True  # The resolution of an earlier conflict was interrupted.
+        disk = self._runtime.disk
+        used = [self._runtime.store.identities.links.get(link, ())]
+        if link in self._shards or disk.has_pending_write(link):
+            used.append(disk.identities[link])
+        return link in self._locked_links or not all(is_prefix(each, identities) for each in used)
+
+    def _suspend_link(self, link: str, identities: Identities, *, is_owner: bool) -> None:
+        self._conflicts[link] = identities
+        if shard := self._shards.pop(link, None):
+            shard.release_roles()
+        if is_owner and self._runtime.configuration_freshness is not Freshness.UNCHECKED:
+            self._runtime.events.append(ResignationRequested(link, "local_replica_behind"))
+
+    def _route_node_message(
+        self, node: str, link: str, fingerprint: int, message: messages.NodeMessage
+    ) -> None:
+        # On a `Struct`, a failing `isinstance` goes through the metaclass and is much slower.
+        if type(message) is messages.SideBlocks:
+            self._side_information.receive_side_blocks(link, message.blocks)
+        elif type(message) is messages.BlockReply and message.is_history:
+            self._side_information.receive_history(link, node, message)
+        elif shard := self._shards.get(link):
+            shard.receive_node_message(node, fingerprint, message)
+        elif type(message) is messages.SummaryRequest:
+            self._report_absent_link(node, link, fingerprint, message)
+
+    def _report_absent_link(
+        self, node: str, link: str, fingerprint: int, request: messages.SummaryRequest
+    ) -> None:
+        if link not in self._runtime.store.get_links():
+            self._runtime.send_message(
+                node, link, messages.LinkAbsent(request.incarnation), fingerprint
+            )
+
+    def _send_owner_report(self, peer: str, link: str, session: int) -> None:
+        if link not in self._placements:
+            self._runtime.counters["unknown_link_requests"] += 1
+            return
+        replica = self._shards[link].replica if link in self._shards else None
+        owner = self.get_owner(link)
+        used_session = owner.driver.session if owner else None
+        report = messages.OwnerReport(
+            session,
+            self._placements[link],
+            promised=replica.promise.epoch if replica else None,
+            is_recovered=replica is not None and replica.is_recovered,
+            owned_epoch=owner.epoch if owner else None,
+            incarnation=self._incarnation,
+            uses_other_gateway=used_session is not None and used_session.session != session,
+        )
+        self._runtime.outbox.add_message(peer, link, report)
+
+
+def _may_join(configuration: Configuration, name: str, link: str) -> bool:
+    """Return whether `link` is moving to node `name`, or links have yet to be assigned to it."""
+    placed = configuration.placement_nodes or configuration.nodes
+    is_unplaced = name not in placed and configuration.nodes[name].state in ("joining", "active")
+    return is_unplaced or name in configuration.placement_targets.get(link, ())

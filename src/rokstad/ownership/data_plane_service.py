@@ -1,0 +1,269 @@
+"""Runs a node's data plane on asyncio, its transport and its store."""
+
+import asyncio
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import closing
+from functools import partial
+
+import structlog
+
+from rokstad.configuration.replica_set import ChangeReady
+from rokstad.context.node_context import NodeContext
+from rokstad.errors import UnavailableError
+from rokstad.net.transport import PeerKind, get_peer_kind
+from rokstad.ownership import events
+from rokstad.ownership.collector_failures import CollectorFailures
+from rokstad.ownership.data_plane import DataPlane
+from rokstad.ownership.disk_threads import DiskThreads
+from rokstad.ownership.load_monitor import LoadMonitor
+from rokstad.ownership.owner import REQUEST_TIMEOUT_SECONDS, Owner
+from rokstad.ownership.ownership_transfers import PREPARE_OWNERSHIP
+from rokstad.ownership.replica_changes import ChangeCommitter
+from rokstad.ownership.runtime import NodeRuntime
+from rokstad.ownership.worker_processes import (
+    WorkerLauncher,
+    WorkerProcesses,
+    count_available_cores,
+)
+from rokstad.protocol.records import Record
+from rokstad.replication.messages import CHANNEL
+from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
+from rokstad.storage.identities import IdentityMap
+
+# After this long, a round sends its output and lets other tasks run.
+_MAX_ROUND_SECONDS = 0.025
+# A longer queue is processed without reading the sockets, which slows down its senders.
+_MAX_DEFERRED_INPUTS = 256
+# The workers are saturated if one is busy for this share of the time. Below it, waiting for their
+# batches would add up to 35 ms to each step of a query, and save little.
+_SATURATED_SHARE = 0.5
+# That share is averaged over about this many steps of the timer.
+_BUSY_STEP_COUNT = 10
+# After this long, a gather request uses the previous statuses of a busy worker's collectors.
+_STATUS_TIMEOUT_SECONDS = 0.5
+
+_logger = structlog.get_logger()
+
+
+class DataPlaneService:
+    """The links that this node stores and owns. Use it on the event loop only.
+
+    Every input of the data plane is queued and then applied by one task, in rounds. The inputs of
+    a round share their frames and their fsync, and an exception stops the node. While the workers
+    are saturated, the next round waits for their batch, so rounds grow with the load.
+    """
+
+    def __init__(self, context: NodeContext, launcher: WorkerLauncher) -> None:
+        self._context, self._launcher = context, launcher
+        runtime = NodeRuntime(
+            context.name,
+            context.store,
+            random.Random(),
+            context.has_lease,
+            time.time,
+            max_worker_count=count_available_cores(),
+        )
+        self.workers = runtime.workers
+        self.failures = CollectorFailures(context)
+        self.load = LoadMonitor(self.workers.get_delay)
+        context.health_checks["load"] = self.load.check_load
+        self._plane = DataPlane(runtime, context.configuration, context.radio_key)
+        self.counters: Mapping[str, int] = runtime.counters
+        self.owned_links: dict[str, events.OwnedLink] = {}
+        self._listeners: list[Callable[[events.LinkEvent], None]] = []
+        self._inputs: deque[Callable[[], object]] = deque()
+        self._has_work, self._busy_share = asyncio.Event(), 0.0
+        self._requests: dict[str, set[asyncio.Future[bool]]] = {}
+        self._change_committer = ChangeCommitter(context)
+        self._disk = DiskThreads(
+            context.store, self._plane.finish_disk_operation, self._queue_input
+        )
+        context.transport.register_message_handler(
+            CHANNEL, self._receive_frame, senders=(PeerKind.NODE, PeerKind.GATEWAY)
+        )
+        PREPARE_OWNERSHIP.register_handler(context.transport, self._prepare_ownership)
+        context.add_listener(partial(self._queue_input, self._apply_configuration))
+
+    @property
+    def is_disk_healthy(self) -> bool:
+        """Whether the last write succeeded and the current one is not overdue."""
+        return self._disk.is_healthy
+
+    def add_listener(self, listener: Callable[[events.LinkEvent], None]) -> None:
+        """Call `listener`, which must not block, with each event of an owned link."""
+        self._listeners.append(listener)
+
+    def get_replica_statuses(self) -> dict[str, events.ReplicaStatus]:
+        return self._plane.get_replica_statuses()
+
+    def lock_conflicting_links(self) -> IdentityMap:
+        """See `DataPlane.lock_conflicting_links`."""
+        return self._plane.lock_conflicting_links()
+
+    def unlock_conflicting_links(self) -> None:
+        """Resume those of the locked links whose conflicts have been resolved."""
+        self._plane.unlock_conflicting_links()
+        self._queue_input(self._apply_configuration)
+
+    def get_reachable_replicas(self, link: str) -> dict[str, bool]:
+        """Return whether each replica that has recently answered the local owner had recovered."""
+        owner = self._plane.get_owner(link)
+        return owner.writer.get_reachable_replicas() if owner else {}
+
+    async def write_state(self, link: str, key: str, value: bytes) -> None:
+        """Sync a `StateRecord` on a majority. After `UnavailableError` it may still commit."""
+        await self._run_request(link, partial(self._get_owner(link).write_state, key, value))
+
+    async def write_records(self, link: str, records: list[Record]) -> None:
+        """Sync `records` on a majority. After `UnavailableError` they may still commit."""
+        await self._run_request(link, partial(self._get_owner(link).write_records, records))
+
+    async def confirm_ownership(self, link: str) -> events.OwnedLink:
+        """Return the link once its summary has everything acknowledged before this call."""
+        owner = self._get_owner(link)
+        await self._run_request(link, owner.confirm_ownership)
+        return owner.publisher.owned
+
+    async def refresh_statuses(self, links: Iterable[str], *, includes_sensors: bool) -> None:
+        """Update the statuses of the local collectors of `links`, as far as they answer in time."""
+        futures: list[asyncio.Future[bool]] = []
+        for owned in map(self.owned_links.get, links):
+            if owned and owned.collector and not owned.collector.remote.is_closed:
+                futures.append(asyncio.get_running_loop().create_future())
+                on_refresh = partial(_resolve_future, futures[-1], True)
+                owned.collector.refresh_status(on_refresh, includes_sensors=includes_sensors)
+        if futures:
+            self._has_work.set()
+            await asyncio.wait(futures, timeout=_STATUS_TIMEOUT_SECONDS)
+
+    async def run(self) -> None:
+        """Work until cancelled."""
+        loop = asyncio.get_running_loop()
+
+        def report_damage(link: str) -> None:
+            loop.call_soon_threadsafe(self._queue_input, partial(self._plane.report_damage, link))
+
+        self._context.store.add_damage_listener(report_damage)
+        self._queue_input(self._apply_configuration)
+        with closing(self._disk):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._run_timer())
+                tasks.create_task(self._change_committer.run())
+                tasks.create_task(self.load.run())
+                processes = WorkerProcesses(self.workers, self._launcher, tasks, self._queue_input)
+                while await self._has_work.wait():
+                    self._run_round(processes)
+                    if self._busy_share > _SATURATED_SHARE and not self._inputs:
+                        await processes.wait_for_batch()
+                    await asyncio.sleep(0)
+
+    async def _run_timer(self) -> None:
+        """Queue one step of the clock at a time, so that a backlog slows retries and timeouts."""
+        has_advanced = asyncio.Event()
+
+        def advance_time() -> None:
+            self._plane.advance_time(time.monotonic())
+            has_advanced.set()
+
+        while True:
+            has_advanced.clear()
+            self._queue_input(advance_time)
+            await has_advanced.wait()
+            await asyncio.sleep(TIMER_INTERVAL_SECONDS)
+            self._busy_share += (self.workers.is_busy - self._busy_share) / _BUSY_STEP_COUNT
+
+    async def _prepare_ownership(self, link: str) -> bool:
+        self._has_work.set()
+        return self._plane.prepare_ownership(link)
+
+    def _queue_input(self, apply_input: Callable[[], object]) -> None:
+        self._inputs.append(apply_input)
+        self._has_work.set()
+
+    def _apply_configuration(self) -> None:
+        context = self._context
+        self._plane.apply_configuration(
+            context.configuration,
+            context.owners,
+            context.configuration_freshness,
+            context.has_recovery_epoch,
+        )
+
+    def _receive_frame(self, peer: str, frame: bytes) -> None:
+        if get_peer_kind(peer) is PeerKind.NODE:
+            self._queue_input(partial(self._plane.receive_node_frame, peer, frame))
+        else:
+            self._queue_input(partial(self._plane.receive_gateway_frame, peer, frame))
+
+    def _run_round(self, processes: WorkerProcesses) -> None:
+        """Consumers must not run between a commit and its event, so this is no coroutine."""
+        inputs, deadline = self._inputs, time.monotonic() + _MAX_ROUND_SECONDS
+        while inputs and (time.monotonic() < deadline or len(inputs) > _MAX_DEFERRED_INPUTS):
+            inputs.popleft()()
+        if not inputs:
+            self._has_work.clear()
+        # The workers need not wait for the disk.
+        processes.flush_output()
+        for operation in self._plane.start_disk_operations():
+            self._disk.start_operation(operation, may_block=True)
+        output = self._plane.drain_output()
+        processes.flush_output()
+        for peer, frame in output.frames:
+            self._context.transport.send_message(peer, CHANNEL, frame)
+        for operation in output.disk_operations:
+            self._disk.start_operation(operation, may_block=False)
+        for event in output.events:
+            if isinstance(event, ChangeReady):
+                self._change_committer.report_change(event)
+            elif isinstance(event, events.ResignationRequested):
+                _logger.warning("ownership_resigned", link=event.link, reason=event.reason)
+                self._context.resigned_links.add(event.link)
+            elif isinstance(event, events.CollectorFailed):
+                self.failures.record_failure(event.link, event.failure)
+            else:
+                self._dispatch_event(event)
+
+    def _dispatch_event(self, event: events.LinkEvent) -> None:
+        if isinstance(event, events.OwnershipStarted):
+            _logger.info("ownership_started", link=event.link, epoch=event.owned.epoch.number)
+            self.owned_links[event.link] = event.owned
+        elif isinstance(event, events.OwnershipEnded):
+            _logger.info("ownership_ended", link=event.link)
+            del self.owned_links[event.link]
+            for future in self._requests.pop(event.link, ()):
+                _resolve_future(future, False)
+        for listener in self._listeners:
+            listener(event)
+
+    def _get_owner(self, link: str) -> Owner:
+        owner = self._plane.get_owner(link)
+        if owner is None:
+            raise UnavailableError(f"{self._context.name} does not own link {link!r}")
+        return owner
+
+    async def _run_request(self, link: str, submit: Callable[[Callable[[], None]], None]) -> None:
+        future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        submit(partial(_resolve_future, future, True))
+        self._has_work.set()
+        requests = self._requests.setdefault(link, set())
+        requests.add(future)
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                is_successful = await future
+        except TimeoutError:
+            raise UnavailableError(
+                f"no majority of up-to-date replicas of link {link!r} answered "
+                f"in {REQUEST_TIMEOUT_SECONDS:g} s"
+            ) from None
+        finally:
+            requests.discard(future)
+        if not is_successful:
+            raise UnavailableError(f"{self._context.name} no longer owns link {link!r}")
+
+
+def _resolve_future(future: asyncio.Future[bool], is_successful: bool) -> None:
+    if not future.done():
+        future.set_result(is_successful)

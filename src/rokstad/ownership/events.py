@@ -1,0 +1,101 @@
+"""What the data plane tells the rest of a node."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Literal
+
+from rokstad.configuration.replica_set import ChangeReady
+from rokstad.ownership.gateway_selection import GatewaySelector
+from rokstad.ownership.remote_collector import RemoteCollector
+from rokstad.ownership.worker_messages import Failure
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.rates import Epoch, Limits
+from rokstad.protocol.records import LinkSummary, Record
+
+ResignationReason = Literal["no_quorum", "local_replica_behind", "gateway_unreachable"]
+
+
+@dataclass(eq=False, slots=True)
+class OwnedLink:
+    """A link under one epoch of this node. Its `Publisher` updates it in place."""
+
+    link: str
+    epoch: Epoch
+    # The records that are on a majority of replicas. Its blocks are also in the local store.
+    summary: LinkSummary
+    # Whether a recovered majority confirms that `summary` has all that earlier owners
+    # acknowledged. Otherwise a range that it does not cover may exist elsewhere.
+    has_read_quorum: bool = False
+    # Link time and the collector are None until the gateway's first tick.
+    second: int | None = None
+    collector: RemoteCollector | None = None
+    # The inventory with which the link is collected. A change of it begins a new epoch.
+    sensors: Sequence[SensorInfo] = ()
+    gateways: GatewaySelector = field(default_factory=GatewaySelector)
+    # Each sensor's critical limits, by address. None while the alarm rules are unknown.
+    limits: Sequence[Limits] | None = None
+    # The link time since which some streams wait for an absent replica.
+    blocked_since: int | None = None
+
+    def set_limits(self, limits: Sequence[Limits]) -> None:
+        """Pass changed `limits` to the collector, or keep them until there is one."""
+        if self.collector and limits != self.limits:
+            self.collector.set_limits(limits)
+        self.limits = limits
+
+
+@dataclass(frozen=True, slots=True)
+class ReplicaStatus:
+    """A local replica. `missing_readings` counts those that repair is known to have to copy."""
+
+    state: Literal["recovering", "recovered", "handing_over"]
+    epoch: Epoch
+    missing_readings: int
+    # The silent peers without which a recovering replica cannot recover.
+    awaited_peers: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class OwnershipStarted:
+    """A majority has synced this node's epoch and the merged metadata of the link."""
+
+    link: str
+    owned: OwnedLink
+
+
+@dataclass(frozen=True, slots=True)
+class OwnershipEnded:
+    """The epoch has ended. Its pending writes may still become durable."""
+
+    link: str
+
+
+@dataclass(frozen=True, slots=True)
+class RecordsCommitted:
+    """`records` were merged into `OwnedLink.summary`.
+
+    An empty list means that repair changed the summary, or that `has_read_quorum` changed.
+    """
+
+    link: str
+    records: list[Record]
+
+
+@dataclass(frozen=True, slots=True)
+class ResignationRequested:
+    """Another replica would be a better owner."""
+
+    link: str
+    reason: ResignationReason
+
+
+@dataclass(frozen=True, slots=True)
+class CollectorFailed:
+    """The collector or predictor of `link` has failed, and will be restarted."""
+
+    link: str
+    failure: Failure
+
+
+LinkEvent = OwnershipStarted | OwnershipEnded | RecordsCommitted
+Event = LinkEvent | ResignationRequested | ChangeReady | CollectorFailed

@@ -1,0 +1,76 @@
+"""The owner's end of the stream of ticks from a gateway."""
+
+from collections import deque
+
+from rokstad.ownership.runtime import ShardContext
+from rokstad.protocol.link import Packet
+from rokstad.protocol.open_grants import OpenGrants
+from rokstad.replication import messages
+
+
+class GatewaySession:
+    """Orders and deduplicates the ticks of one gateway session."""
+
+    def __init__(self, context: ShardContext, peer: str, batch: messages.TickBatch) -> None:
+        self._context = context
+        self._peer = peer
+        self._epoch = batch.epoch
+        self._reports_commits = batch.reports_commits
+        self.session = batch.session
+        self.budget = batch.budget
+        self.start_second = batch.ticks[0].second - 1
+        self.inherited_grants = self._open_grants = batch.open_grants
+        self.start_time = self.contact_time = context.runtime.clock.now
+        # The gateway's oldest unanswered tick. If it stays the same, replies do not arrive.
+        self._oldest_second, self.progress_time = self.start_second, self.start_time
+        self.ticks: deque[messages.Tick] = deque()
+        # The second of the gateway's newest tick, as far as it is known.
+        self.current_second: int | None = None
+        self._received_second = self._answered_second = self.start_second
+        # The seconds of the processed ticks whose records are not yet durable.
+        self._uncommitted_seconds: deque[int] = deque()
+
+    def receive_batch(self, peer: str, batch: messages.TickBatch) -> None:
+        self._peer, self._epoch = peer, batch.epoch
+        self.contact_time = self._context.runtime.clock.now
+        if batch.previous_second is None and batch.ticks[0].second > self._oldest_second:
+            self._oldest_second, self.progress_time = batch.ticks[0].second, self.contact_time
+        is_after_gap = (
+            batch.previous_second is not None and batch.previous_second > self._received_second
+        )
+        if is_after_gap or len(self.ticks) >= messages.TICK_WINDOW:
+            return
+        if batch.ticks[-1].second <= self._answered_second:
+            self.send_reply([])
+            return
+        for tick in batch.ticks:
+            if tick.second > self._received_second:
+                self.ticks.append(tick)
+                self._received_second = tick.second
+        self.current_second = batch.ticks[-1].second if batch.is_current else None
+
+    def mark_processed(self, second: int, *, has_records: bool) -> None:
+        self._answered_second = second
+        if has_records:
+            self._uncommitted_seconds.append(second)
+
+    def mark_committed(self) -> None:
+        """Record that the oldest uncommitted tick's records are durable."""
+        self._uncommitted_seconds.popleft()
+        # Otherwise the reply to the next tick reports it, which saves a message per second.
+        if self._reports_commits:
+            self.send_reply([])
+
+    def send_reply(self, beacons: list[Packet], grants: OpenGrants | None = None) -> None:
+        self._open_grants = grants or self._open_grants
+        uncommitted = self._uncommitted_seconds
+        committed_second = uncommitted[0] - 1 if uncommitted else self._answered_second
+        reply = messages.TickReply(
+            self.session,
+            self._epoch,
+            self._answered_second,
+            committed_second,
+            beacons,
+            self._open_grants,
+        )
+        self._context.runtime.outbox.add_message(self._peer, self._context.link, reply)

@@ -1,0 +1,172 @@
+"""Quorum writes under one epoch.
+
+A vote says that a replica has synced a write, but the replica may lose its disk before the other
+votes arrive, and then recover from peers that do not have the write yet. To detect this, every
+vote carries the replica's token: a random number that changes when the replica restarts, and when
+it first answers a peer that is recovering. A changed token starts a new round, which discards all
+votes and sends the uncommitted writes again. So either a recovery copies the write, or the lost
+vote is never counted together with a vote of the peer that served that recovery.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from rokstad.ownership.publication import Publisher
+from rokstad.ownership.runtime import ShardContext
+from rokstad.protocol.records import Record
+from rokstad.replication import messages
+from rokstad.replication.timers import RetryTimer
+from rokstad.storage.batches import pack_records
+
+_HEARTBEAT_INTERVAL_SECONDS = 1.2
+_PEER_TIMEOUT_SECONDS = 4.0
+_MAX_PENDING_WRITES = 64
+
+
+@dataclass(slots=True)
+class _Peer:
+    token: int | None
+    contact_time: float
+    is_recovered: bool = False
+    # Whether all that the peer reported, with this token and after recovering, is durable.
+    is_reconciled: bool = False
+    heartbeat_sequence: int = 0
+
+
+@dataclass(slots=True)
+class _PendingWrite:
+    records: list[Record]
+    on_commit: Callable[[], None]
+    voters: set[str] = field(default_factory=set)
+
+
+class QuorumWriter:
+    """Sends an owner's requests, counts the votes and commits writes in submission order."""
+
+    def __init__(self, context: ShardContext, publisher: Publisher, tokens: dict[str, int]) -> None:
+        """`tokens` are those of the replicas that answered the candidate's query."""
+        self._context = context
+        self._clock = clock = context.runtime.clock
+        self._publisher = publisher
+        self._epoch = publisher.owned.epoch
+        self._peers = {
+            node: _Peer(tokens.get(node), clock.now if node in tokens else -math.inf)
+            for node in context.replica_set.nodes
+        }
+        self._pending: dict[int, _PendingWrite] = {}
+        self._resend_timer = RetryTimer(clock, 0.5, 2.0)
+        self._heartbeat_timer = RetryTimer(clock, _HEARTBEAT_INTERVAL_SECONDS)
+        self._heartbeat_sequence = 0
+        self.committed_sequence = 0
+        self.round_number = 0
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether the owner should stop producing writes."""
+        return len(self._pending) >= _MAX_PENDING_WRITES
+
+    def get_reachable_replicas(self) -> dict[str, bool]:
+        """Return whether each replica that has voted recently had recovered."""
+        oldest_time = self._clock.now - _PEER_TIMEOUT_SECONDS
+        return {
+            node: peer.is_recovered
+            for node, peer in self._peers.items()
+            if peer.contact_time > oldest_time
+        }
+
+    def submit_write(self, records: list[Record], on_commit: Callable[[], None]) -> None:
+        """Call `on_commit` once `records` and all earlier writes are synced on a quorum."""
+        if not self._pending:
+            self._resend_timer.restart_interval()
+        sequence = self.committed_sequence + len(self._pending) + 1
+        self._pending[sequence] = _PendingWrite(records, on_commit)
+        request = messages.Write(self._epoch, self.round_number, sequence, pack_records(records))
+        self._context.broadcast_message(request)
+
+    def send_claim(self, node: str) -> None:
+        self._context.send_message(node, messages.Claim(self._epoch, self.round_number, 0))
+
+    def send_heartbeat(self) -> int:
+        """Ask every replica to confirm the epoch, and return the heartbeat's sequence number."""
+        self._heartbeat_sequence += 1
+        heartbeat = messages.Heartbeat(
+            self._epoch, self.round_number, self._heartbeat_sequence, self.committed_sequence
+        )
+        self._context.broadcast_message(heartbeat)
+        return self._heartbeat_sequence
+
+    def mark_reconciled(self, node: str, token: int) -> None:
+        """Record that everything in a recovered replica's report is durable."""
+        if self._peers[node].token == token:
+            self._peers[node].is_reconciled = True
+
+    def has_read_quorum(self, heartbeat_sequence: int = 0, *, needs_newcomer: bool = False) -> bool:
+        """Return whether a reachable, reconciled quorum has answered this or a later heartbeat.
+
+        Every write that another owner committed before that heartbeat is then known, because it
+        has a voter in this quorum. Without `needs_newcomer`, a newcomer that the quorum needs only
+        has to answer, which shows that the new set has committed nothing on its own.
+        """
+        replica_set = self._context.replica_set
+        answered = [
+            node
+            for node in self.get_reachable_replicas()
+            if self._peers[node].heartbeat_sequence >= heartbeat_sequence
+        ]
+        reconciled = [node for node in answered if self._peers[node].is_reconciled]
+        return replica_set.is_quorum(reconciled) or (
+            not needs_newcomer
+            and replica_set.is_quorum(answered)
+            and replica_set.is_quorum_without_newcomer(reconciled)
+        )
+
+    def receive_vote(self, node: str, vote: messages.Vote) -> None:
+        """Count a vote of this epoch. It may start a new round."""
+        peer = self._peers[node]
+        if vote.token != peer.token:
+            peer = self._peers[node] = _Peer(vote.token, self._clock.now)
+            self._start_round()
+        peer.contact_time, peer.is_recovered = self._clock.now, vote.is_recovered
+        if isinstance(vote, messages.WriteVote):
+            write = self._pending.get(vote.sequence)
+            if write and vote.round_number == self.round_number:
+                write.voters.add(node)
+                self._commit_writes()
+            elif node == self._context.runtime.name:
+                self._publisher.confirm_local_write(vote.sequence)
+        elif isinstance(vote, messages.HeartbeatVote):
+            peer.heartbeat_sequence = max(peer.heartbeat_sequence, vote.sequence)
+
+    def advance_time(self) -> None:
+        if self._pending and self._resend_timer.poll_expiry():
+            self._resend_writes()
+        if self._heartbeat_timer.poll_expiry():
+            self.send_heartbeat()
+
+    def _start_round(self) -> None:
+        self.round_number += 1
+        for write in self._pending.values():
+            write.voters.clear()
+        self._resend_writes()
+
+    def _resend_writes(self) -> None:
+        for sequence, write in self._pending.items():
+            self._context.runtime.counters["resent_writes"] += 1
+            request = messages.Write(
+                self._epoch, self.round_number, sequence, pack_records(write.records)
+            )
+            for node in self._peers:
+                if node not in write.voters:
+                    self._context.send_message(node, request)
+
+    def _commit_writes(self) -> None:
+        is_quorum = self._context.replica_set.is_quorum
+        while (write := self._pending.get(self.committed_sequence + 1)) and is_quorum(write.voters):
+            self.committed_sequence += 1
+            del self._pending[self.committed_sequence]
+            self._resend_timer.restart_interval()
+            self._heartbeat_timer.restart_interval()
+            is_local = self._context.runtime.name in write.voters
+            self._publisher.add_committed_write(self.committed_sequence, write.records, is_local)
+            write.on_commit()

@@ -1,0 +1,73 @@
+"""The node's handle of a `LinkCollector` in a worker process."""
+
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+
+from rokstad.collector.status import LinkStatus, SensorStatus
+from rokstad.ownership import worker_messages as messages
+from rokstad.ownership.workers import RemoteObject
+from rokstad.protocol.rates import Limits
+from rokstad.protocol.records import Record
+from rokstad.storage.coverage import Coverage
+
+
+class RemoteCollector:
+    """The getters return what the collector last reported, and never wait for the worker."""
+
+    def __init__(self, remote: RemoteObject, request: messages.CreateCollector) -> None:
+        self.remote = remote
+        # The second of the last tick that was submitted.
+        self.submitted_second = request.second
+        self._status: LinkStatus | None = None
+        self._sensor_statuses: list[SensorStatus] = []
+        self._duplicate_addresses: list[int] = []
+        self._urgent_starts: dict[int, int] = {}
+        remote.submit_request(request, partial(self._store_report, lambda: None))
+
+    def get_status(self) -> LinkStatus | None:
+        return self._status
+
+    def get_sensor_statuses(self) -> list[SensorStatus]:
+        return self._sensor_statuses
+
+    def list_duplicate_addresses(self) -> list[int]:
+        return self._duplicate_addresses
+
+    def set_limits(self, limits: Sequence[Limits]) -> None:
+        """See `LinkCollector.set_limits`."""
+        self.remote.submit_request(messages.SetLimits(list(limits)))
+
+    def set_urgent_starts(self, starts: Mapping[int, int]) -> None:
+        """See `LinkCollector.set_urgent_starts`."""
+        if starts or self._urgent_starts:
+            self._urgent_starts = dict(starts)
+            self.remote.submit_request(messages.SetUrgentStarts(self._urgent_starts))
+
+    def confirm_records(self, records: list[Record]) -> None:
+        """See `LinkCollector.confirm_records`."""
+        self.remote.submit_request(messages.ConfirmRecords(records))
+
+    def confirm_coverage(self, covered: Coverage) -> None:
+        """See `LinkCollector.confirm_coverage`."""
+        self.remote.submit_request(messages.ConfirmCoverage(covered))
+
+    def refresh_status(self, on_refresh: Callable[[], None], *, includes_sensors: bool) -> None:
+        """Request a new report. `on_refresh` is not called if the collector is closed first."""
+        request = messages.ReportStatus(includes_sensors)
+        self.remote.submit_request(request, partial(self._store_report, on_refresh))
+
+    def process_tick(
+        self, request: messages.ProcessTick, on_result: Callable[[messages.TickResult], None]
+    ) -> None:
+        def handle_result(result: messages.TickResult) -> None:
+            self._duplicate_addresses = result.duplicate_addresses
+            on_result(result)
+
+        self.submitted_second = request.tick.second
+        self.remote.submit_request(request, handle_result)
+
+    def _store_report(self, on_refresh: Callable[[], None], report: messages.StatusReport) -> None:
+        self._status = report.link
+        if report.sensors is not None:
+            self._sensor_statuses = report.sensors
+        on_refresh()

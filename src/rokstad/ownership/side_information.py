@@ -1,0 +1,159 @@
+"""The predictors of a node, and the best-effort exchange of blocks between them.
+
+Nothing here is retried or replicated: a missing neighbour costs bits, and never a reading.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from rokstad.configuration.model import Configuration
+from rokstad.ownership.link_faults import LinkFaults
+from rokstad.ownership.remote_predictor import RemotePredictor, TrainingState
+from rokstad.ownership.runtime import NodeRuntime
+from rokstad.prediction.neighbourhood import plan_neighbourhoods
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import Block, Record
+from rokstad.replication import messages
+
+# Predictors load serially, so that the first links resume early. A load that takes longer than
+# this delays no other.
+_EXCLUSIVE_LOAD_SECONDS = 0.5
+
+
+def remove_editable_fields(sensors: Sequence[SensorInfo]) -> tuple[SensorInfo, ...]:
+    """Return `sensors` without the register's log and editable fields, which no collector reads."""
+    return tuple(
+        replace(
+            each, unit="", description="", valid_min=None, valid_max=None, attributes=(), changes=()
+        )
+        for each in sensors
+    )
+
+
+class SideInformation:
+    """Creates, trains and feeds the predictor of each link that this node collects.
+
+    The links of a neighbourhood usually share one. A running collector keeps its predictor when
+    another link's inventory changes, so a neighbourhood can have several, which feed each other.
+    """
+
+    def __init__(self, runtime: NodeRuntime, configuration: Configuration) -> None:
+        self._runtime = runtime
+        self._configuration = configuration
+        self._owners: Mapping[str, str] = {}
+        self.faults = LinkFaults(runtime)
+        self._neighbourhoods = plan_neighbourhoods(configuration.links)
+        # By link, the other nodes that own a link of its neighbourhood.
+        self._remote_owners: dict[str, list[str]] = {}
+        self._predictors: list[RemotePredictor] = []
+        # By link, the predictors that model it.
+        self._subscribers: dict[str, list[RemotePredictor]] = {}
+        self._exclusive_load_deadline = 0.0
+
+    def apply_configuration(self, configuration: Configuration, owners: Mapping[str, str]) -> None:
+        previous, self._configuration, self._owners = self._configuration, configuration, owners
+        if previous.links != configuration.links:
+            self._neighbourhoods = plan_neighbourhoods(configuration.links)
+        self._remote_owners = {}
+        for links in self._neighbourhoods:
+            nodes = sorted(
+                {owners[link] for link in links if link in owners} - {self._runtime.name}
+            )
+            self._remote_owners.update(dict.fromkeys(links, nodes))
+
+    def acquire_predictor(
+        self, link: str, second: int, on_change: Callable[[], None]
+    ) -> RemotePredictor:
+        """Return the predictor for a collector of `link` that starts at `second`.
+
+        It replaces the link's previous one. `on_change` is called when it may have become ready.
+        """
+        configuration, fault = self._configuration, self.faults.get_fault(link)
+        names = next(each for each in self._neighbourhoods if link in each)
+        links: dict[str, Sequence[SensorInfo]] = {
+            name: remove_editable_fields(configuration.links[name])
+            for name in (names if fault.may_use_neighbours else [link])
+        }
+        for predictor in self._subscribers.get(link, ()):
+            is_equal = (predictor.links, predictor.max_age) == (links, configuration.max_age)
+            if is_equal and not predictor.remote.is_closed:
+                break
+        else:
+            predictor = RemotePredictor(
+                self._runtime,
+                self.faults,
+                links,
+                max_age=configuration.max_age,
+                second=second,
+                fault=fault,
+            )
+            self._predictors.append(predictor)
+            for name in links:
+                self._subscribers.setdefault(name, []).append(predictor)
+        predictor.users[link] = on_change
+        self.release_predictor(link, kept=predictor)
+        self._advance_training()
+        return predictor
+
+    def release_predictor(self, link: str, kept: RemotePredictor | None = None) -> None:
+        """End the use by `link` of any predictor but `kept`. One without users is deleted."""
+        for predictor in list(self._subscribers.get(link, ())):
+            if predictor is not kept:
+                predictor.users.pop(link, None)
+            if not predictor.users:
+                self._remove_predictor(predictor)
+
+    def publish_blocks(self, link: str, records: list[Record]) -> None:
+        """Pass the blocks among a local collector's `records` to the other predictors of `link`."""
+        nodes = self._remote_owners[link]
+        others = [each for each in self._subscribers.get(link, ()) if link not in each.users]
+        if (nodes or others) and (blocks := [each for each in records if type(each) is Block]):
+            for node in nodes:
+                self._runtime.send_message(node, link, messages.SideBlocks(blocks))
+            for predictor in others:
+                predictor.observe_blocks(link, blocks)
+
+    def receive_side_blocks(self, link: str, blocks: list[Block]) -> None:
+        if self._owners.get(link) == self._runtime.name:
+            return
+        for predictor in self._subscribers.get(link, ()):
+            if link not in predictor.users:
+                self._runtime.counters["side_blocks"] += len(blocks)
+                predictor.observe_blocks(link, blocks)
+
+    def receive_history(self, link: str, source: str, reply: messages.BlockReply) -> None:
+        for predictor in list(self._subscribers.get(link, ())):
+            predictor.receive_history(link, source, reply)
+        self._advance_training()
+
+    def advance_time(self) -> None:
+        for predictor in list(self._predictors):
+            if predictor.remote.is_closed:
+                self._remove_predictor(predictor)
+            else:
+                predictor.advance_time()
+        self._advance_training()
+
+    def _remove_predictor(self, predictor: RemotePredictor) -> None:
+        predictor.remote.close()
+        self._predictors.remove(predictor)
+        for link in predictor.links:
+            self._subscribers[link].remove(predictor)
+
+    def _advance_training(self) -> None:
+        """A worker fits one predictor at a time, so that its other links' ticks run in between."""
+        now = self._runtime.clock.now
+        training = [each for each in self._predictors if each.state is not TrainingState.TRAINED]
+        busy = {each.remote.worker for each in training if each.state is TrainingState.FITTING}
+        is_loading = False
+        for predictor in training:
+            may_load = not is_loading or now >= self._exclusive_load_deadline
+            if predictor.state is TrainingState.QUEUED and may_load:
+                self._exclusive_load_deadline = now + _EXCLUSIVE_LOAD_SECONDS
+                predictor.start_loads(self._configuration.placements, self._owners)
+            if not predictor.can_fit:
+                is_loading |= predictor.state is TrainingState.LOADING
+            elif predictor.remote.worker not in busy:
+                busy.add(predictor.remote.worker)
+                predictor.start_fit(self._advance_training)

@@ -1,0 +1,220 @@
+"""The node's side of its worker processes, without I/O.
+
+A driver starts a process for the first frame of each worker id, runs a `CollectorHost` in it, and
+passes back its frames and its exit.
+"""
+
+import itertools
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import msgspec
+
+from rokstad.errors import DECODE_ERRORS
+from rokstad.ownership import worker_messages as messages
+from rokstad.replication.timers import Clock
+
+# A process costs memory, so another one starts only when each has at least this many sensors.
+_MIN_SENSORS_PER_WORKER = 1500
+# A request without a callback waits this long for one that wakes the worker anyway.
+_MAX_DEFERRAL_SECONDS = 2.0
+
+
+@dataclass(eq=False)
+class RemoteObject:
+    """A collector or predictor in a worker. Once `is_closed`, it gets no callback."""
+
+    worker: "Worker"
+    id: int
+    # Its share of the worker's load.
+    sensor_count: int
+    # The longest time that one of its requests may take.
+    timeout_seconds: float
+    on_failure: Callable[[messages.Failure], None]
+    # Whether it was released, has failed, or was lost with its worker.
+    is_closed: bool = False
+
+    def submit_request(
+        self, request: messages.Request, on_result: Callable[[Any], None] | None = None
+    ) -> None:
+        """Queue a copy of `request`."""
+        if not self.is_closed:
+            self.worker.submit_request(self, request, on_result)
+
+    def close(self) -> None:
+        """Delete the object in its worker."""
+        self.submit_request(messages.Release())
+        self.is_closed = True
+        self.worker.objects.pop(self.id, None)
+
+
+class _PendingRequest(NamedTuple):
+    target: RemoteObject
+    on_result: Callable[[Any], None] | None
+    submit_time: float
+
+
+@dataclass(eq=False)
+class Worker:
+    """One process. An exclusive one has a single link, which has stopped a worker before."""
+
+    id: int
+    is_exclusive: bool
+    _clock: Clock
+    objects: dict[int, RemoteObject] = field(default_factory=dict)
+    # Whether the driver was told to kill the process.
+    is_stopping: bool = False
+    _unsent: list[msgspec.Raw] = field(default_factory=list)
+    # The requests without a result, including the unsent ones.
+    _pending: deque[_PendingRequest] = field(default_factory=deque)
+    _send_deadline: float = math.inf
+    # The time since which a result is awaited.
+    _wait_start: float = math.inf
+
+    @property
+    def sensor_count(self) -> int:
+        """The worker's load."""
+        return sum(each.sensor_count for each in self.objects.values())
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a request that was sent has no result yet."""
+        return self._wait_start < math.inf
+
+    @property
+    def is_overdue(self) -> bool:
+        """Whether it has been silent for longer than any pending request may take."""
+        seconds = self._clock.now - self._wait_start
+        return seconds > 0 and all(seconds > each.target.timeout_seconds for each in self._pending)
+
+    def get_delay(self) -> float:
+        """Return the age, in seconds, of the oldest request for whose result a caller waits."""
+        ages = (self._clock.now - each.submit_time for each in self._pending if each.on_result)
+        return next(ages, 0.0)
+
+    def submit_request(
+        self,
+        target: RemoteObject,
+        request: messages.Request,
+        on_result: Callable[[Any], None] | None,
+    ) -> None:
+        now = self._clock.now
+        self._unsent.append(msgspec.Raw(messages.ENCODER.encode((target.id, request))))
+        self._pending.append(_PendingRequest(target, on_result, now))
+        deadline = now if on_result else now + _MAX_DEFERRAL_SECONDS
+        self._send_deadline = min(self._send_deadline, deadline)
+
+    def drain_frame(self) -> bytes | None:
+        """Return the unsent requests if any of them is due."""
+        if self._clock.now < self._send_deadline or self.is_stopping:
+            return None
+        frame, self._unsent = messages.ENCODER.encode(self._unsent), []
+        self._send_deadline = math.inf
+        self._wait_start = min(self._wait_start, self._clock.now)
+        return frame
+
+    def receive_frame(self, frame: bytes) -> None:
+        for encoded in messages.FRAME_DECODER.decode(frame):
+            target, on_result, _ = self._pending.popleft()
+            if target.is_closed:
+                continue
+            try:
+                result = messages.RESULT_DECODER.decode(encoded)
+            except DECODE_ERRORS as error:
+                result = messages.Failure("returned a malformed result", str(error))
+            if type(result) is messages.Failure:
+                target.close()
+                target.on_failure(result)
+            elif on_result:
+                on_result(result)
+        is_waiting = len(self._pending) > len(self._unsent)
+        self._wait_start = self._clock.now if is_waiting else math.inf
+
+
+class WorkerPool:
+    """Has up to `max_shared_count` shared workers, and stops those that are unused or blocked."""
+
+    def __init__(self, clock: Clock, max_shared_count: int) -> None:
+        self._clock = clock
+        self._max_shared_count = max_shared_count
+        self._ids = itertools.count(1)
+        self._stopped_ids: list[int] = []
+        self.workers: dict[int, Worker] = {}
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether any shared worker is busy."""
+        return any(each.is_busy for each in self._list_shared_workers())
+
+    def get_delay(self) -> float:
+        """Return the largest `Worker.get_delay` of the shared workers."""
+        return max((each.get_delay() for each in self._list_shared_workers()), default=0.0)
+
+    def choose_worker(self, *, is_exclusive: bool) -> Worker:
+        """Return the worker for a new predictor and its collectors."""
+        if not is_exclusive and (shared := self._list_shared_workers()):
+            worker = min(shared, key=lambda each: each.sensor_count)
+            is_pool_full = len(shared) >= self._max_shared_count
+            if is_pool_full or worker.sensor_count < _MIN_SENSORS_PER_WORKER:
+                return worker
+        worker = Worker(next(self._ids), is_exclusive, self._clock)
+        self.workers[worker.id] = worker
+        return worker
+
+    def create_object(
+        self,
+        worker: Worker,
+        on_failure: Callable[[messages.Failure], None],
+        *,
+        sensor_count: int,
+        timeout_seconds: float,
+    ) -> RemoteObject:
+        """Return a new handle. Its first request must create the object."""
+        remote = RemoteObject(worker, next(self._ids), sensor_count, timeout_seconds, on_failure)
+        worker.objects[remote.id] = remote
+        return remote
+
+    def advance_time(self) -> None:
+        for worker in self.workers.values():
+            if not worker.is_stopping and (not worker.objects or worker.is_overdue):
+                worker.is_stopping = True
+                self._stopped_ids.append(worker.id)
+
+    def drain_frames(self) -> list[tuple[int, bytes]]:
+        """Return the (worker id, frame) pairs to send."""
+        workers = self.workers.values()
+        return [(worker.id, frame) for worker in workers if (frame := worker.drain_frame())]
+
+    def drain_stopped_ids(self) -> list[int]:
+        """Return the workers to kill. Each needs `handle_exit`, even if it has had no frame."""
+        stopped_ids, self._stopped_ids = self._stopped_ids, []
+        return stopped_ids
+
+    def receive_frame(self, worker_id: int, frame: bytes) -> None:
+        if worker := self.workers.get(worker_id):
+            worker.receive_frame(frame)
+
+    def handle_exit(self, worker_id: int, object_id: int) -> None:
+        """Close a worker's objects. It exited during a request to `object_id`, or idle if 0."""
+        worker = self.workers.pop(worker_id, None)
+        if worker is None:
+            return
+        for remote in worker.objects.values():
+            remote.is_closed = True
+        if failed := worker.objects.get(object_id):
+            cause = "crashed its worker process"
+            if worker.is_stopping:
+                cause = f"blocked its worker process for {failed.timeout_seconds:g} s"
+            failed.on_failure(messages.Failure(cause, is_fatal=True))
+        else:
+            for remote in list(worker.objects.values()):
+                remote.on_failure(
+                    messages.Failure("lost its worker process", is_attributable=False)
+                )
+
+    def _list_shared_workers(self) -> list[Worker]:
+        workers = self.workers.values()
+        return [each for each in workers if not (each.is_exclusive or each.is_stopping)]

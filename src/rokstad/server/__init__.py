@@ -1,1 +1,0 @@
-"""The node process: sockets, HTTP API, dashboard and metrics."""

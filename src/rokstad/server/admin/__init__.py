@@ -1,1 +1,0 @@
-"""What an administrator runs: keys, the cluster directory and local clusters."""

@@ -1,1 +1,0 @@
-"""The alarm service: evaluation on the owner of each link, queries and notifications."""

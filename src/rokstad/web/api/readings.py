@@ -1,0 +1,212 @@
+"""The routes /api/v1/readings and /api/v1/stream."""
+
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
+from contextlib import ExitStack, aclosing
+from typing import Annotated, Any, get_args
+
+from fastapi import APIRouter, Depends, Query, Request, Response
+
+from rokstad.delivery import formats
+from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
+from rokstad.delivery.query import QueryPlan
+from rokstad.delivery.schemas import (
+    ROW_COUNT_HEADER,
+    SNAPSHOT_HEADER,
+    SNAPSHOT_KEY,
+    get_result_schema,
+    get_stream_schema,
+)
+from rokstad.delivery.selection import Selection, select_device
+from rokstad.delivery.serving.service import CheckpointedBatch, DeliveryService
+from rokstad.delivery.serving.workers import WorkerPool
+from rokstad.delivery.snapshots import decode_snapshot
+from rokstad.delivery.times import parse_time_range
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.web.api.admission import Admission, Reservations
+from rokstad.web.api.limits import MAX_PARQUET_ROWS, MAX_SNAPSHOT_HEADER_BYTES
+from rokstad.web.api.parameters import ReadingParameters, StreamParameters, declare_merged_query
+from rokstad.web.api.responses import ChunkedResponse, prefetch_chunks
+from rokstad.web.auth.dam_scope import CallerScope, DamScope
+
+
+def _describe_formats(*encoders: Any) -> dict[int | str, dict[str, Any]]:
+    return {200: {"content": {encoder.media_type: {} for encoder in encoders}}}
+
+
+_RESULT_RESPONSES = _describe_formats(
+    formats.JsonEncoder, formats.CsvEncoder, formats.ArrowEncoder, formats.ParquetEncoder
+)
+_STREAM_RESPONSES = _describe_formats(formats.NdjsonEncoder, formats.ArrowEncoder)
+_MERGED_QUERY = Depends(declare_merged_query)
+
+
+def create_readings_router(delivery: DeliveryService, admission: Admission) -> APIRouter:
+    """Return the routes that deliver readings."""
+    router = APIRouter(prefix="/api/v1", tags=["readings"], default_response_class=Response)
+
+    @router.get("/readings", responses=_RESULT_RESPONSES)
+    async def get_readings(
+        parameters: Annotated[ReadingParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
+    ) -> Response:
+        """A row per sensor and second, or with `step` per interval. It is complete, or it fails."""
+        return await _answer_query(delivery, admission, parameters, reservations, scope)
+
+    @router.post("/readings", responses=_RESULT_RESPONSES, dependencies=[_MERGED_QUERY])
+    async def query_readings(
+        body: ReadingParameters, request: Request, reservations: Reservations, scope: CallerScope
+    ) -> Response:
+        """The same as GET, for selections that are too long for a URL."""
+        parameters = body.merge_query(request.query_params)
+        return await _answer_query(delivery, admission, parameters, reservations, scope)
+
+    @router.get("/stream", responses=_STREAM_RESPONSES)
+    async def open_stream(
+        parameters: Annotated[StreamParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
+    ) -> Response:
+        """Each sensor's readings in order with no gaps, and a checkpoint after every batch."""
+        return await _answer_stream(delivery, admission, parameters, reservations, scope)
+
+    @router.post("/stream", responses=_STREAM_RESPONSES, dependencies=[_MERGED_QUERY])
+    async def resume_stream(
+        body: StreamParameters, request: Request, reservations: Reservations, scope: CallerScope
+    ) -> Response:
+        """The ordered stream after `cursor`, with no gap or repeat."""
+        parameters = body.merge_query(request.query_params)
+        return await _answer_stream(delivery, admission, parameters, reservations, scope)
+
+    return router
+
+
+async def _answer_query(
+    delivery: DeliveryService,
+    admission: Admission,
+    parameters: ReadingParameters,
+    reservations: ExitStack,
+    scope: DamScope,
+) -> Response:
+    start, end = parse_time_range(parameters.start, parameters.end)
+    last_row, grid = parameters.parse_last_row(), parameters.build_grid()
+    zone = parameters.parse_timezone()
+    schema = get_result_schema(grid, parameters.column)
+    sensors = await admission.admit_query(reservations, scope, parameters)
+    if parameters.address is not None:
+        sensors = await delivery.query_workers.run_function(
+            select_device, sensors, parameters.address
+        )
+    workers, snapshot = delivery.query_workers, None
+    if parameters.snapshot is not None:
+        snapshot = await workers.run_function(decode_snapshot, parameters.snapshot)
+        sensors = await workers.run_function(snapshot.select_installations, sensors)
+    plan = await delivery.plan_query(sensors, start, end, grid, schema, parameters.state)
+    if last_row is not None:
+        scope.restrict_selection(Selection(last_row[:1]))
+    if last_row is not None or snapshot is not None:
+        catalog = await delivery.get_catalog()
+        await workers.run_function(plan.continue_result, catalog, last_row, snapshot)
+    snapshot_text = await workers.run_sized(plan.encode_snapshot, sensor_count=len(sensors))
+    if parameters.format is formats.ResultFormat.ARROW:
+        schema = schema.with_metadata({SNAPSHOT_KEY: snapshot_text})
+    row_count = await workers.run_sized(plan.count_rows, sensor_count=len(sensors))
+    if parameters.format is formats.ResultFormat.PARQUET and row_count > MAX_PARQUET_ROWS:
+        raise InvalidInputError(
+            f"format 'parquet' allows {MAX_PARQUET_ROWS} rows, and the result has {row_count}; "
+            "use format 'arrow' or 'csv', or `rokstad export`"
+        )
+    prefetch_bytes = admission.admit_result(reservations, row_count)
+    texts = _iterate_texts(sensors, delivery.get_annotations(), parameters.column, start, end)
+    is_ascii = parameters.format is not formats.ResultFormat.CSV or await workers.run_function(
+        all, map(str.isascii, texts)
+    )
+    encoder = formats.create_encoder(
+        parameters.format,
+        schema,
+        parameters.dialect,
+        is_ascii=is_ascii,
+        zone=zone,
+        arrow_compression=parameters.compression,
+    )
+    headers = {} if parameters.state else {ROW_COUNT_HEADER: str(row_count)}
+    if len(snapshot_text) <= MAX_SNAPSHOT_HEADER_BYTES:
+        headers[SNAPSHOT_HEADER] = snapshot_text
+    if parameters.format is not formats.ResultFormat.JSON:
+        headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
+    chunks = prefetch_chunks(_encode_result(delivery, plan, encoder, row_count), prefetch_bytes)
+    return ChunkedResponse(chunks, encoder.media_type, headers)
+
+
+def _iterate_texts(
+    sensors: Sequence[SensorInfo],
+    annotations: AnnotationIndex,
+    columns: Sequence[str],
+    start: int,
+    end: int,
+) -> Iterator[str]:
+    """Yield the users' texts that a result can contain."""
+    annotation_types = [name for name in get_args(AnnotationType) if name in columns]
+    for sensor in sensors:
+        yield sensor.sensor_id
+        for annotation_type in annotation_types:
+            for annotation in annotations.find_annotations(annotation_type, sensor, start, end):
+                yield annotation.text
+
+
+async def _answer_stream(
+    delivery: DeliveryService,
+    admission: Admission,
+    parameters: StreamParameters,
+    reservations: ExitStack,
+    scope: DamScope,
+) -> Response:
+    admission.admit_stream(reservations)
+    schema = get_stream_schema(parameters.column)
+    batches = delivery.follow_stream(parameters.build_cursor(scope.restrict_selection), schema)
+    # An invalid cursor or selection raises here, before the status line is sent.
+    first_batch = await anext(batches)
+    is_arrow = parameters.format == "arrow"
+    encoder = formats.ArrowEncoder(schema) if is_arrow else formats.NdjsonEncoder()
+    chunks = _encode_stream(delivery.stream_workers, first_batch, batches, encoder)
+    return ChunkedResponse(chunks, encoder.media_type, {"X-Accel-Buffering": "no"})
+
+
+async def _encode_result(
+    delivery: DeliveryService, plan: QueryPlan, encoder: formats.ResultEncoder, row_count: int
+) -> AsyncGenerator[formats.Chunk, None]:
+    async with aclosing(delivery.execute_query(plan)) as batches:
+        async for batch in batches:
+            chunks = encoder.encode_batch(batch)
+            del batch  # A stalled consumer must not pin both a batch and its encoding.
+            async for chunk in _iterate_in_worker(delivery.query_workers, chunks, row_count):
+                yield chunk
+    yield await delivery.query_workers.run_sized(encoder.encode_end, row_count=row_count)
+
+
+async def _encode_stream(
+    workers: WorkerPool,
+    batch: CheckpointedBatch,
+    later_batches: AsyncGenerator[CheckpointedBatch, None],
+    encoder: formats.ArrowEncoder | formats.NdjsonEncoder,
+) -> AsyncGenerator[formats.Chunk, None]:
+    async with aclosing(later_batches):
+        while True:
+            chunks = encoder.encode_batch(batch.readings, batch.checkpoint)
+            if isinstance(encoder, formats.ArrowEncoder):
+                yield b"".join(chunks)  # A memory copy, which costs less than a thread handoff.
+            else:
+                async for chunk in _iterate_in_worker(workers, chunks, batch.readings.num_rows):
+                    yield chunk
+            batch = await anext(later_batches)
+
+
+async def _iterate_in_worker(
+    workers: WorkerPool, chunks: Iterator[formats.Chunk], row_count: int
+) -> AsyncIterator[formats.Chunk]:
+    def get_chunk() -> formats.Chunk | None:
+        return next(chunks, None)
+
+    while (chunk := await workers.run_sized(get_chunk, row_count=row_count)) is not None:
+        yield chunk

@@ -1,0 +1,107 @@
+"""The routes of the instrument register."""
+
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Annotated
+
+import msgspec
+from fastapi import APIRouter, Query, Request, Response
+
+from rokstad.configuration.register import Author, EditableFields, SensorFields
+from rokstad.configuration.sensor_changes import edit_sensors
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery.register_views import InstallationList, build_installation_list
+from rokstad.delivery.serving.link_times import fetch_link_seconds
+from rokstad.delivery.serving.service import DeliveryService
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.web.api.admission import Admission, Reservations
+from rokstad.web.api.bodies import JsonBody
+from rokstad.web.api.limits import MAX_EDITED_SENSORS
+from rokstad.web.api.parameters import SelectionParameters
+from rokstad.web.api.responses import encode_json_response
+from rokstad.web.auth.authentication import Operator
+from rokstad.web.auth.dam_scope import CallerScope
+
+_SensorIds = Annotated[list[str], msgspec.Meta(min_length=1, max_length=MAX_EDITED_SENSORS)]
+
+
+class SensorEdit(EditableFields, frozen=True, kw_only=True):
+    """New values for the sensors `sensor`. A field that is omitted stays as it is."""
+
+    sensor: _SensorIds
+    reason: str = ""
+
+
+class Abandonment(msgspec.Struct, forbid_unknown_fields=True):
+    """The sensors whose ended installations are no longer waited for."""
+
+    sensor: _SensorIds
+    reason: str = ""
+
+
+_EDIT_BODY = JsonBody[SensorEdit](SensorEdit)
+_ABANDONMENT_BODY = JsonBody[Abandonment](Abandonment)
+# Gives up the backlogs of the sensors that have ended with one, and returns those sensors.
+AbandonBacklogs = Callable[[NodeContext, Sequence[SensorInfo], Author], Awaitable[list[SensorInfo]]]
+
+
+def create_register_router(
+    context: NodeContext, delivery: DeliveryService, admission: Admission, abandon: AbandonBacklogs
+) -> APIRouter:
+    """Return the routes that list installations, edit sensors and abandon backlogs."""
+    router = APIRouter(prefix="/api/v1", tags=["register"])
+
+    @router.get("/installations", response_model=InstallationList)
+    async def list_installations(
+        parameters: Annotated[SelectionParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
+    ) -> Response:
+        """Each sensor's installations, with the log of their changes."""
+        sensors = await admission.admit_query(reservations, scope, parameters)
+        return await delivery.query_workers.run_function(
+            lambda: encode_json_response(build_installation_list(sensors))
+        )
+
+    @router.patch("/sensors", response_model=InstallationList, openapi_extra=_EDIT_BODY.openapi)
+    async def update_sensors(
+        caller: Operator, request: Request, reservations: Reservations, scope: CallerScope
+    ) -> Response:
+        """Correct the unit, description, valid range or attributes of sensors."""
+        edit = await _EDIT_BODY.read_value(request)
+        scope.require_sensors(edit.sensor)
+        values = {name: getattr(edit, name) for name in EditableFields.__struct_fields__}
+        chains = (await delivery.get_catalog()).chains
+        predecessors = [each for name in edit.sensor for each in chains.get(name, ())[:-1]]
+        await context.update_configuration(
+            partial(
+                edit_sensors,
+                sensor_ids=edit.sensor,
+                fields=SensorFields(**values),
+                author=Author(caller.name, int(time.time()), edit.reason),
+                link_seconds=await fetch_link_seconds(context, predecessors),
+            )
+        )
+        return await list_installations(
+            SelectionParameters(sensor=edit.sensor), reservations, scope
+        )
+
+    @router.post(
+        "/installations/abandonments",
+        response_model=InstallationList,
+        openapi_extra=_ABANDONMENT_BODY.openapi,
+    )
+    async def abandon_backlogs(
+        caller: Operator, request: Request, reservations: Reservations, scope: CallerScope
+    ) -> Response:
+        """Make the seconds `lost` that ended installations have not delivered, and list those."""
+        body = await _ABANDONMENT_BODY.read_value(request)
+        sensors = await admission.admit_query(
+            reservations, scope, SelectionParameters(sensor=body.sensor)
+        )
+        author = Author(caller.name, int(time.time()), body.reason)
+        abandoned = await abandon(context, sensors, author)
+        return encode_json_response(build_installation_list(abandoned))
+
+    return router

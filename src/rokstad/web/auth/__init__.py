@@ -1,0 +1,1 @@
+"""Tokens, roles, dam scopes and browser sessions."""
