@@ -28,7 +28,8 @@ from benchmarks.storage_workload import (
     read_cpu_seconds,
 )
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import LocalCluster, find_base_port
+from rokstad.admin.local_cluster import LocalCluster
+from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.codec.quantizer import reconstruct_values
@@ -165,7 +166,7 @@ def main() -> None:
     sensors = workload.sensors
     end = options.periods * PERIOD_SECONDS
     with tempfile.TemporaryDirectory() as name, ProcessCluster(Path(name) / "cluster") as cluster:
-        create_cluster(cluster.directory, sensors, base_port=find_base_port(1), node_count=1)
+        create_cluster(cluster.directory, sensors, base_port=reserve_base_port(1), node_count=1)
         periods = list_periods(options.periods)
         install_periods(cluster.directory / "node-00/data/store", workload, periods, time.time())
         cluster.start_nodes("node-00")

@@ -15,7 +15,7 @@ import numpy as np
 from benchmarks.storage_archive import PERIOD_SECONDS, install_periods, list_periods
 from benchmarks.storage_workload import LINK, Workload, create_parser
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS
 from rokstad.storage.store import Store
 from tests.support.cluster import ProcessCluster
@@ -64,7 +64,7 @@ def measure_age(directory: Path, workload: Workload, period_count: int, missing_
     install_periods(directory / "new", workload, [(start, end)], time.time())
     with ProcessCluster(directory / "cluster") as cluster:
         create_cluster(
-            cluster.directory, workload.sensors, base_port=find_base_port(3), node_count=3
+            cluster.directory, workload.sensors, base_port=reserve_base_port(3), node_count=3
         )
         stores = {name: cluster.get_data_directory(name) / "store" for name in cluster.list_nodes()}
         for path in stores.values():

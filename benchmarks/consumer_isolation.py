@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from benchmarks.storage_archive import install_periods, list_periods
 from benchmarks.storage_workload import LINK, Workload, create_parser, format_percentiles
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.formats.scenario import load_scenario
 from rokstad.net.gateway_driver import GatewayDriver
 from rokstad.net.session import ClusterSession
@@ -128,7 +128,7 @@ def main() -> None:
     sensors = [*workload.sensors, *assign_addresses(load_scenario(options.scenario).sensors)]
     context = multiprocessing.get_context("spawn")
     with tempfile.TemporaryDirectory() as name, ProcessCluster(Path(name) / "cluster") as cluster:
-        create_cluster(cluster.directory, sensors, base_port=find_base_port(1), node_count=1)
+        create_cluster(cluster.directory, sensors, base_port=reserve_base_port(1), node_count=1)
         store_directory = cluster.get_data_directory("node-00") / "store"
         install_periods(store_directory, workload, list_periods(1), time.time())
         cluster.start_nodes("node-00")

@@ -17,7 +17,7 @@ import numpy as np
 import uvloop
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.formats import ArrowEncoder, NdjsonEncoder
@@ -45,7 +45,7 @@ async def start_services(directory: Path, sensor_count: int, node_count: int):
         ]
     )
     configuration = create_cluster(
-        directory, sensors, base_port=find_base_port(node_count), node_count=node_count
+        directory, sensors, base_port=reserve_base_port(node_count), node_count=node_count
     )
     names = list(configuration.nodes)
     owners = {link: names[index % node_count] for index, link in enumerate(configuration.links)}

@@ -1,9 +1,10 @@
 """Settings that make the tests independent of the machine's speed, and their order."""
 
+import pytest
 from hypothesis import HealthCheck, settings
 
 import rokstad.cli  # noqa: F401  # Limits BLAS to one thread, before NumPy is imported.
-from rokstad.admin import local_cluster
+from rokstad.admin.ports import release_ports
 
 settings.register_profile(
     "deterministic", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
@@ -23,12 +24,12 @@ _PROCESS_STARTERS = {
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "processes: its module starts a cluster or a command")
-    # The ports of a node that is starting or stopped look free, so each worker has its own range.
-    if worker := getattr(config, "workerinput", None):
-        ports = local_cluster._TEMPORARY_PORTS
-        size = len(ports) // worker["workercount"]
-        start = size * int(worker["workerid"].removeprefix("gw"))
-        local_cluster._TEMPORARY_PORTS = ports[start : start + size]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _release_ports():
+    yield
+    release_ports()
 
 
 def pytest_collection_modifyitems(items):

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.fleet.workload import Workload, add_workload_options, generate_workload
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.processes import interrupt_on_signals, start_process
 from tests.support.cluster import ROKSTAD, ProcessCluster, run_command, wait_until
@@ -117,7 +117,7 @@ def start_deployment(
             run_command(
                 *("cluster", "init", cluster.directory, f"--nodes={options.nodes}"),
                 f"--sensors={workload.directory / 'initial.csv'}",
-                f"--base-port={options.base_port or find_base_port(2 * options.nodes + 1)}",
+                f"--base-port={options.base_port or reserve_base_port(2 * options.nodes + 1)}",
             )
             _start_nodes(cluster, options.cores_per_node)
         client = stack.enter_context(Client.from_directory(cluster.directory))

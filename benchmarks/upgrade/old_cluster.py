@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from benchmarks.upgrade.site import NODES, Site
 from benchmarks.upgrade.snapshot import read_rows, read_stream, take_snapshot
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.delivery.times import format_time
 from tests.release import workload
 from tests.release.workload import START
@@ -42,7 +42,7 @@ def fill_old_cluster(site: Site, webhook: WebhookServer, broker_port: int) -> di
 def _create_cluster(site: Site, webhook_url: str, broker_port: int) -> dict[str, str]:
     """Start and configure the cluster. Return the secrets of its tokens by name."""
     workload.write_scenarios(site.directory)
-    options = "--sensors=all/sensors.csv", "--nodes=3", f"--base-port={find_base_port(3)}"
+    options = "--sensors=all/sensors.csv", "--nodes=3", f"--base-port={reserve_base_port(3)}"
     site.run_command("cluster", "init", "cluster", *options, "--max-age=20")
     shutil.copytree(site.cluster_directory, site.directory / "old/cluster")
     site.start_nodes()

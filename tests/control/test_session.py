@@ -8,7 +8,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.configuration.model import NodeInfo
 from rokstad.configuration.node_commands import AddNodes, ChangeSettings
 from rokstad.configuration.sensor_changes import add_sensors
@@ -50,7 +50,7 @@ def test_session_learns_of_nodes_that_are_added_after_a_restore(tmp_path):
         for node in nodes:
             node.replica.copy.configuration = replace(restored, generation=40)
         assert (await session.fetch_configuration()).generation == 40
-        added = AddNodes((NodeInfo("node-03", "127.0.0.1", find_base_port(1), state="joining"),))
+        added = AddNodes((NodeInfo("node-03", "127.0.0.1", reserve_base_port(1), state="joining"),))
         for node in nodes:
             node.replica.copy.configuration = added.apply_to(restored)
         await session.fetch_configuration()
@@ -104,7 +104,7 @@ def test_node_with_a_stalled_disk_adopts_and_commits_changes(tmp_path, monkeypat
 
 def test_session_reads_its_address_file_again_when_no_known_node_responds(tmp_path):
     async def read_configuration(_nodes, session):
-        session.nodes = {"node-09": NodeInfo("node-09", "127.0.0.1", find_base_port(1))}
+        session.nodes = {"node-09": NodeInfo("node-09", "127.0.0.1", reserve_base_port(1))}
         session.transport.set_nodes(session.nodes)
         assert "link" in (await session.fetch_configuration()).links
 

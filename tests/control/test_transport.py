@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from rokstad.admin.creation import create_cluster
 from rokstad.admin.directory import ClusterDirectory, RotationStep
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.connection import Connection, Frame, FrameKind
 from rokstad.net.credentials import Credentials
@@ -25,7 +25,7 @@ from rokstad.protocol.inventory import SensorInfo
 
 def create_directory(path: Path) -> Path:
     create_cluster(
-        path, [SensorInfo("s", "d", "l", "k")], base_port=find_base_port(2), node_count=2
+        path, [SensorInfo("s", "d", "l", "k")], base_port=reserve_base_port(2), node_count=2
     )
     return path
 

@@ -5,7 +5,6 @@ import contextlib
 from unittest.mock import Mock
 
 import pytest
-from tests.server.test_data_plane_service import LINK, run_services, wait_until
 
 from rokstad.configuration.sensor_changes import abandon_backlogs, reinstall_sensors, retire_sensors
 from rokstad.delivery.cursor import Cursor
@@ -16,6 +15,7 @@ from rokstad.node import replica_waits
 from rokstad.node.installations import InstallationService, _survey_installations
 from rokstad.ownership.events import OwnedLink, OwnershipStarted
 from rokstad.protocol.records import SeriesStart
+from tests.node.test_data_plane_service import LINK, run_services, wait_until
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.alarms.channels import EmailChannel, WebhookChannel
 from rokstad.alarms.digest import MAX_ENTRY_COUNT, create_digest, format_digest, merge_digests
 from rokstad.alarms.rate_limit import BURST_EMAIL_COUNT, EmailRateLimit
@@ -55,7 +55,7 @@ class AlarmedLink(MonitorHarness):
 async def start_links(directory, channel, *, is_relay_reachable=True):
     """Yield two links on each of two nodes, and the list of the delays that they were given."""
     nodes = create_cluster(
-        directory, create_sensors(1), base_port=find_base_port(2), node_count=2
+        directory, create_sensors(1), base_port=reserve_base_port(2), node_count=2
     ).nodes
     links, delays = [AlarmedLink(second) for second in range(4)], []
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.cli.cluster_sensors import commit_command
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.times import format_time
@@ -40,7 +40,7 @@ def store_values(cluster, link, first_address, start, end):
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("moved_sensors") / "cluster"
-    create_cluster(directory, SENSORS, base_port=find_base_port(1), node_count=1)
+    create_cluster(directory, SENSORS, base_port=reserve_base_port(1), node_count=1)
     with ProcessCluster(directory) as cluster:
         cluster.start_nodes("node-00")
         cluster.wait_until_healthy()

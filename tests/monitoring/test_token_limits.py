@@ -11,7 +11,7 @@ import pytest
 from fastapi import APIRouter
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.cli.cluster_sensors import commit_command
 from rokstad.configuration.model import Role, Token
 from rokstad.configuration.sensor_commands import AddSensors
@@ -43,7 +43,7 @@ RANGE = {"start": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:01Z"}
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("token_limits") / "cluster"
-    create_cluster(directory, SENSORS, base_port=find_base_port(1), node_count=1, max_age=6)
+    create_cluster(directory, SENSORS, base_port=reserve_base_port(1), node_count=1, max_age=6)
     with ProcessCluster(directory) as cluster:
         with contextlib.closing(Store(cluster.get_data_directory("node-00") / "store")) as store:
             for sensor in SENSORS:

@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.configuration.model import Freshness
 from rokstad.context.node_context import NodeContext
 from rokstad.context.settings import load_settings, read_radio_key
@@ -53,7 +53,7 @@ def elect_owner(contexts, name):
 async def run_services(directory, edit_configuration=lambda base: base, running_count=3):
     """Yield the contexts and services of the running nodes. The first one owns the link."""
     sensors = [SensorInfo("sensor", "dam", LINK, "strain")]
-    configuration = create_cluster(directory, sensors, base_port=find_base_port(3), node_count=3)
+    configuration = create_cluster(directory, sensors, base_port=reserve_base_port(3), node_count=3)
     configuration = edit_configuration(configuration)
     contexts, services, tasks = [], [], []
     try:

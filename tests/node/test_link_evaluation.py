@@ -6,7 +6,6 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
-from tests.server.test_data_plane_service import LINK, elect_owner, run_services, wait_until
 
 from rokstad.alarms.log_query import LogQuery
 from rokstad.alarms.monitor import LinkMonitor
@@ -20,6 +19,7 @@ from rokstad.drift.monitor import DriftMonitor
 from rokstad.drift.state import STATE_KEY, Departure, encode_state
 from rokstad.node.alarms.service import AlarmService
 from rokstad.node.drift.service import DriftService
+from tests.node.test_data_plane_service import LINK, elect_owner, run_services, wait_until
 from tests.support.delivery import create_block
 
 RULES = (LimitRule(name="limit", high_high=10),)

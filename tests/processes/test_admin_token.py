@@ -2,7 +2,7 @@
 
 import pytest
 
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.configuration.revoked_tokens import compute_token_digest
@@ -30,7 +30,7 @@ def test_administrator_without_a_valid_token_creates_another(tmp_path):
 
         # The port of `other_url` is free, so its error differs from that of the node.
         [url] = settings.urls
-        other_url = f"https://127.0.0.1:{find_base_port(1)}"
+        other_url = f"https://127.0.0.1:{reserve_base_port(1)}"
         original_text = settings_path.read_text()
         settings_path.write_text(original_text.replace(f'"{url}"', f'"{url}", "{other_url}"'))
         message = run_command("status", "--cluster", directory, expected_status=2).stderr

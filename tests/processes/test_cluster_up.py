@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pyarrow.compute as pc
 import pytest
 
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.errors import InvalidInputError, UnavailableError
@@ -22,7 +22,7 @@ def test_readings_shifted_to_the_present_survive_replacement_of_the_only_node(
     scenario, tmp_path, monkeypatch
 ):
     directory, inventory_path = tmp_path / "cluster", scenario.path.with_name("sensors.csv")
-    options = (f"--sensors={inventory_path}", "--nodes=1", f"--base-port={find_base_port(2)}")
+    options = (f"--sensors={inventory_path}", "--nodes=1", f"--base-port={reserve_base_port(2)}")
     run_command("cluster", "init", directory, *options)
     supervisor = start_process([*ROKSTAD, "cluster", "up", str(directory)])
     try:

@@ -4,7 +4,7 @@ import socket
 
 from rokstad.admin.administrator import Administrator
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.node.etcd.client import EtcdClient, EtcdEntry
 from rokstad.node.etcd.keys import STATE_PREFIX
@@ -19,7 +19,7 @@ def test_nodes_replace_etcd_members_that_have_no_live_majority(tmp_path, monkeyp
     monkeypatch.setattr(
         "rokstad.admin.creation.choose_etcd_nodes", lambda *_: {"node-01", "node-02"}
     )
-    create_cluster(tmp_path, SENSORS, base_port=find_base_port(3), node_count=3)
+    create_cluster(tmp_path, SENSORS, base_port=reserve_base_port(3), node_count=3)
     with ProcessCluster(tmp_path) as cluster:
         cluster.start_nodes("node-00", "node-01")
         with Administrator(tmp_path, timeout_seconds=120) as administrator:

@@ -4,7 +4,7 @@ import pytest
 
 from rokstad.admin.administrator import Administrator
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.errors import UnavailableError
 from rokstad.node.etcd.client import EtcdClient
@@ -15,7 +15,7 @@ SENSORS = [SensorInfo("sensor", "dam", "link", "strain")]
 
 
 def test_refused_command_forces_no_recovery(tmp_path):
-    create_cluster(tmp_path, SENSORS, base_port=find_base_port(3), node_count=3)
+    create_cluster(tmp_path, SENSORS, base_port=reserve_base_port(3), node_count=3)
     with ProcessCluster(tmp_path) as cluster:
         cluster.start_nodes("node-00", "node-01")
         cluster.wait_until(lambda: cluster.call_etcd(EtcdClient.probe_quorum))
@@ -27,5 +27,5 @@ def test_refused_command_forces_no_recovery(tmp_path):
         ):
             administrator.execute_command(ChangeSettings(retention_days=1))
         with Administrator(tmp_path, timeout_seconds=60) as administrator:
-            added = administrator.add_successor("node-02", "", find_base_port(4), is_forced=True)
+            added = administrator.add_successor("node-02", "", reserve_base_port(4), is_forced=True)
             assert added.name in administrator.fetch_configuration().nodes

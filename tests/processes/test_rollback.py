@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.admin.administrator import Administrator
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.configuration.model import ANCESTORS_KEY, Role, Token
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.configuration.sensor_commands import AddSensors
@@ -112,7 +112,7 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
 
 def remove_other_etcd_members(cluster: ProcessCluster, name: str) -> None:
     """Make a stopped node's member a quorum by itself, with the same cluster id."""
-    port = find_base_port(1)
+    port = reserve_base_port(1)
     url, directory = f"http://127.0.0.1:{port}", cluster.get_data_directory(name) / "etcd/raft"
     command = [
         *(find_etcd().path, "--force-new-cluster", f"--name={name}", f"--data-dir={directory}"),

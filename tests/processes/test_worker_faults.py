@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.processes import start_process
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
@@ -33,7 +33,7 @@ def test_failing_links_raise_alarms_and_stop_neither_the_node_nor_any_link(tmp_p
         tmp_path / "scenario", ScenarioSettings(), sensors, START, series
     )
     directory = tmp_path / "cluster"
-    create_cluster(directory, sensors, base_port=find_base_port(1), node_count=1, max_age=10)
+    create_cluster(directory, sensors, base_port=reserve_base_port(1), node_count=1, max_age=10)
     with ProcessCluster(directory) as cluster, cluster.create_client() as client:
 
         def get_messages():

@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.configuration.local_copy import get_recovery_epoch
 from rokstad.configuration.sensor_changes import add_sensors, reinstall_sensors
@@ -207,7 +207,7 @@ def test_backup_of_an_erased_node_keeps_the_earlier_installations(node, tmp_path
 
 
 def test_returning_disk_of_another_history_is_readdressed_before_repair(tmp_path):
-    create_cluster(tmp_path, [create_sensor("base")], base_port=find_base_port(3), node_count=3)
+    create_cluster(tmp_path, [create_sensor("base")], base_port=reserve_base_port(3), node_count=3)
     returning = StoppedNode(tmp_path / "node-00", has_identities=False)
     returning.add_sensors("weir", "gauge", "well")
     returning.collect_readings(0, 100, is_sealed=True)

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.cli.main import app
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.errors import InvalidInputError, RokstadError
@@ -43,7 +43,7 @@ def run_command(*arguments):
 
 def initialize_cluster(directory):
     sensors = assign_addresses(SENSORS[:1])
-    create_cluster(directory, sensors, base_port=find_base_port(3), node_count=3)
+    create_cluster(directory, sensors, base_port=reserve_base_port(3), node_count=3)
 
 
 @pytest.fixture(scope="module")

@@ -22,7 +22,8 @@ import httpx
 
 from rokstad.admin.creation import create_cluster
 from rokstad.admin.directory import ClusterDirectory
-from rokstad.admin.local_cluster import LocalCluster, find_base_port
+from rokstad.admin.local_cluster import LocalCluster
+from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.configuration.encoding import decode_compressed
@@ -190,7 +191,7 @@ def start_cluster(
 
     The ends of the nodes' logs are printed, so pytest shows them after a failure.
     """
-    base_port = find_base_port(node_count + 3)
+    base_port = reserve_base_port(node_count + 3)
     local_count = None if "hosts" in options else node_count
     create_cluster(directory, sensors, base_port=base_port, node_count=local_count, **options)
     with ProcessCluster(directory) as cluster:

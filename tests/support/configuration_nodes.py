@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest.mock import AsyncMock, patch
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.context.settings import load_settings
 from rokstad.net.transport import Transport
 from rokstad.node.control import configuration_writer
@@ -29,7 +29,7 @@ async def start_configuration_nodes(directory: Path, lock):
     """Yield three nodes. The context manager `lock` replaces the advisory lock in etcd."""
     sensors = [SensorInfo("sensor", "dam", "link", "strain")]
     configuration = create_cluster(
-        directory, sensors, base_port=find_base_port(3), node_count=3, replica_count=1
+        directory, sensors, base_port=reserve_base_port(3), node_count=3, replica_count=1
     )
     nodes = []
     with contextlib.ExitStack() as stack:

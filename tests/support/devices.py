@@ -21,9 +21,7 @@ _TIME_ORIGIN = int(time.time())
 
 
 def find_udp_address():
-    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-        udp_socket.bind(("127.0.0.1", 0))
-        return "{}:{}".format(*udp_socket.getsockname())
+    return f"127.0.0.1:{reserve_base_port(1)}"
 
 
 def start_with_wrong_clock(error_seconds, *arguments, **options):

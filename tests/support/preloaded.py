@@ -9,7 +9,7 @@ import httpx
 import numpy as np
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import find_base_port
+from rokstad.admin.ports import reserve_base_port
 from rokstad.client.settings import load_client_settings
 from rokstad.delivery.times import parse_time
 from rokstad.processes import stop_processes
@@ -74,7 +74,9 @@ def start_preloaded_cluster(
 @contextlib.contextmanager
 def start_cluster_with_records(directory, sensors, records, node_count) -> Iterator[ProcessCluster]:
     """Yield a healthy cluster in which every node has stored `records`, which are keyed by link."""
-    create_cluster(directory, sensors, base_port=find_base_port(node_count), node_count=node_count)
+    create_cluster(
+        directory, sensors, base_port=reserve_base_port(node_count), node_count=node_count
+    )
     with ProcessCluster(directory) as cluster:
         for name in cluster.list_nodes():
             with contextlib.closing(Store(cluster.get_data_directory(name) / "store")) as store:

@@ -21,6 +21,7 @@ import pytest
 from aiosmtpd.controller import Controller
 
 from rokstad.admin.certificates import create_authority, extract_certificate, issue_identity
+from rokstad.admin.ports import reserve_base_port
 from tests.support.cluster import wait_until
 
 HOST = "127.0.0.1"
@@ -35,8 +36,7 @@ def find_program(name: str) -> str:
 
 
 def find_free_port() -> int:
-    with socket.create_server((HOST, 0)) as listener:
-        return listener.getsockname()[1]
+    return reserve_base_port(1)
 
 
 def write_server_identity(directory: Path) -> tuple[Path, str]:

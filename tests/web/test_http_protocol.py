@@ -5,10 +5,10 @@ import socket
 
 import pytest
 import uvicorn
-from tests.server.test_data_plane_service import wait_until
 from uvicorn.server import ServerState
 
 from rokstad.web.api.http_protocol import HttpProtocol
+from tests.node.test_data_plane_service import wait_until
 
 # It fits the sender's kernel buffer, but not the receiver's.
 BODY = b"x" * 10_000

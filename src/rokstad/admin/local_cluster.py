@@ -2,35 +2,19 @@
 
 import contextlib
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
 from typing import Self
 
-from rokstad.configuration.model import PORTS_PER_NODE
 from rokstad.context.settings import SETTINGS_FILE
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.node.etcd.binary import find_etcd
 from rokstad.processes import start_process, stop_processes
 
-# Below the ephemeral ports of common systems, which outgoing connections could occupy.
-_TEMPORARY_PORTS = range(10_000, 16_000)
 _STOP_TIMEOUT_SECONDS = 8.0
 _LOG_EXCERPT_BYTES = 2000
-
-
-def find_base_port(node_count: int) -> int:
-    """Return the first of enough consecutive ports that are free on the loopback interface."""
-    port_count = node_count * PORTS_PER_NODE
-    for base_port in random.sample(_TEMPORARY_PORTS[:-port_count], 100):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(base_port, base_port + port_count):
-                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return base_port
-    raise RokstadError(f"found no {port_count} consecutive free ports in {_TEMPORARY_PORTS}")
 
 
 class LocalCluster:

@@ -14,7 +14,8 @@ import numpy as np
 import pyarrow as pa
 
 from rokstad.admin.creation import create_cluster
-from rokstad.admin.local_cluster import LocalCluster, find_base_port
+from rokstad.admin.local_cluster import LocalCluster
+from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
 from rokstad.formats.scenario import Scenario
@@ -52,7 +53,7 @@ def start_temporary_cluster(
         create_cluster(
             cluster.directory,
             scenario.sensors,
-            base_port=find_base_port(node_count),
+            base_port=reserve_base_port(node_count),
             node_count=node_count,
             max_age=max_age,
         )
