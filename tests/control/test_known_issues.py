@@ -1,4 +1,4 @@
-"""Open bugs of the configuration. The README lists them."""
+"""Open bugs of the configuration. docs/known-issues.md lists them."""
 
 import asyncio
 import socket
