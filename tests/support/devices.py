@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from rokstad.admin.ports import reserve_base_port
 from tests.support.cluster import ROKSTAD, run_command
 
 _ROOT = Path(__file__).parents[2]
