@@ -32,6 +32,8 @@ class Acknowledger:
 
     def __init__(self, rows: Sequence[SensorRow], block_length: int, second: int) -> None:
         self._rows, self._tolerance = rows, 2 * block_length
+        # Whether beacons carry only the renewals.
+        self.omits_acknowledgements = False
         self._period, self._due_second = min(block_length, _MAX_PERIOD_SECONDS), second
         self._served_rounds = [0] * len(rows)
         self._served_ends: list[int | None] = [None] * len(rows)
@@ -75,6 +77,8 @@ class Acknowledger:
             builder.add_grant(_CLAIM)
         if is_due:
             acknowledgement = self._create_acknowledgement(second - 1, max_ranges)
+            if self.omits_acknowledgements:
+                acknowledgement = None
             if acknowledgement is None or builder.add_announcement(acknowledgement):
                 # A sensor that has stopped sampling may be waiting for it.
                 is_awaited = any(row.sampled_until is not None for row in self._rows)

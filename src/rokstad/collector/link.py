@@ -227,6 +227,16 @@ class LinkCollector:
         records, self._records = rates + self._records, []
         return Step(records, beacons)
 
+    def restrict_to_edge(self, generation: int) -> None:
+        """Change no rate or device, and acknowledge only alerts. Call it before the first tick.
+
+        The beacons continue the epoch of an owner, so `generation` gives them their own session.
+        """
+        for entry in self.rate_controller.table.entries:
+            entry.is_frozen = True
+        self.scheduler.acknowledger.omits_acknowledgements = True
+        self.scheduler.session = self.scheduler.session._replace(generation=generation)
+
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Make each sensor report at once a symbol at or beyond its (low, high), by address."""
         if self.rate_controller.set_limits(limits):
@@ -448,6 +458,8 @@ class LinkCollector:
             is_revoked=entry.is_revoked,
             has_diverged=self._superseded.has_diverged(report, series.stored_end),
         )
+        if verdict is Verdict.SUCCESSOR and entry.is_frozen:
+            return
         if verdict is Verdict.COPIED:
             self.rate_controller.revoke_admission(address)
         if verdict is Verdict.SUCCESSOR:

@@ -67,6 +67,8 @@ class RateEntry:
     highest_version: RateVersion = INITIAL_RATE.version
     # The `highest_version` that is on a majority. Unlike `active`, it never reverts.
     durable_version: RateVersion | None = None
+    # Whether the collector may neither propose a rate nor bind a successor, as at an edge.
+    is_frozen: bool = False
 
     @property
     def command(self) -> RateCommand | None:
@@ -77,7 +79,7 @@ class RateEntry:
     def can_change(self) -> bool:
         """Whether the sensor has one known device, whose rate is certain."""
         is_certain = self.state is RateState.STABLE and not self.is_doubted
-        return is_certain and self.series_id != 0 and not self.is_revoked
+        return is_certain and self.series_id != 0 and not (self.is_revoked or self.is_frozen)
 
     @property
     def is_revoked(self) -> bool:

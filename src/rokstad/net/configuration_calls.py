@@ -28,7 +28,9 @@ GET_CONFIGURATION = CompressedCall(
     "configuration.get", type(None), Configuration, senders=(PeerKind.GATEWAY, PeerKind.ADMIN)
 )
 # From the digest of an inventory to its encoding.
-GET_INVENTORY = Call("inventory.get", str, bytes, senders=tuple(PeerKind))
+GET_INVENTORY = Call(
+    "inventory.get", str, bytes, senders=(PeerKind.NODE, PeerKind.GATEWAY, PeerKind.ADMIN)
+)
 # The reply includes the command, and has no inventory.
 EXECUTE_COMMAND = CompressedCall(
     "configuration.execute", CommandRequest, Configuration, senders=(PeerKind.ADMIN,)

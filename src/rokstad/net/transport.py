@@ -1,7 +1,8 @@
 """Messages and requests on named channels, over mutual TLS.
 
 A peer is named by its certificate. A node has its own name. Gateways and administrators do not
-listen, and each of their connections is a peer named "gateway/N" or "admin/N".
+listen, and each of their connections is a peer named "gateway/N" or "admin/N". That of an edge
+collector is named "edge/CREDENTIAL/N".
 
 Messages and requests to a node use separate connections, so a large response never delays a
 message. Messages may be lost, and are in order unless a connection was replaced between them.
@@ -47,6 +48,7 @@ class PeerKind(enum.StrEnum):
     NODE = "node"
     GATEWAY = "gateway"
     ADMIN = "admin"
+    EDGE = "edge"
 
 
 def format_node_host(name: str) -> str:
@@ -251,7 +253,11 @@ class Transport:
         if not connection.peer:
             subject = dict(name[0] for name in stream.get_extra_info("peercert")["subject"])
             connection.peer = subject["commonName"]
-            if connection.peer in (PeerKind.GATEWAY, PeerKind.ADMIN):
+            if connection.peer.partition("/")[0] in (
+                PeerKind.GATEWAY,
+                PeerKind.ADMIN,
+                PeerKind.EDGE,
+            ):
                 connection.peer += f"/{next(self._identifiers)}"
                 self._routes[connection.peer, FrameKind.MESSAGE] = connection
 

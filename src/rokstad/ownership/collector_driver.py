@@ -23,7 +23,7 @@ from rokstad.replication.coverage import (
     find_missing_coverage,
     list_sensor_ranges,
 )
-from rokstad.storage.coverage import MIN_SECOND, Coverage, subtract_coverage
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_coverage
 from rokstad.storage.summary import get_horizon
 
 # Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
@@ -95,6 +95,11 @@ class CollectorDriver:
         """Delete the collector. The predictor remains for the link's next one."""
         if self._collector:
             self._collector.remote.close()
+
+    def discard_idle_predictor(self) -> None:
+        """Make the next collector train a new predictor, since an edge has added readings."""
+        if self.session is None:
+            self._side_information.release_predictor(self._context.link)
 
     def receive_ticks(self, peer: str, batch: messages.TickBatch) -> None:
         selected = self._context.gateways.select_session(
@@ -247,7 +252,10 @@ class CollectorDriver:
         session.mark_committed()
 
     def _declare_losses(self, collector: RemoteCollector) -> None:
-        """Write as lost what sensors have overwritten, once every replica has shown it absent."""
+        """Write as lost what sensors have overwritten, once no replica or edge can have it."""
+        drained_second = self._context.runtime.drained_seconds.get(self._context.link, MAX_SECOND)
+        if self.session and drained_second <= self.session.start_second:
+            return
         if not self._reconciler.has_merged_reports(self._context.replica_set.nodes):
             return
         undelivered = find_missing_coverage(self._durable, self._overwritten)

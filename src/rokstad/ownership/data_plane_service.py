@@ -72,6 +72,7 @@ class DataPlaneService:
         context.health_checks["load"] = self.load.check_load
         self._plane = DataPlane(runtime, context.configuration, context.radio_key)
         self.counters: Mapping[str, int] = runtime.counters
+        self.drained_seconds = runtime.drained_seconds
         self.owned_links: dict[str, events.OwnedLink] = {}
         self._listeners: list[Callable[[events.LinkEvent], None]] = []
         self._inputs: deque[Callable[[], object]] = deque()
@@ -120,6 +121,11 @@ class DataPlaneService:
     async def write_records(self, link: str, records: list[Record]) -> None:
         """Sync `records` on a majority. After `UnavailableError` they may still commit."""
         await self._run_request(link, partial(self._get_owner(link).write_records, records))
+
+    async def write_spooled_records(self, link: str, records: list[Record]) -> None:
+        """Like `write_records`, for records that an edge collector has verified."""
+        self._get_owner(link).driver.discard_idle_predictor()
+        await self.write_records(link, records)
 
     async def confirm_ownership(self, link: str) -> events.OwnedLink:
         """Return the link once its summary has everything acknowledged before this call."""

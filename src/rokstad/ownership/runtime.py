@@ -14,6 +14,8 @@ class NodeRuntime(Runtime):
 
     events: list[Event] = field(default_factory=list)
     max_worker_count: int = 1
+    # For each link with an edge collector: the link time at which it last had an empty spool.
+    drained_seconds: dict[str, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.workers = WorkerPool(self.clock, self.max_worker_count)
