@@ -35,7 +35,7 @@ def list_commands():
 def test_every_relative_link_resolves():
     links = [
         (page, target)
-        for page in (*PAGES, *ROOT.glob("journal/*.md"))
+        for page in (*PAGES, *ROOT.glob("journal/**/*.md"))
         for target in re.findall(r"\]\(([^):\s]+)\)", page.read_text())
     ]
     assert links and [link for link in links if not is_resolved(*link)] == []

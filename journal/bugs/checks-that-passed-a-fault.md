@@ -25,7 +25,7 @@ The demo's test now allows at most one worker per node. We injected no surplus w
 ## Allowed
 | What passes | Why |
 |---|---|
-| A second that only `latest` showed is `undecoded` in a query. | It is not acknowledged, and the requirement for such a reading is to be "marked undecoded and re-requested". `error_bound` checks its value, `gaps` that it is listed, and `liveness` that it arrives. [Entry 200](200-newest-readings.md) has the cost of storing it. |
+| A second that only `latest` showed is `undecoded` in a query. | It is not acknowledged, and the requirement for such a reading is to be "marked undecoded and re-requested". `error_bound` checks its value, `gaps` that it is listed, and `liveness` that it arrives. [Entry 200](../200-newest-readings.md) has the cost of storing it. |
 | `no_reading` becomes the old device's reading ([K5](K5-states-after-a-restore.md)), or a sample is only at its address. | Both need the loss of every disk and a backup from before a replacement. The requirement covers a minority. K5 remains a known issue with an expected failure. |
 | An id returns with another sequence number. | Delivery is at least once, and receivers deduplicate by id. It passes only for an event that arrived during a rollback and has since left the log. |
 | A rate holds only a version in other cases. | An owner without the record stores what the sensor reported. That rate has no coding, so nothing is decoded with it. |

@@ -1,6 +1,6 @@
 # A corrected crossing gets a second id
 
-- **Found by** `experiments/alarm_log_rollback.py` ([202](202-alarm-log-records.md)).
+- **Found by** `experiments/alarm_log_rollback.py` ([202](../202-alarm-log-records.md)).
 - **Cause.** The id hashes the second of the reading that raised the alarm. One owner saw a newest reading first, and the next the true start.
 - **Fix.** Readings usually return together with the chunks of their events. The owner now reads those chunks first, and logs nothing that they have reported, with whichever sample time.
 - **Wrong guess.** That alone left 15 ids for 13 crossings in the experiment. Returning replicas report their newest readings before repair has copied any chunk. Without a read quorum, readings from repair therefore wait up to 10 s; those from the radio do not.

@@ -1,6 +1,6 @@
 # Logged events stay unsent after a rollback
 
-- **Found by** the fault run with seed 4111 ([270](270-independent-check-of-format-3.md)).
+- **Found by** the fault run with seed 4111 ([270](../270-independent-check-of-format-3.md)).
 - **Cause.** The outbox is part of the checkpoint that the next owner overwrote. An owner with an old configuration also started a channel's cursor only when it learned of the channel.
 - **Fix.** Each chunk states up to where the channels had taken the log. The [merge](M7-merged-alarm-histories.md) appends the rest to the own outbox, with their ids and new sequence numbers, marked so that the log shows them once.
   A stale `cleared` can then follow a newer `raised`. So the merge computes what a receiver can have last, with and without deduplication, and logs the true state where any of those differs.

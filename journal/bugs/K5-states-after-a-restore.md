@@ -1,6 +1,6 @@
 # K5: seconds whose state changes after a restore
 
-Known from [entry 210](210-restores-and-identities.md).
+Known from [entry 210](../210-restores-and-identities.md).
 
 **Queries showed `lost` for seconds that were collected later.** A repeated `--abandon-backlog` ends the old device
 at the time of the repetition, and the new device's start moves back afterwards. Showing every provisional end as `undecoded`

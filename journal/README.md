@@ -1,0 +1,162 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their figures, and what failed. An
+entry describes the code of its time, and a later one can replace it. [The manual](../docs/) has the present.
+
+| Directory | Content |
+|---|---|
+| [`bugs/`](bugs/) | The cause and fix of single bugs |
+| [`experiments/`](experiments/) | Designs that lost |
+
+The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not in this repository.
+
+## The job, its limits and its measurement
+
+- 001: [The main job and its number](001-main-job.md)
+- 008: [The baseline](008-baseline.md)
+- 033: [Accelerated link time](033-accelerated-time.md)
+- 101: [How the fleet is measured](101-fleet-measurement.md)
+- 103: [The cost of a saturated cluster](103-fleet-cost.md)
+- 104: [The fleet through faults](104-fleet-faults.md)
+- 190: [Why a real radio is late at two thirds of its budget](190-capacity.md)
+- 191: [What feedback can save on air](191-feedback.md)
+- 241: [The fleet with workers and the new scheduler](241-fleet-with-workers.md)
+- 243: [The fleet with standing grants](243-fleet-with-standing-grants.md)
+- 300: [Where the time goes on separate machines](300-limits-at-full-size.md)
+- 303: [The collector's CPU roofline](303-cpu-roofline.md)
+- 304: [Ten years of history](304-ten-years.md)
+- 305: [Review of the design at `5d861fb`](305-design-review.md)
+
+## Coding and prediction
+
+- 002: [Binning scheme](002-binning.md)
+- 005: [Predictor](005-predictor.md)
+- 007: [CPU of the link collector](007-collector-cpu.md)
+- 009: [Syndromes that follow the sensor's activity](009-activity.md)
+- 080: [Scalar modulo against the hash tree](080-scalar-modulo.md)
+- 081: [A fixed chain against conditioning on whatever is decoded](081-dependency-chain.md)
+- 111: [The predictor misses real correlation](111-local-predictor.md)
+- 155: [Two predictors, chosen per sensor](155-two-predictors.md)
+- 156: [Cold starts, earthquakes and new regimes](156-disturbances.md)
+- 157: [Why shorter code lengths do not all reach the air](157-sizing-real-recordings.md)
+- 250: [Learning the loadings within the block](250-in-block-learning.md)
+- 251: [SIMD kernels in the predictor](251-simd-kernels.md)
+
+## The radio protocol and the scheduler
+
+- 004: [Slots, beacons and the block length](004-link-protocol.md)
+- 006: [Rate control](006-rate-control.md)
+- 010: [Cheaper grants, and a price on airtime](010-grants-and-airtime.md)
+- 012: [The slowest readings](012-slowest-readings.md)
+- 082: [Liveness faults of the link layer](082-link-faults.md)
+- 100: [The first fleet run: links of 400 to 450 sensors](100-dense-links.md)
+- 110: [A link that falls behind stays behind](110-overload.md)
+- 112: [The schedule of radio format 2](112-link-design.md)
+- 113: [Shares of the airtime](113-scheduler-fairness.md)
+- 115: [Critical readings and slow sensors](115-alerts-and-slow-sensors.md)
+- 116: [What the slots and the tuning constants are worth](116-link-tuning.md)
+- 200: [Newest readings as overwriting records](200-newest-readings.md)
+- 232: [Finding a weak sensor without 60,000 series](232-weak-sensors.md)
+- 260: [One scheduler with standing grants (radio format 3)](260-standing-grants.md)
+- 261: [Overload with standing grants](261-overload-with-standing-grants.md)
+- 302: [Airtime of a recovery](302-backlog-airtime.md)
+- 311: [Radio format 5](311-radio-format-5.md)
+
+## Devices, identity and time
+
+- 062: [Radio slots over UDP](062-udp-devices.md)
+- 114: [Which device an acknowledgement is for](114-device-identity.md)
+- 120: [A flash layout for NOR chips](120-flash-layout.md)
+- 121: [Link time from a vote](121-link-time.md)
+- 122: [A sensor in C from the specification](122-c-sensor.md)
+- 130: [The end of an installation](130-installation-ends.md)
+- 220: [A restored flash file](220-restored-flash.md)
+- 221: [Live sampling](221-live-sampling.md)
+- 222: [Two gateways, and a restarted one](222-two-gateways.md)
+- 310: [The stored block's key](310-stored-block-key.md)
+
+## The edge collector
+
+- 301: [When the dam cannot reach the cluster](301-backhaul-outage.md)
+
+## Replication, ownership and workers
+
+- 003: [Replication](003-replication.md)
+- 020: [Which votes count](020-quorum-votes.md)
+- 021: [Failover and repair without copying first](021-failover-and-repair.md)
+- 023: [A rolled-back disk names a replaced set](023-settled-changes.md)
+- 102: [Committing replica set changes in batches](102-batched-replica-changes.md)
+- 105: [Moving a link, and restarting all nodes](105-moving-links.md)
+- 160: [What a live write waits for](160-write-stalls.md)
+- 161: [Why a node's memory grew](161-node-memory.md)
+- 240: [Collectors in worker processes](240-worker-processes.md)
+- 242: [A round waits for a busy worker's batch](242-rounds-follow-batches.md)
+
+## Configuration, placement and keys
+
+- 030: [Leases, election and the etcd client](030-control-plane.md)
+- 031: [Configuration that survives a rollback of etcd](031-configuration.md)
+- 032: [Placement](032-placement.md)
+- 074: [Replacing keys on a running cluster](074-key-rotation.md)
+- 125: [Commands in place of snapshots](125-configuration-commands.md)
+- 126: [Revocations, removed nodes and the browsers' authority](126-revocations-and-authorities.md)
+- 127: [Tokens limited to dams](127-tokens-limited-to-dams.md)
+- 211: [Reading the configuration](211-configuration-reads.md)
+- 230: [What a token limited to one dam could see](230-limited-tokens.md)
+
+## Storage, backup and restore
+
+- 040: [Recent records: a log in SQLite](040-record-log.md)
+- 041: [The Parquet archive](041-archive.md)
+- 042: [Retention and backup under repair by union](042-retention-and-backup.md)
+- 210: [Restores and identities](210-restores-and-identities.md)
+- 213: [Credentials in backups, and constraints on the trust anchor](213-backup-credentials-and-constraints.md)
+
+## Streams, queries, dashboard and report
+
+- 050: [Streams and cursors](050-streams.md)
+- 051: [Range queries and export](051-queries.md)
+- 073: [The dashboard](073-dashboard.md)
+- 131: [Error bounds, invalid values and flags](131-bounds-and-invalid-values.md)
+- 150: [Signing out of a dead node](150-dashboard-sessions.md)
+- 151: [View state, focus, local time and the linter](151-dashboard-views.md)
+- 152: [The periodic report](152-periodic-report.md)
+- 231: [Blank pages, and dialogs during a failover](231-dashboard-failover.md)
+
+## Alarms, drift and notifications
+
+- 011: [Drift detection, and keeping a drift to its own sensor](011-drift.md)
+- 070: [Alarm state across a failover](070-alarm-state.md)
+- 071: [One alarm for a dead link](071-silence-alarms.md)
+- 072: [The MQTT feed](072-mqtt-feed.md)
+- 075: [Email in an alarm flood](075-email-digests.md)
+- 140: [Limits that fail safe](140-merged-limits.md)
+- 141: [A log that lasts as long as the readings](141-permanent-alarm-log.md)
+- 142: [A persistence time under any arrival order](142-persistence.md)
+- 143: [Who reports a link that has no owner](143-unavailable-links.md)
+- 145: [Drift surveillance apart from the coding predictor](145-drift-surveillance.md)
+- 146: [Slow ramps against healthy wander](146-slow-ramps.md)
+- 201: [A persistence time during a backlog](201-persistence-in-a-backlog.md)
+- 202: [The alarm log in ordinary replication](202-alarm-log-records.md)
+- 212: [Refused notifications, slow mail servers and late links](212-refused-notifications.md)
+
+## Import, scenarios and planning
+
+- 060: [Reading and generating wide scenarios](060-wide-scenarios.md)
+- 061: [What the importer infers, and what it refuses](061-import.md)
+- 063: [Estimates in the report](063-report.md)
+- 136: [What the importer takes as evidence](136-import-evidence.md)
+- 137: [Planning by simulation](137-planning.md)
+- 224: [The room on a planned link](224-room-in-a-plan.md)
+
+## Tests, layout and builds
+
+- 022: [The seeded cluster simulation](022-cluster-simulation.md)
+- 090: [The black-box fault check](090-fault-check.md)
+- 135: [Keying the kernel cache](135-kernel-cache.md)
+- 165: [SciPy and Plotly](165-dependencies.md)
+- 170: [The fault run with real devices](170-fault-run-with-real-devices.md)
+- 180: [Upgrading from 0.1.0](180-upgrade-trial.md)
+- 223: [Loading kernels without the simulator](223-kernel-signatures.md)
+- 270: [The independent check of radio format 3](270-independent-check-of-format-3.md)
+- 312: [Splitting the server](312-package-layout.md)
