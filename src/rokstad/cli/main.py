@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from rokstad.cli.text_arguments import add_text_validation, list_non_utf8_inputs
+from rokstad.cli.argument_validation import add_argument_validation
 from rokstad.errors import InvalidInputError, RokstadError
 
 # Each command's function or group, as module:name in this package.
@@ -89,8 +89,7 @@ def main() -> None:
     """Run the command. Exit with status 2 on invalid input and 1 on any other expected failure."""
     try:
         app = create_app("".join(sys.argv[1:2]))
-        if list_non_utf8_inputs():
-            add_text_validation(app)
+        add_argument_validation(app)
         app()
     except (RokstadError, OSError) as error:
         typer.echo(f"error: {error}", err=True)
