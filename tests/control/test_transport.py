@@ -15,8 +15,9 @@ from msgspec.structs import replace
 from rokstad.admin.creation import create_cluster
 from rokstad.admin.directory import ClusterDirectory, RotationStep
 from rokstad.admin.ports import reserve_base_port
+from rokstad.configuration.model import Incarnation
 from rokstad.errors import InvalidInputError, UnavailableError
-from rokstad.net.connection import Connection, Frame, FrameKind
+from rokstad.net.connection import Connection, Frame, FrameKind, Hello
 from rokstad.net.credentials import Credentials
 from rokstad.net.session import read_addresses
 from rokstad.net.transport import PeerKind, Transport
@@ -157,3 +158,47 @@ def test_fuzzed_frame_is_delivered_or_closes_the_connection(body, chunk_size):
         connection.data_received(data[offset : offset + chunk_size])
     assert frames[0] == valid
     assert len(frames) + connection.is_closed == 2
+
+
+@pytest.mark.parametrize("name", ["node-01", "gateway", "admin"])
+def test_peer_of_another_incarnation_is_refused_until_it_follows(directory, name):
+    async def exchange_frames():
+        async with start_server(directory) as server:
+            with create_transport(directory, name) as client:
+                messages, hellos, later = [], [], Hello(Incarnation(5, 1), is_confirmed=True)
+                server.register_message_handler(
+                    "note", lambda _, payload: messages.append(payload), senders=tuple(PeerKind)
+                )
+                client.on_hello = lambda *arguments: hellos.append(arguments)
+                assert await client.send_request("node-00", "echo", b"")
+                server.set_hello(later)
+                client.send_message("node-00", "note", b"before")
+                with pytest.raises(UnavailableError, match="incarnation 5-1, not 0-0"):
+                    await client.send_request("node-00", "echo", b"")
+                assert hellos[0] == ("node-00", Hello()) and hellos[-1] == ("node-00", later)
+                server.unfenced_channels.add("echo")
+                assert await client.send_request("node-00", "echo", b"")
+                while len(hellos) < 3:  # noqa: ASYNC110
+                    await asyncio.sleep(0.01)
+                client.set_hello(later)
+                client.send_message("node-00", "note", b"after")
+                while not messages:  # noqa: ASYNC110
+                    await asyncio.sleep(0.01)
+                assert messages == [b"after"]
+
+    uvloop.run(exchange_frames())
+
+
+@pytest.mark.parametrize(("number", "is_told"), [(4, True), (5, True), (6, False)])
+def test_removal_does_not_apply_to_a_later_incarnation(directory, number, is_told):
+    async def exchange_frames():
+        async with start_server(directory) as server:
+            with create_transport(directory, "node-01") as client:
+                server.set_hello(Hello(Incarnation(5)))
+                server.removed_nodes, server.unfenced_channels = {"node-01"}, {"echo"}
+                client.set_hello(Hello(Incarnation(number)))
+                with pytest.raises(UnavailableError):
+                    await client.send_request("node-00", "echo", b"")
+                assert client.is_removed == is_told
+
+    uvloop.run(exchange_frames())

@@ -8,7 +8,7 @@ import enum
 import hashlib
 import secrets
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -53,6 +53,18 @@ _INTERNAL_DOCUMENT_PREFIXES = (
 RECOVERY_EPOCH_SHIFT = 28
 # The number of nodes that may have restarted with an old or empty disk at the same time.
 _MAX_STALE_DISKS = 2
+
+
+class Incarnation(NamedTuple):
+    """Identifies the history of a cluster from one restore or forced recovery to the next."""
+
+    # 0 for the first. Any other is at least the Unix time at which it began.
+    number: int = 0
+    # Random, so that two recoveries from one state differ.
+    nonce: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.number}-{self.nonce:x}"
 
 
 class Freshness(enum.IntEnum):

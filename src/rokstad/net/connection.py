@@ -9,6 +9,7 @@ from typing import cast
 import msgspec
 import structlog
 
+from rokstad.configuration.model import Incarnation
 from rokstad.errors import DECODE_ERRORS
 
 MAX_PAYLOAD_BYTES = 64 << 20
@@ -30,6 +31,8 @@ class FrameKind(enum.IntEnum):
     INVALID = 4
     # The sender of the request is no longer a node of the cluster.
     REMOVED = 5
+    # The payload is a `Hello`. It is each side's first frame, and is repeated when it changes.
+    HELLO = 6
 
 
 class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -39,6 +42,13 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     channel: str
     request_id: int
     payload: bytes
+
+
+class Hello(msgspec.Struct, frozen=True, array_like=True):
+    """The incarnation of a process. It is confirmed if a majority of its nodes has had it."""
+
+    incarnation: Incarnation = Incarnation()
+    is_confirmed: bool = False
 
 
 _encoder = msgspec.msgpack.Encoder()
@@ -57,6 +67,7 @@ class Connection(asyncio.Protocol):
         on_close: Callable[["Connection"], None],
     ) -> None:
         self.peer = peer
+        self.peer_hello: Hello | None = None
         self.is_closed = False
         # The result is None if the connection closes first.
         self.responses: dict[int, asyncio.Future[Frame | None]] = {}

@@ -16,11 +16,12 @@ import ssl
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Mapping
 
+import msgspec
 import structlog
 
 from rokstad.configuration.model import NodeInfo
 from rokstad.errors import DECODE_ERRORS, InvalidInputError, RokstadError, UnavailableError
-from rokstad.net.connection import MAX_PAYLOAD_BYTES, Connection, Frame, FrameKind
+from rokstad.net.connection import MAX_PAYLOAD_BYTES, Connection, Frame, FrameKind, Hello
 from rokstad.net.credentials import Credentials
 from rokstad.net.tcp import connect_socket
 
@@ -74,6 +75,11 @@ class Transport:
         self.is_removal_confirmed: Callable[[], bool] = lambda: True
         # Whether another node has refused this one as removed.
         self.is_removed = False
+        self.hello = Hello()
+        # Gets the name of the peer and each `Hello`, before any later frame of that connection.
+        self.on_hello: Callable[[str, Hello], None] = lambda *_: None
+        # A peer of another incarnation is refused on all channels but these.
+        self.unfenced_channels: set[str] = set()
         self._credentials = credentials
         self._nodes = nodes
         self._client_context = credentials.create_context(is_server=False, protocol=_PROTOCOL)
@@ -116,6 +122,17 @@ class Transport:
     def set_nodes(self, nodes: Mapping[str, NodeInfo]) -> None:
         """Replace the addresses used by new connections."""
         self._nodes = nodes
+
+    def set_hello(self, hello: Hello) -> None:
+        """Change the incarnation of this process, and tell the connected peers."""
+        if hello != self.hello:
+            self.hello = hello
+            for connection in list(self._connections):
+                self._send_hello(connection)
+
+    def list_peer_hellos(self) -> dict[str, Hello]:
+        """Return the latest `Hello` of each connected peer."""
+        return {each.peer: each.peer_hello for each in self._connections if each.peer_hello}
 
     async def listen(self, host: str, port: int) -> None:
         self._server = await asyncio.get_running_loop().create_server(
@@ -250,6 +267,7 @@ class Transport:
             connection.close()
             return
         self._connections.add(connection)
+        self._send_hello(connection)
         if not connection.peer:
             subject = dict(name[0] for name in stream.get_extra_info("peercert")["subject"])
             connection.peer = subject["commonName"]
@@ -271,8 +289,41 @@ class Transport:
                 for listener in self._disconnect_listeners if kind is FrameKind.MESSAGE else ():
                     loop.call_soon(listener, connection.peer)
 
+    def _send_hello(self, connection: Connection) -> None:
+        if not connection.send_frame(
+            Frame(FrameKind.HELLO, "", 0, msgspec.msgpack.encode(self.hello))
+        ):
+            connection.close()
+
+    def _receive_hello(self, connection: Connection, payload: bytes) -> None:
+        try:
+            connection.peer_hello = msgspec.msgpack.decode(payload, type=Hello)
+        except DECODE_ERRORS:
+            connection.close()
+        else:
+            self.on_hello(connection.peer, connection.peer_hello)
+
+    def _refuse_other_incarnation(self, connection: Connection, frame: Frame) -> bool:
+        """Return whether `frame` is a message or a request that this incarnation must not get."""
+        own, other = self.hello.incarnation, (connection.peer_hello or Hello()).incarnation
+        if own == other or frame.kind not in (FrameKind.MESSAGE, FrameKind.REQUEST):
+            return False
+        # A removal does not apply to a later incarnation, so its node must not be told of it.
+        if frame.channel in self.unfenced_channels and (
+            other < own or connection.peer not in self.removed_nodes
+        ):
+            return False
+        if frame.kind is FrameKind.REQUEST:
+            reason = f"{self.name} is of incarnation {own}, not {other}".encode()
+            connection.send_frame(Frame(FrameKind.UNAVAILABLE, "", frame.request_id, reason))
+        return True
+
     def _handle_frame(self, connection: Connection, frame: Frame) -> None:
-        if frame.kind is FrameKind.MESSAGE:
+        if self._refuse_other_incarnation(connection, frame):
+            return
+        if frame.kind is FrameKind.HELLO:
+            self._receive_hello(connection, frame.payload)
+        elif frame.kind is FrameKind.MESSAGE:
             try:
                 self._authorize_frame(connection.peer, frame)
                 self._message_handlers[frame.channel](connection.peer, frame.payload)
