@@ -21,12 +21,12 @@ def confirm_before_fsync() -> None:
     """A replica confirms a write when it is queued. The write and its sync still follow."""
     submit_write = DiskQueue.submit_write
 
-    def submit_and_confirm(self, link, records, epoch, callback):
+    def submit_and_confirm(self, link, records, epoch, callback, *options):
         if records and not epoch:
-            submit_write(self, link, records, epoch, lambda _is_synced: None)
+            submit_write(self, link, records, epoch, lambda _is_synced: None, *options)
             callback(True)
         else:
-            submit_write(self, link, records, epoch, callback)
+            submit_write(self, link, records, epoch, callback, *options)
 
     DiskQueue.submit_write = submit_and_confirm
 

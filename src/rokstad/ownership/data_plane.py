@@ -128,7 +128,7 @@ class DataPlane:
 
     def advance_time(self, now: float) -> None:
         """Run the timers. `now` is the machine's monotonic time in seconds."""
-        self._runtime.clock.advance_time(now)
+        self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._side_information.advance_time()
         for link, shard in list(self._shards.items()):

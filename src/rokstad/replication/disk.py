@@ -2,9 +2,11 @@
 
 The driver takes operations from a `DiskQueue`, executes them wherever blocking is harmless, and
 passes them back. One write is in progress at a time, and the writes that all links submit
-meanwhile share the next transaction and fsync. Write callbacks run in submission order.
+meanwhile share the next transaction and fsync. That starts by the earliest deadline of its writes.
+Write callbacks run in submission order.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -38,6 +40,8 @@ class WriteOperation:
     identities: IdentityMap = field(default_factory=dict)
     callbacks: list[tuple[str, WriteCallback]] = field(default_factory=list)
     record_count: int = 0
+    # The time at which the transaction starts, unless another is in progress.
+    deadline: float = math.inf
     errors: dict[str, Exception] = field(default_factory=dict)
 
     def execute_on(self, store: Store) -> None:
@@ -104,6 +108,11 @@ class DiskQueue:
         self._reads: deque[ReadOperation] = deque()
         self._active_write: WriteOperation | None = None
         self._is_reading = False
+        self._now = 0.0
+
+    def advance_time(self, now: float) -> None:
+        """Set the time with which the deadlines of writes are compared."""
+        self._now = now
 
     def has_pending_write(self, link: str) -> bool:
         """Return whether a write of records or an epoch of `link` is queued or in progress."""
@@ -116,9 +125,14 @@ class DiskQueue:
         records: Sequence[PackedRecord],
         epoch: Epoch | None,
         callback: WriteCallback,
+        delay_seconds: float = 0.0,
     ) -> None:
-        """Sync `records` and `epoch`. With neither, only wait for the earlier writes."""
+        """Sync `records` and `epoch`. With neither, only wait for the earlier writes.
+
+        The write waits up to `delay_seconds` for others with which it can share its fsync.
+        """
         write = self._next_write
+        write.deadline = min(write.deadline, self._now + delay_seconds)
         if write.record_count >= _MAX_QUEUED_RECORDS:
             callback(False)
             return
@@ -134,6 +148,12 @@ class DiskQueue:
         """Delete the link's data, except that of writes that have not started."""
         self._next_write.dropped_links.append(link)
         self._next_write.callbacks.append((link, callback))
+        self.expedite_writes()
+
+    def expedite_writes(self) -> None:
+        """End the delay of the queued writes."""
+        if self._next_write.callbacks:
+            self._next_write.deadline = self._now
 
     def submit_read(self, read: ReadOperation) -> None:
         if len(self._reads) < _MAX_QUEUED_READS:
@@ -142,7 +162,7 @@ class DiskQueue:
     def start_operations(self) -> list[DiskOperation]:
         """Return the operations to execute now: at most one write and one read."""
         operations: list[DiskOperation] = []
-        if self._next_write.callbacks and self._active_write is None:
+        if self._next_write.deadline <= self._now and self._active_write is None:
             operations.append(self._next_write)
             self._active_write, self._next_write = self._next_write, WriteOperation()
         if self._reads and not self._is_reading:

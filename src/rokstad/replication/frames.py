@@ -1,8 +1,10 @@
 """The wire format of the data plane: all messages for one peer in one frame.
 
-A frame is a version byte and a MessagePack array of (link, replica set fingerprint, message).
+A frame is a header byte and a MessagePack array of (link, replica set fingerprint, message).
+Bulk messages have frames of their own, which a driver sends and applies behind all others.
 """
 
+import math
 from collections import defaultdict
 from typing import TypeVar
 
@@ -11,10 +13,11 @@ import msgspec
 from rokstad.errors import DECODE_ERRORS
 from rokstad.replication.messages import GatewayReply, GatewayRequest, Message, NodeMessage
 
-# Version 3 has records of newest readings and of the alarm log.
-FORMAT_VERSION = 4
-# The first byte of every frame.
+FORMAT_VERSION = 5
+# The first byte of a frame without bulk messages.
 _HEADER = bytes([FORMAT_VERSION])
+# The first byte of a frame of bulk messages.
+_BULK_HEADER = bytes([FORMAT_VERSION | 0x80])
 # A larger frame is split, unless it has only one message.
 _SPLIT_FRAME_BYTES = 1 << 20
 
@@ -25,10 +28,12 @@ GATEWAY_REPLY_DECODER = msgspec.msgpack.Decoder(list[tuple[str, int, GatewayRepl
 _Entry = tuple[str, int, Message]
 _Entries = TypeVar("_Entries")
 
+_encoder = msgspec.msgpack.Encoder()
+
 
 def decode_frame(frame: bytes, decoder: "msgspec.msgpack.Decoder[_Entries]") -> _Entries | None:
     """Return the entries of `frame`, or None if it is malformed or has another version."""
-    if frame[:1] != _HEADER:
+    if not frame.startswith((_HEADER, _BULK_HEADER)):
         return None
     try:
         return decoder.decode(memoryview(frame)[1:])
@@ -36,24 +41,63 @@ def decode_frame(frame: bytes, decoder: "msgspec.msgpack.Decoder[_Entries]") -> 
         return None
 
 
+def is_bulk_frame(frame: bytes) -> bool:
+    """Return whether the messages of `frame` are bulk messages."""
+    return frame.startswith(_BULK_HEADER)
+
+
 class Outbox:
-    """Messages that wait for the driver to send them."""
+    """Messages that wait for the driver to send them.
+
+    A peer's bulk messages stay in order, and so do its other messages.
+    """
 
     def __init__(self) -> None:
         self._entries: dict[str, list[_Entry]] = defaultdict(list)
+        self._bulk_entries: dict[str, list[_Entry]] = defaultdict(list)
+        # The peers whose `_entries` the next `drain_frames` returns, as an ordered set.
+        self._due_peers: dict[str, None] = {}
+        self._deadline = math.inf
 
     def add_message(self, peer: str, link: str, message: Message, fingerprint: int = 0) -> None:
+        if message.is_bulk:
+            self._bulk_entries[peer].append((link, fingerprint, message))
+        else:
+            self._entries[peer].append((link, fingerprint, message))
+            self._due_peers[peer] = None
+
+    def defer_message(
+        self, peer: str, link: str, message: Message, fingerprint: int, deadline: float
+    ) -> None:
+        """Add `message` to the next frame for `peer`, which is due by the time `deadline`."""
         self._entries[peer].append((link, fingerprint, message))
+        if deadline < self._deadline:
+            self._deadline = deadline
+
+    def advance_time(self, now: float) -> None:
+        """Make all deferred messages due if any of them has reached its deadline."""
+        if now >= self._deadline:
+            self._due_peers, self._deadline = dict.fromkeys(self._entries), math.inf
 
     def drain_frames(self) -> list[tuple[str, bytes]]:
-        """Remove all messages and return them as (peer, frame) pairs."""
-        entries, self._entries = self._entries, defaultdict(list)
-        return [(peer, frame) for peer in entries for frame in _encode_frames(entries[peer])]
+        """Remove the messages that are due, and return them as (peer, frame) pairs."""
+        frames: list[tuple[str, bytes]] = []
+        for peer in self._due_peers:
+            _append_frames(frames, peer, _HEADER, self._entries.pop(peer))
+        for peer, entries in self._bulk_entries.items():
+            _append_frames(frames, peer, _BULK_HEADER, entries)
+        self._due_peers.clear()
+        self._bulk_entries.clear()
+        return frames
 
 
-def _encode_frames(entries: list[_Entry]) -> list[bytes]:
-    body = msgspec.msgpack.encode(entries)
+def _append_frames(
+    frames: list[tuple[str, bytes]], peer: str, header: bytes, entries: list[_Entry]
+) -> None:
+    body = _encoder.encode(entries)
     if len(body) <= _SPLIT_FRAME_BYTES or len(entries) == 1:
-        return [_HEADER + body]
-    middle = len(entries) // 2
-    return _encode_frames(entries[:middle]) + _encode_frames(entries[middle:])
+        frames.append((peer, header + body))
+    else:
+        middle = len(entries) // 2
+        _append_frames(frames, peer, header, entries[:middle])
+        _append_frames(frames, peer, header, entries[middle:])

@@ -1,6 +1,6 @@
 """Messages of the data plane. Any of them may be lost, duplicated, delayed or reordered."""
 
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 import msgspec
 
@@ -32,7 +32,8 @@ _Second = Annotated[int, msgspec.Meta(ge=MIN_SECOND, le=MAX_SECOND)]
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    pass
+    # Whether the message serves repair or a history load, and so yields to all others.
+    is_bulk: ClassVar[bool] = False
 
 
 class EpochQuery(_Message, frozen=True, tag=0):
@@ -64,9 +65,13 @@ class Claim(OwnerRequest, frozen=True, tag=2):
 
 
 class Write(OwnerRequest, frozen=True, tag=3):
-    """Sync `records`. The writes of an epoch have consecutive sequence numbers from 1."""
+    """Sync `records`. The writes of an epoch have consecutive sequence numbers from 1.
+
+    With `may_wait`, the replica can delay the sync by `BATCH_DELAY_SECONDS`.
+    """
 
     records: list[PackedRecord]
+    may_wait: bool = False
 
 
 class Heartbeat(OwnerRequest, frozen=True, tag=4):

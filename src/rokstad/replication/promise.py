@@ -25,11 +25,16 @@ class Promise:
     def merge_epoch(self, epoch: Epoch) -> None:
         self.epoch = merge_epochs(self.epoch, epoch)
 
-    def sync_records(self, records: Sequence[PackedRecord], callback: WriteCallback) -> None:
-        """Write `records` and the promise, and tell `callback` whether both are on disk."""
+    def sync_records(
+        self, records: Sequence[PackedRecord], callback: WriteCallback, delay_seconds: float = 0.0
+    ) -> None:
+        """Write `records` and the promise, and tell `callback` whether both are on disk.
+
+        See `DiskQueue.submit_write` for `delay_seconds`. A new promise is not delayed.
+        """
         disk, link, epoch = self._context.runtime.disk, self._context.link, self.epoch
         if self.is_synced:
-            disk.submit_write(link, records, None, callback)
+            disk.submit_write(link, records, None, callback, delay_seconds)
             return
 
         def finish_write(is_written: bool) -> None:

@@ -11,6 +11,7 @@ from rokstad.replication.epochs import admits_epoch
 from rokstad.replication.promise import Promise
 from rokstad.replication.repair import Repairer
 from rokstad.replication.runtime import LinkContext
+from rokstad.replication.timers import BATCH_DELAY_SECONDS
 from rokstad.replication.transfers import TransferScheduler
 
 _OWNER_TIMEOUT_SECONDS = 2.5
@@ -107,10 +108,14 @@ class Replica:
             self._owner, self._owner_epoch, self._received_sequence = owner, request.epoch, 0
         self._owner_contact_time = self._clock.now
         send_vote = partial(self._send_vote, owner, request)
-        if isinstance(request, messages.Write):
+        if type(request) is messages.Write:
             self._detect_missed_writes(owner, request.sequence - 1)
             self._received_sequence = max(self._received_sequence, request.sequence)
-            self.promise.sync_records(request.records, send_vote)
+            delay_seconds = BATCH_DELAY_SECONDS if request.may_wait else 0.0
+            if owner == self._context.runtime.name:
+                # The writes of other owners, which can share the fsync, first wait for a frame.
+                delay_seconds *= 2
+            self.promise.sync_records(request.records, send_vote, delay_seconds)
         elif isinstance(request, messages.Heartbeat) and self.promise.is_synced:
             self._detect_missed_writes(owner, request.committed_sequence)
             send_vote(True)

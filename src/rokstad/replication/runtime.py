@@ -14,7 +14,7 @@ from rokstad.protocol.records import LinkSummary
 from rokstad.replication.disk import DiskQueue
 from rokstad.replication.frames import Outbox
 from rokstad.replication.messages import NodeMessage
-from rokstad.replication.timers import Clock
+from rokstad.replication.timers import BATCH_DELAY_SECONDS, Clock
 from rokstad.storage.identities import Identities
 from rokstad.storage.store import Store
 
@@ -38,6 +38,12 @@ class Runtime:
     # Messages from this node to itself, as (link, fingerprint, message).
     loopback: deque[tuple[str, int, NodeMessage]] = field(default_factory=deque)
     counters: Counter[str] = field(default_factory=Counter)
+
+    def advance_time(self, reading: float) -> None:
+        """Advance the clock to `reading`, and release the messages and writes that are due."""
+        self.clock.advance_time(reading)
+        self.outbox.advance_time(self.clock.now)
+        self.disk.advance_time(self.clock.now)
 
     def send_message(
         self, node: str, link: str, message: NodeMessage, fingerprint: int = 0
@@ -82,8 +88,15 @@ class LinkContext:
     def send_message(self, node: str, message: NodeMessage) -> None:
         self.runtime.send_message(node, self.link, message, self.fingerprint)
 
-    def broadcast_message(self, message: NodeMessage) -> None:
-        """Send `message` to every replica, including a local one."""
-        fingerprint = self.fingerprint
+    def broadcast_message(self, message: NodeMessage, *, may_wait: bool = False) -> None:
+        """Send `message` to every replica, including a local one.
+
+        With `may_wait`, it waits up to `BATCH_DELAY_SECONDS` for others that can share its frame.
+        """
+        runtime, fingerprint = self.runtime, self.fingerprint
+        deadline = runtime.clock.now + BATCH_DELAY_SECONDS
         for node in self.replica_set.nodes:
-            self.runtime.send_message(node, self.link, message, fingerprint)
+            if may_wait and node != runtime.name:
+                runtime.outbox.defer_message(node, self.link, message, fingerprint, deadline)
+            else:
+                runtime.send_message(node, self.link, message, fingerprint)

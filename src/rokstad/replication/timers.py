@@ -4,6 +4,9 @@ import math
 
 # Drivers call `advance_time` at this interval.
 TIMER_INTERVAL_SECONDS = 0.1
+# Routine writes wait this long for a shared frame, and again for a shared fsync. Each wait ends
+# with the second call of `advance_time`, after 0.1 to 0.2 s.
+BATCH_DELAY_SECONDS = 1.5 * TIMER_INTERVAL_SECONDS
 _MAX_STEP_SECONDS = 0.5
 
 
