@@ -5,7 +5,7 @@ PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint constraints.
 DENO := DENO_NO_UPDATE_CHECK=1 $(BIN)/deno
 # Without cached bytecode, every node and command would compile its modules again.
 unexport PYTHONDONTWRITEBYTECODE
-PYTEST := $(BIN)/pytest --numprocesses 2 --dist loadfile --no-loadscope-reorder
+PYTEST := $(BIN)/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder
 # Keep their CPU time below three minutes, which is under two minutes on 2 cores.
 FAST_TESTS := alarms codec delivery formats gateway importer prediction protocol release report \
 	node sensor storage web $(addprefix collector/,test_devices.py test_rate_versions.py) \

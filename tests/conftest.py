@@ -1,5 +1,7 @@
 """Settings that make the tests independent of the machine's speed, and their order."""
 
+import os
+
 import pytest
 from hypothesis import HealthCheck, settings
 
@@ -11,6 +13,8 @@ settings.register_profile(
 )
 settings.load_profile("deterministic")
 
+# With more, the longest module bounds the time.
+_MAX_WORKERS = 14
 # A test module that imports one of these starts `rokstad` processes.
 _PROCESS_STARTERS = {
     "start_cluster",
@@ -20,6 +24,11 @@ _PROCESS_STARTERS = {
     "run_command",
     "run_faults",
 }
+
+
+def pytest_xdist_auto_num_workers():
+    """A worker's nodes, devices and browser need further cores, and have deadlines to meet."""
+    return min(max(len(os.sched_getaffinity(0)) // 2, 2), _MAX_WORKERS)
 
 
 def pytest_configure(config):

@@ -11,6 +11,7 @@ import uvloop
 from rokstad.admin import certificates
 from rokstad.admin.administrator import Administrator
 from rokstad.admin.directory import ClusterDirectory
+from rokstad.net.identities import get_expiry_time
 from tests.support.configuration_nodes import start_configuration_nodes
 
 
@@ -85,7 +86,7 @@ def test_added_node_warns_before_the_gateways_certificate_expires(tmp_path, monk
             patch.setattr(certificates, "_IDENTITY_LIFETIME", timedelta(days=200))
             ClusterDirectory(tmp_path).renew_certificates([])
         node_time, gateway_time = (
-            certificates.get_expiry_time((tmp_path / name / "identity.pem").read_bytes())
+            get_expiry_time((tmp_path / name / "identity.pem").read_bytes())
             for name in (add_node(tmp_path), "gateway")
         )
         assert abs(node_time - gateway_time) < timedelta(hours=1)
