@@ -18,6 +18,10 @@ import platformdirs
 from rokstad.errors import RokstadError
 
 _MINIMUM_VERSION = (3, 4)
+# Releases 3.5.0 to 3.5.2 can corrupt their data, and 3.5.1 to 3.5.19 do not store the promotion of
+# a learner, which is how a node's member rejoins (etcd's issues 19557 and 20793).
+_UNSAFE_VERSION = (3, 5)
+_FIRST_SAFE_PATCH = 20
 _INSTALL_TIMEOUT_SECONDS = 600
 
 
@@ -54,9 +58,14 @@ def _inspect_binary(path: Path) -> EtcdBinary | None:
         output = subprocess.check_output([path, "--version"], env=build_etcd_environment())
     except (OSError, subprocess.CalledProcessError):
         return None
-    match = re.search(rb"etcd Version: (\d+)\.(\d+)", output)
-    version = (int(match[1]), int(match[2])) if match else (0, 0)
-    return EtcdBinary(path, version) if version >= _MINIMUM_VERSION else None
+    match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
+    major, minor, patch = map(int, match.groups()) if match else (0, 0, 0)
+    if (major, minor) == _UNSAFE_VERSION and patch < _FIRST_SAFE_PATCH:
+        raise RokstadError(
+            f"{path} is etcd {major}.{minor}.{patch}, which can lose data or members; "
+            f"replace it with 3.5.{_FIRST_SAFE_PATCH} or later"
+        )
+    return EtcdBinary(path, (major, minor)) if (major, minor) >= _MINIMUM_VERSION else None
 
 
 def _install_binary(path: Path) -> EtcdBinary:
@@ -79,7 +88,7 @@ async def _download_binary(path: Path) -> None:
         async with asyncio.timeout(_INSTALL_TIMEOUT_SECONDS):
             records = await rattler.solve(
                 ["conda-forge"],
-                ["etcd>=3.4,<3.7"],
+                [f"etcd>=3.4,<3.5|>=3.5.{_FIRST_SAFE_PATCH},<3.7"],
                 virtual_packages=rattler.VirtualPackage.detect(),
             )
             await rattler.install(
