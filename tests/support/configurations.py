@@ -6,8 +6,9 @@ from msgspec.structs import replace
 
 from rokstad.configuration.model import Configuration, NodeInfo
 from rokstad.configuration.node_changes import add_nodes, reconcile_nodes
-from rokstad.configuration.placement import get_default_replica_count, group_links
+from rokstad.configuration.placement import group_links
 from rokstad.configuration.sensor_changes import add_sensors
+from rokstad.configuration.zones import choose_member_count
 from rokstad.protocol.inventory import SensorInfo
 
 
@@ -22,7 +23,7 @@ def build_configuration(
     node_count: int, link_count: int = 100, zone_count: int = 3
 ) -> Configuration:
     """Return a placed fleet of uneven links that share no side information."""
-    rng, replica_count = random.Random(1), get_default_replica_count(node_count)
+    rng, replica_count = random.Random(1), choose_member_count(build_nodes(range(node_count), 1))
     nodes = build_nodes(range(replica_count), zone_count, has_etcd=True)
     nodes += build_nodes(range(replica_count, node_count), zone_count)
     configuration = Configuration(

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from rokstad.admin.directory import LOOPBACK_HOST, ClusterDirectory, plan_nodes
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.node_changes import MAX_NODES, add_nodes, validate_replica_count
-from rokstad.configuration.placement import choose_etcd_nodes, get_default_replica_count
+from rokstad.configuration.placement import choose_etcd_nodes
 from rokstad.configuration.sensor_changes import add_sensors
+from rokstad.configuration.zones import choose_member_count
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MAX_MAX_AGE, MIN_MAX_AGE
@@ -43,13 +44,14 @@ def create_cluster(
             f"--max-age must be in [{MIN_MAX_AGE}, {MAX_MAX_AGE}], got {max_age}"
         )
     all_hosts = list_hosts(node_count, hosts)
-    default_count = get_default_replica_count(len(all_hosts))
-    replica_count = default_count if replica_count is None else replica_count
-    validate_replica_count(replica_count, len(all_hosts))
     configuration = Configuration(
-        cluster_id=secrets.token_hex(8), nodes={}, replica_count=replica_count, max_age=max_age
+        cluster_id=secrets.token_hex(8), nodes={}, replica_count=1, max_age=max_age
     )
     nodes = plan_nodes(configuration, all_hosts, zones, base_port)
+    default_count = choose_member_count(nodes)
+    replica_count = default_count if replica_count is None else replica_count
+    validate_replica_count(replica_count, len(nodes))
+    configuration = replace(configuration, replica_count=replica_count)
     etcd_names = choose_etcd_nodes(nodes, default_count)
     nodes = [replace(node, has_etcd=node.name in etcd_names) for node in nodes]
     configuration = add_nodes(configuration, nodes)

@@ -56,6 +56,7 @@ def initialize_cluster(
         f"Wrote {directory}. Nodes: {len(configuration.nodes)}, links: {len(configuration.links):,}"
         f", sensors: {len(inventory):,}, replicas of each link: {configuration.replica_count}."
     )
+    cluster_nodes.print_zone_risks(configuration)
     if hosts:
         cluster_nodes.print_start_commands(directory, configuration.nodes.values())
     else:
@@ -93,6 +94,7 @@ cluster_app.command("set")(cluster_settings.change_settings)
 cluster_app.command("add-nodes")(cluster_nodes.add_nodes)
 cluster_app.command("drain-node")(cluster_nodes.drain_node)
 cluster_app.command("remove-node")(cluster_nodes.remove_node)
+cluster_app.command("remove-zone")(cluster_nodes.remove_zone)
 cluster_app.command("replace-node")(cluster_nodes.replace_node)
 cluster_app.command("add-sensors")(cluster_sensors.add_sensors)
 cluster_app.command("replace-sensors")(cluster_sensors.replace_sensors)

@@ -14,7 +14,8 @@ from rokstad.cli.cluster_options import (
     ZonesOption,
     split_list,
 )
-from rokstad.configuration.model import NodeInfo
+from rokstad.cli.output import format_cell
+from rokstad.configuration.model import Configuration, NodeInfo
 
 if TYPE_CHECKING:
     from rokstad.admin.administrator import Administrator
@@ -25,6 +26,9 @@ _DIAGNOSIS_SECONDS = 20.0
 NodeArgument = Annotated[str, typer.Argument(metavar="NODE", help="A name such as node-03.")]
 BasePortOption = Annotated[
     int | None, typer.Option(help="First port to consider.", show_default="the cluster's")
+]
+StoppedOption = Annotated[
+    bool, typer.Option("--stopped", help="Confirm that an unreachable node does not run.")
 ]
 ForceOption = Annotated[
     bool,
@@ -40,6 +44,13 @@ def print_start_commands(directory: Path, nodes: Iterable[NodeInfo]) -> None:
     typer.echo("Copy each node's directory to its host, and run it there:")
     for node in nodes:
         typer.echo(f"  {node.host}: rokstad node {directory / node.name}")
+
+
+def print_zone_risks(configuration: Configuration) -> None:
+    from rokstad.configuration.zones import describe_layout_risks
+
+    for risk in describe_layout_risks(configuration):
+        typer.echo(f"warning: {format_cell(risk)}", err=True)
 
 
 def _print_consumer_instruction(directory: Path) -> None:
@@ -58,6 +69,7 @@ def add_nodes(
 
     with Administrator(directory) as administrator:
         added = administrator.add_nodes(nodes, split_list(hosts), split_list(zones), base_port)
+        print_zone_risks(administrator.fetch_configuration())
     print_start_commands(directory, added)
     _print_consumer_instruction(directory)
 
@@ -101,7 +113,11 @@ def _monitor_progress(
 def _print_drain_progress(
     administrator: "Administrator", name: str, remaining_counts: Iterable[int]
 ) -> None:
-    for remaining_count in _monitor_progress(administrator, name, remaining_counts):
+    for index, remaining_count in enumerate(
+        _monitor_progress(administrator, name, remaining_counts)
+    ):
+        if not index:
+            print_zone_risks(administrator.fetch_configuration())
         typer.echo(f"Draining {name}: {remaining_count} left to move", err=True)
     typer.echo(f"{name} is drained.")
 
@@ -110,30 +126,49 @@ def remove_node(
     directory: DirectoryArgument,
     name: NodeArgument,
     force: ForceOption = False,
-    stopped: Annotated[
-        bool, typer.Option("--stopped", help="Confirm that the unreachable node does not run.")
-    ] = False,
+    stopped: StoppedOption = False,
 ) -> None:
     """Drain a node, alive or dead, and then remove it."""
     from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        if name not in administrator.fetch_configuration().removed_nodes:
-            _print_drain_progress(
-                administrator,
-                name,
-                administrator.drain_node(name, is_removal=True, is_forced=force),
-            )
-        serial_numbers = administrator.remove_node(name)
-        typer.echo(f"{name} is removed.")
-        if not administrator.stop_removed_node(name, is_stopped=stopped):
-            typer.echo(
-                f"warning: {name} may still run and accept its tokens, so their revocations stay "
-                f"incomplete; stop it, and run `rokstad cluster remove-node {directory} {name} "
-                "--stopped`",
-                err=True,
-            )
+        _drain_and_remove(administrator, directory, name, is_forced=force, is_stopped=stopped)
     _print_consumer_instruction(directory)
+
+
+def remove_zone(
+    directory: DirectoryArgument,
+    zone: Annotated[str, typer.Argument(metavar="ZONE", help="A name given with --zones.")],
+    force: ForceOption = False,
+    stopped: StoppedOption = False,
+) -> None:
+    """Give up a zone: rebuild its replicas in the other zones, and remove all its nodes."""
+    from rokstad.admin.administrator import Administrator
+    from rokstad.configuration.node_changes import list_zone_nodes
+    from rokstad.configuration.node_commands import DrainZone
+
+    with Administrator(directory) as administrator:
+        configuration = administrator.execute_command(DrainZone(zone, force), is_forced=force)
+        for name in list_zone_nodes(configuration, zone):
+            _drain_and_remove(administrator, directory, name, is_forced=force, is_stopped=stopped)
+    _print_consumer_instruction(directory)
+
+
+def _drain_and_remove(
+    administrator: "Administrator", directory: Path, name: str, *, is_forced: bool, is_stopped: bool
+) -> None:
+    if name not in administrator.fetch_configuration().removed_nodes:
+        counts = administrator.drain_node(name, is_removal=True, is_forced=is_forced)
+        _print_drain_progress(administrator, name, counts)
+    serial_numbers = administrator.remove_node(name)
+    typer.echo(f"{name} is removed.")
+    if not administrator.stop_removed_node(name, is_stopped=is_stopped):
+        typer.echo(
+            f"warning: {name} may still run and accept its tokens, so their revocations stay "
+            f"incomplete; stop it, and run `rokstad cluster remove-node {directory} {name} "
+            "--stopped`",
+            err=True,
+        )
     if not serial_numbers:
         typer.echo(
             f"warning: {directory} has no certificate of {name}, so etcd still accepts it; "

@@ -40,11 +40,13 @@ TimeOption = Annotated[
 ]
 
 
-def commit_command(directory: Path, command: "AnyCommand") -> None:
+def commit_command(directory: Path, command: "AnyCommand") -> "Configuration":
     from rokstad.admin.administrator import Administrator
 
     with Administrator(directory) as administrator:
-        _print_generation(administrator.execute_command(command).generation)
+        configuration = administrator.execute_command(command)
+    _print_generation(configuration.generation)
+    return configuration
 
 
 def _print_generation(generation: int) -> None:

@@ -8,6 +8,7 @@ import typer
 from msgspec import UNSET
 from msgspec.structs import asdict
 
+from rokstad.cli.cluster_nodes import print_zone_risks
 from rokstad.cli.cluster_options import DirectoryArgument
 from rokstad.cli.cluster_sensors import commit_command
 from rokstad.cli.output import print_json
@@ -65,7 +66,7 @@ def change_settings(
         rebuild_after_seconds=rebuild_after or UNSET,
         replica_count=UNSET if replicas is None else replicas,
     )
-    commit_command(directory, command)
+    print_zone_risks(commit_command(directory, command))
 
 
 def _check_retention(directory: Path, retention_days: int, *, is_confirmed: bool) -> None:

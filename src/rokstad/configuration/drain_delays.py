@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 from rokstad.configuration.model import Configuration
+from rokstad.configuration.zones import describe_lost_zones
 
 
 def describe_drain_delay(
@@ -18,6 +19,8 @@ def describe_drain_delay(
                 "disk is lost, copy that node's directory to its host again, and restore any "
                 "backup before you start it."
             )
+    if remedy := next(describe_lost_zones(configuration, reachable), None):
+        return remedy
     if awaited := [node for node in silent if node not in configuration.abandoned_nodes]:
         return (
             f"No response from {', '.join(awaited)}, which may hold the only copy of a reading or "

@@ -16,11 +16,12 @@ from rokstad.configuration.placement import (
     LinkGroup,
     choose_etcd_nodes,
     distribute_links,
-    get_default_replica_count,
+    exceeds_zone_limit,
     group_links,
     transfer_links,
 )
 from rokstad.configuration.replica_moves import advance_placements
+from rokstad.configuration.zones import choose_member_count, find_required_nodes
 from rokstad.errors import InvalidInputError
 
 MAX_NODES = 100
@@ -76,6 +77,13 @@ def drain_node(
             f"{configuration.replica_count} replicas; first add a node or lower --replicas"
         )
     return drained
+
+
+def list_zone_nodes(configuration: Configuration, zone: str) -> list[str]:
+    if names := [name for name, node in configuration.nodes.items() if node.zone == zone]:
+        return names
+    zones = sorted({node.zone for node in configuration.nodes.values()})
+    raise InvalidInputError(f"zone must be one of {zones}, got {zone!r}")
 
 
 def set_disk_abandoned(
@@ -142,6 +150,7 @@ def reconcile_nodes(
 ) -> Configuration:
     """Return the coordinator's next step. `expired_nodes` have been dead long enough to rebuild.
 
+    An expired node keeps its replicas if their rebuild would give another zone a majority.
     Each number of nodes has other copysets. After a recent join, the links therefore wait for the
     nodes that are still joining.
     """
@@ -149,17 +158,20 @@ def reconcile_nodes(
     for name, node in configuration.nodes.items():
         if node.state == "joining" and name in live_nodes:
             return _activate_node(configuration, node)
-    usable = live_nodes | set(configuration.placement_nodes).difference(expired_nodes)
-    eligible = {
-        name: node
-        for name, node in configuration.nodes.items()
-        if node.state == "active" and name in usable
-    }
+    placed = set(configuration.placement_nodes)
+    active = [node for node in configuration.nodes.values() if node.state == "active"]
+    expired = [
+        node for node in active if node.name in placed.intersection(expired_nodes) - live_nodes
+    ]
+    usable = [node for node in active if node.name in placed | live_nodes and node not in expired]
+    required = find_required_nodes(usable, expired, configuration.replica_count)
+    eligible = {node.name: node for node in active if node in usable or node in required}
     if len(eligible) >= configuration.replica_count:
-        placed = set(configuration.placement_nodes)
         is_growing = has_recent_join and configuration.voters != configuration.nodes.keys()
-        if eligible.keys() != placed and not (is_growing and eligible.keys() > placed):
-            configuration = distribute_links(configuration, groups, eligible)
+        is_outdated = eligible.keys() != placed or exceeds_zone_limit(configuration)
+        if is_outdated and not (is_growing and eligible.keys() > placed):
+            dead_nodes = eligible.keys() - live_nodes
+            configuration = distribute_links(configuration, groups, eligible, dead_nodes)
         configuration = _move_etcd_member(configuration, eligible, live_nodes)
     elif any(
         node.state in _DRAINED_STATES and node.name not in configuration.placement_nodes
@@ -184,7 +196,7 @@ def relocate_etcd(configuration: Configuration, reachable: Collection[str]) -> C
     nodes = [
         configuration.nodes[name] for name in sorted(configuration.voters) if name in reachable
     ]
-    chosen = choose_etcd_nodes(nodes, get_default_replica_count(len(nodes)))
+    chosen = choose_etcd_nodes(nodes, choose_member_count(nodes))
     return _set_etcd_nodes(configuration, chosen)
 
 
@@ -202,7 +214,7 @@ def _move_etcd_member(
 
     A step is taken only if a majority of the resulting members is live.
     """
-    member_count = get_default_replica_count(len(eligible))
+    member_count = choose_member_count(eligible.values())
     members = [node for node in eligible.values() if node.has_etcd]
     dead_members = [node.name for node in members if node.name not in live_nodes]
     # A member that is briefly dead stays, as long as such members are a minority.

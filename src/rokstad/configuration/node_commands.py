@@ -38,6 +38,19 @@ class DrainNode(Command, frozen=True):
         return node_changes.drain_node(configuration, self.name, is_removal=self.is_removal)
 
 
+class DrainZone(Command, frozen=True):
+    """Begins the removal of all nodes of a zone at once, so that none replaces another."""
+
+    zone: str
+    abandons_disks: bool = False
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        for name in node_changes.list_zone_nodes(configuration, self.zone):
+            command = DrainNode(name, is_removal=True, abandons_disk=self.abandons_disks)
+            configuration = command.apply_to(configuration)
+        return configuration
+
+
 class CancelDrain(Command, frozen=True):
     name: str
 
@@ -86,4 +99,12 @@ class ChangeSettings(Command, frozen=True):
         return configuration
 
 
-NodeCommand = AddNodes | DrainNode | CancelDrain | RemoveNode | ConfirmNodeStopped | ChangeSettings
+NodeCommand = (
+    AddNodes
+    | DrainNode
+    | DrainZone
+    | CancelDrain
+    | RemoveNode
+    | ConfirmNodeStopped
+    | ChangeSettings
+)

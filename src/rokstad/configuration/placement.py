@@ -1,7 +1,8 @@
 """Which nodes store which links. journal/032-placement.md compares the alternatives.
 
 Links are spread over a few copysets, at most one per node, so that few combinations of failures
-take a majority from any link. Losing a node moves only that node's replicas.
+take a majority from any link. Losing a node moves only that node's replicas. The limit per zone
+precedes the balance of the load.
 """
 
 import math
@@ -14,13 +15,13 @@ from msgspec.structs import replace
 
 from rokstad.configuration.model import Configuration, Inventory, NodeInfo
 from rokstad.configuration.replica_set import ReplicaSet
+from rokstad.configuration.zones import count_zones, get_zone_limit
 from rokstad.prediction.neighbourhood import plan_neighbourhoods
 
 Members = tuple[str, ...]
 
 # A link moves only if staying would load a node above this multiple of the mean.
 _LOAD_TOLERANCE = 1.1
-_MAX_ETCD_MEMBERS = 5
 
 
 class LinkGroup(NamedTuple):
@@ -37,11 +38,6 @@ def group_links(inventory: Inventory) -> list[LinkGroup]:
         for links in plan_neighbourhoods(inventory)
     ]
     return sorted(groups, key=lambda group: (-group.sensor_count, group.links))
-
-
-def get_default_replica_count(node_count: int) -> int:
-    """Return 1, 3 or 5. This is also the number of etcd members."""
-    return min(_MAX_ETCD_MEMBERS, (node_count - 1) | 1)
 
 
 def place_new_links(configuration: Configuration) -> Configuration:
@@ -62,16 +58,23 @@ def place_new_links(configuration: Configuration) -> Configuration:
 
 
 def distribute_links(
-    configuration: Configuration, groups: Sequence[LinkGroup], nodes: Collection[str]
+    configuration: Configuration,
+    groups: Sequence[LinkGroup],
+    nodes: Collection[str],
+    dead_nodes: Collection[str] = (),
 ) -> Configuration:
-    """Set the targets that spread all links over `nodes`, of which there must be enough."""
+    """Set the targets that spread all links over `nodes`, of which there must be enough.
+
+    `dead_nodes` keep their replicas, but replace another node only if their zone must.
+    """
     names = tuple(sorted(nodes))
     current = [_get_target(configuration, group.links[0]) for group in groups]
     is_resized = any(len(members) != configuration.replica_count for members in current)
     if is_resized or not set(names) <= set(configuration.placement_nodes):
         planned = _assign_copysets(groups, current, _list_copysets(configuration, names))
     else:
-        planned = _substitute_nodes(groups, current, [configuration.nodes[name] for name in names])
+        candidates = [configuration.nodes[name] for name in names]
+        planned = _substitute_nodes(groups, current, candidates, dead_nodes)
     targets = {
         link: members
         for group, members in zip(groups, planned, strict=True)
@@ -92,12 +95,24 @@ def transfer_links(configuration: Configuration, source: str, recipient: str) ->
     return _set_targets(configuration, targets, substitute_node(configuration.placement_nodes))
 
 
+def exceeds_zone_limit(configuration: Configuration) -> bool:
+    """Return whether a link's target has more members in one zone than the nodes make necessary."""
+    nodes = configuration.nodes
+    placed = [nodes[name] for name in configuration.placement_nodes]
+    limit = get_zone_limit(placed, configuration.replica_count)
+    targets = {_get_target(configuration, link) for link in configuration.placements}
+    return any(max(count_zones(map(nodes.__getitem__, each)).values()) > limit for each in targets)
+
+
 def choose_etcd_nodes(nodes: Iterable[NodeInfo], member_count: int) -> set[str]:
-    """Keep the current members among `nodes`, and add others from the least used zones."""
+    """Keep the current members that the limit per zone allows, and add the least used zones'."""
     remaining, chosen = list(nodes), set[str]()
-    zone_counts: Counter[str] = Counter()
+    limit, zone_counts = get_zone_limit(remaining, member_count), Counter[str]()
     while remaining and len(chosen) < member_count:
-        node = min(remaining, key=lambda node: (not node.has_etcd, zone_counts[node.zone]))
+        node = min(
+            (node for node in remaining if zone_counts[node.zone] < limit),
+            key=lambda node: (not node.has_etcd, zone_counts[node.zone]),
+        )
         remaining.remove(node)
         chosen.add(node.name)
         zone_counts[node.zone] += 1
@@ -134,21 +149,32 @@ def _get_load(loads: Counter[str], nodes: Members) -> tuple[int, int]:
 
 
 def _list_copysets(configuration: Configuration, names: Sequence[str]) -> list[Members]:
-    """Return the fewest copysets that contain each node equally often and each zone evenly.
+    """Return few copysets that keep the limit per zone, and use the nodes as evenly as it allows.
 
     The nodes' slots, sorted by zone, are assigned to the sets in turn. Any two sets therefore
     differ by at most one in their number of nodes of a zone. Each zone fills its slots with its
     oldest nodes first, so growth changes the first sets little.
     """
-    divisor = math.gcd(len(names), configuration.replica_count)
-    set_count, slot_count = len(names) // divisor, configuration.replica_count // divisor
-    zones = {name: configuration.nodes[name].zone for name in names}
-    slots = sorted(list(zones.values()) * slot_count)
-    nodes = {zone: cycle([name for name in names if zones[name] == zone]) for zone in set(slots)}
-    return [
+    members, replica_count = (
+        [configuration.nodes[name] for name in names],
+        configuration.replica_count,
+    )
+    sizes, limit = count_zones(members), get_zone_limit(members, replica_count)
+    is_even = max(sizes.values()) * replica_count <= limit * len(names)
+    set_count = len(names) // (math.gcd(len(names), replica_count) if is_even else 1)
+    # Each slot goes to the zone with the fewest slots per node, among those below their limit.
+    offers = sorted(
+        (index / size, zone)
+        for zone, size in sizes.items()
+        for index in range(min(size, limit) * set_count)
+    )
+    slots = sorted(zone for _, zone in offers[: set_count * replica_count])
+    nodes = {zone: cycle([node.name for node in members if node.zone == zone]) for zone in sizes}
+    copysets = (
         tuple(sorted(next(nodes[zone]) for zone in slots[index::set_count]))
         for index in range(set_count)
-    ]
+    )
+    return list(dict.fromkeys(copysets))
 
 
 def _assign_copysets(
@@ -171,24 +197,31 @@ def _assign_copysets(
 
 
 def _substitute_nodes(
-    groups: Sequence[LinkGroup], current: Sequence[Members], nodes: Sequence[NodeInfo]
+    groups: Sequence[LinkGroup],
+    current: Sequence[Members],
+    nodes: Sequence[NodeInfo],
+    dead_nodes: Collection[str],
 ) -> list[Members]:
-    """Replace each member that is not in `nodes` by the least loaded node of a least used zone."""
+    """Replace each member that is not in `nodes` or exceeds the limit of its zone.
+
+    Its substitute is the least loaded node of a least used zone.
+    """
     zones = {node.name: node.zone for node in nodes}
     loads: Counter[str] = Counter()
     for group, members in zip(groups, current, strict=True):
         _add_load(loads, members, group.sensor_count)
     planned = []
     for group, members in zip(groups, current, strict=True):
-        kept = [node for node in members if node in zones]
+        limit, zone_counts, kept = get_zone_limit(nodes, len(members)), Counter[str](), set[str]()
+        _add_load(loads, members, -group.sensor_count)
         while len(kept) < len(members):
-            zone_counts = Counter(zones[node] for node in kept)
-            substitute = min(
-                (zone_counts[zone], loads[node], node)
+            node = min(
+                (node not in members, node in dead_nodes, zone_counts[zone], loads[node], node)
                 for node, zone in zones.items()
-                if node not in kept
-            )[2]
-            loads[substitute] += group.sensor_count
-            kept.append(substitute)
+                if node not in kept and zone_counts[zone] < limit
+            )[-1]
+            kept.add(node)
+            zone_counts[zones[node]] += 1
+        _add_load(loads, kept, group.sensor_count)
         planned.append(tuple(sorted(kept)))
     return planned

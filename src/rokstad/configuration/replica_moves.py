@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping
+from itertools import product
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.placement import has_reached_target
 from rokstad.configuration.replica_set import ChangeReady, ReplicaSet
+from rokstad.configuration.zones import find_essential_zones
 
 # A link has no owner from the start of a change until its replicas have exchanged summaries.
 # On a busy node, all the changes that begin together wait for one another.
@@ -30,21 +32,12 @@ def advance_placements(
         for link, target in configuration.placement_targets.items()
         if not has_reached_target(placements[link], target)
     }
-    for link, target in targets.items():
-        replicas = placements[link]
-        if replicas.is_changing:
+    for link in targets:
+        if placements[link].is_changing:
             continue
-        missing = [node for node in target if node not in replicas.members]
-        surplus = [node for node in replicas.members if node not in target]
-        # The last newcomer cannot become the next owner, so the order differs between links.
-        joining = min(
-            missing,
-            key=lambda n: (n not in live_nodes, crc32(f"{n}/{link}".encode())),
-            default=None,
+        changed = _choose_change(
+            configuration, link, placements[link], live_nodes, owners.get(link)
         )
-        # The owner leaves last, so that the link changes owner only once.
-        leaving = min(surplus, key=lambda n: (n in live_nodes, n == owners.get(link)), default=None)
-        changed = replicas.begin_change(joining=joining, leaving=leaving)
         is_busy = any(change_counts[node] >= MAX_CHANGES_PER_NODE for node in changed.nodes)
         if _can_complete_change(changed, live_nodes) and not is_busy:
             placements[link] = changed
@@ -60,6 +53,43 @@ def complete_changes(changes: set[ChangeReady], configuration: Configuration) ->
         if configuration.placements.get(change.link) == change.replica_set
     }
     return replace(configuration, placements=configuration.placements | completed)
+
+
+def _choose_change(
+    configuration: Configuration,
+    link: str,
+    replicas: ReplicaSet,
+    live_nodes: frozenset[str],
+    owner: str | None,
+) -> ReplicaSet:
+    """Return the next step to the target, which makes no further zone essential if it need not."""
+    target = configuration.placement_targets[link]
+    missing: list[str | None] = [node for node in target if node not in replicas.members]
+    surplus: list[str | None] = [node for node in replicas.members if node not in target]
+    essential_zones = {
+        zone
+        for members in (replicas.members, target)
+        for zone in find_essential_zones(configuration, members)
+    }
+
+    def rank_change(change: ReplicaSet) -> tuple[int, ...]:
+        zones = set(find_essential_zones(configuration, change.next_members))
+        return (
+            len(zones - essential_zones),
+            change.joining not in live_nodes,
+            change.leaving in live_nodes,
+            # The owner leaves last, so that the link changes owner only once.
+            change.leaving == owner,
+            len(zones),
+            # The last newcomer cannot become the next owner, so the order differs between links.
+            crc32(f"{change.joining}/{link}".encode()),
+        )
+
+    pairs = product(missing or [None], surplus or [None])
+    changes = (
+        replicas.begin_change(joining=joining, leaving=leaving) for joining, leaving in pairs
+    )
+    return min(changes, key=rank_change)
 
 
 def _can_complete_change(replicas: ReplicaSet, live_nodes: frozenset[str]) -> bool:

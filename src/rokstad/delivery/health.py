@@ -7,6 +7,11 @@ import msgspec
 
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.revocations import describe_revocation
+from rokstad.configuration.zones import (
+    describe_layout_risks,
+    describe_lost_zones,
+    describe_placement_risks,
+)
 from rokstad.context.components import Component
 from rokstad.delivery.views import ClusterView
 
@@ -66,7 +71,11 @@ def add_health(
         view.problems.append(
             f"{blocked_count} link(s) have no majority of replicas that can write."
         )
+    reachable = [node.name for node in view.nodes if node.is_reachable]
     view.problems += [
+        *describe_lost_zones(configuration, reachable),
+        *describe_layout_risks(configuration),
+        *(() if is_limited else describe_placement_risks(configuration)),
         *_compare_versions("Rokstad", {name: each.version for name, each in reports.items()}),
         *_compare_versions("etcd", {name: each.etcd_version for name, each in reports.items()}),
         *(
