@@ -10,6 +10,9 @@ from rokstad.protocol.link import MAX_MAX_AGE, MIN_MAX_AGE
 
 ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO")]
 OutputOption = Annotated[Path, typer.Option("--output", metavar="DIR", file_okay=False)]
+EdgeOption = Annotated[
+    bool, typer.Option(help="Run an edge collector for each dam that has a backhaul_outage.")
+]
 MaxAgeOption = Annotated[
     int, typer.Option(min=MIN_MAX_AGE, max=MAX_MAX_AGE, help="Limit on the p99 age in seconds.")
 ]

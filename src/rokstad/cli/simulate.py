@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from rokstad.cli.progress import create_progress
-from rokstad.cli.runs import MaxAgeOption, OutputOption, ScenarioArgument, print_summary
+from rokstad.cli.runs import EdgeOption, MaxAgeOption, OutputOption, ScenarioArgument, print_summary
 from rokstad.protocol.link import DEFAULT_MAX_AGE
 
 _MAX_COMPARED_READINGS = 500_000
@@ -20,6 +20,7 @@ def run_simulation(
     side_information: Annotated[
         bool, typer.Option(help="Predict each sensor from its neighbours.")
     ] = True,
+    edge: EdgeOption = True,
     rules_path: Annotated[
         Path | None,
         typer.Option(
@@ -52,6 +53,7 @@ def run_simulation(
             simulate_scenario,
             scenario,
             max_age=max_age,
+            has_edges=edge,
             report_progress=partial(progress.advance, task),
         )
         summary = simulate(output_directory, has_side_information=side_information, rules=rules)

@@ -59,6 +59,10 @@ class SupersededSeries:
             if key.startswith(_SUPERSEDED_KEY_PREFIX)
         }
 
+    def get_end(self, series_id: int) -> int | None:
+        """Return the second from which `series_id` is superseded, if it is."""
+        return self._seconds.get(series_id)
+
     def record_takeover(self, series_id: int, second: int, revision: Revision) -> StateRecord:
         """Note that `series_id` is superseded from `second`, and return the record of that."""
         self._seconds[series_id] = second

@@ -98,3 +98,15 @@ class RiskBudget:
             return None
         self._saved_balance = self.balance
         return msgspec.msgpack.encode((self.balance, self._counts))
+
+
+def decode_balance(saved: bytes) -> float:
+    """Return the balance in a result of `RiskBudget.save_if_changed`."""
+    return RiskBudget(1, 1, saved).balance
+
+
+def lower_balance(saved: bytes | None, balance: float, sensor_count: int) -> bytes | None:
+    """Return the state `saved` with another collector's `balance`, or None unless that is lower."""
+    budget = RiskBudget(sensor_count, 1, saved)
+    balance = max(balance, -_MAX_DEFICIT_SECONDS * budget._allowance)
+    return msgspec.msgpack.encode((balance, budget._counts)) if balance < budget.balance else None

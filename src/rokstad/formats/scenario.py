@@ -70,6 +70,12 @@ class RadioOutage(_Event, frozen=True, tag="radio_outage"):
     duration: _Seconds
 
 
+class BackhaulOutage(_Event, frozen=True, tag="backhaul_outage"):
+    """The gateway and the edge collector of `link` cannot reach the cluster. The radio works."""
+
+    duration: _Seconds
+
+
 class SensorReboot(_Event, frozen=True, tag="sensor_reboot"):
     """`fraction` of the link's sensors lose their RAM and are off the air for `duration`."""
 
@@ -85,7 +91,7 @@ class WeakPath(_Event, frozen=True, tag="weak_path"):
     loss: _Probability
 
 
-ScenarioEvent = RadioOutage | SensorReboot | WeakPath
+ScenarioEvent = RadioOutage | BackhaulOutage | SensorReboot | WeakPath
 
 
 class ScenarioSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -261,5 +267,6 @@ def _describe_error(error: msgspec.ValidationError, document: dict[str, Any]) ->
     if problem.startswith("Expected"):
         problem = f"{problem.partition(', got')[0].lower()}, got {reprlib.repr(value)}"
     elif location.endswith(".type"):
-        problem = f"expected radio_outage, sensor_reboot or weak_path, got {reprlib.repr(value)}"
+        names = "radio_outage, backhaul_outage, sensor_reboot or weak_path"
+        problem = f"expected {names}, got {reprlib.repr(value)}"
     return f"{location}: {problem}"

@@ -1,9 +1,9 @@
 """How a gateway finds its link's epoch and owner. It stores nothing and does not use etcd."""
 
 from rokstad.configuration.replica_set import ReplicaSet
-from rokstad.protocol.rates import NO_EPOCH
+from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.replication.epochs import merge_epochs
-from rokstad.replication.messages import OwnerReport
+from rokstad.replication.messages import GATEWAY_EPOCH_LIMIT, OwnerReport
 from rokstad.replication.timers import Clock
 
 # A recovering replica may report an old promise, so a recovered quorum is worth a short wait.
@@ -17,6 +17,8 @@ class OwnerDiscovery:
         self._clock = clock
         self.replica_set: ReplicaSet | None = None
         self.epoch = NO_EPOCH
+        # The highest epoch that a node has reported to own.
+        self.owned_epoch = NO_EPOCH
         self.owner_incarnation = 0
         self._epoch_owner: str | None = None
         self._reports: dict[str, OwnerReport] = {}
@@ -29,11 +31,17 @@ class OwnerDiscovery:
         """The node that owns `epoch`, if the gateway may follow it."""
         return self._epoch_owner if self._is_epoch_known else None
 
+    def fence_owner(self) -> None:
+        """Follow only an epoch that is yet to begin. Queries then make the owner claim one."""
+        if self.epoch.nonce and self.epoch.number + 1 < GATEWAY_EPOCH_LIMIT:
+            self.epoch, self._epoch_owner = Epoch(self.epoch.number + 1, 0), None
+
     def receive_report(self, node: str, report: OwnerReport) -> None:
         if not self._follow_replica_set(node, report):
             return
         epoch = merge_epochs(self.epoch, report.promised or NO_EPOCH)
         epoch = merge_epochs(epoch, report.owned_epoch or NO_EPOCH)
+        self.owned_epoch = max(self.owned_epoch, report.owned_epoch or NO_EPOCH)
         if report.owned_epoch == epoch:
             self._epoch_owner, self.owner_incarnation = node, report.incarnation
         elif epoch != self.epoch or node == self._epoch_owner:

@@ -1,8 +1,12 @@
 """The gateways of one process, without I/O. Their messages to a node share one frame."""
 
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from functools import partial
 
+import msgspec
+
+from rokstad.gateway.edge_messages import REPLY_DECODER, EdgeRequest, decode_entries
 from rokstad.gateway.link import Gateway
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.replication.frames import GATEWAY_REPLY_DECODER, Outbox, decode_frame
@@ -20,12 +24,14 @@ class GatewayHost:
         *,
         name: str = "gateway",
         reports_commits: bool = False,
+        edge_links: Collection[str] = (),
     ) -> None:
         """Create a gateway for each link of `budgets`. `rng` must differ between process starts.
 
         `name` identifies the process to operators.
         With `reports_commits`, owners report each commit at once instead of with the next tick,
         so that accelerated link time can wait for `Gateway.uncommitted_count` to reach zero.
+        `edge_links` have an edge collector, to which the driver sends `drain_edge_frame`.
         """
         self._nodes = list(nodes)
         self._name = name
@@ -33,6 +39,8 @@ class GatewayHost:
         self._outbox = Outbox()
         self.malformed_frame_count = 0
         self._budgets, self._rng, self._reports_commits = budgets, rng, reports_commits
+        self._edge_links = edge_links
+        self._edge_requests: list[tuple[str, EdgeRequest]] = []
         self.gateways: dict[str, Gateway] = {}
         for link in budgets:
             self.start_session(link)
@@ -47,6 +55,7 @@ class GatewayHost:
             clock=self._clock,
             rng=self._rng,
             reports_commits=self._reports_commits,
+            send_to_edge=partial(self._queue_request, link) if link in self._edge_links else None,
         )
 
     def set_nodes(self, nodes: Sequence[str]) -> None:
@@ -69,6 +78,15 @@ class GatewayHost:
         # A later entry of the frame can reveal a higher epoch.
         return [(link, each) for link, each, epoch in beacons if epoch == self.gateways[link].epoch]
 
+    def receive_edge_frame(self, frame: bytes) -> list[tuple[str, Packet]]:
+        """Return the (link, beacon) pairs to transmit."""
+        return [
+            (link, beacon)
+            for link, reply in decode_entries(frame, REPLY_DECODER)
+            if link in self.gateways
+            for beacon in self.gateways[link].receive_edge_reply(reply)
+        ]
+
     def advance_time(self, now: float) -> None:
         """Run the timers. `now` is the machine's monotonic time in seconds."""
         self._clock.advance_time(now)
@@ -78,3 +96,11 @@ class GatewayHost:
     def drain_frames(self) -> list[tuple[str, bytes]]:
         """Return the (node, frame) pairs to send."""
         return self._outbox.drain_frames()
+
+    def drain_edge_frame(self) -> bytes | None:
+        """Return the frame to send to the edge collector, if there is one."""
+        requests, self._edge_requests = self._edge_requests, []
+        return msgspec.msgpack.encode(requests) if requests else None
+
+    def _queue_request(self, link: str, request: EdgeRequest) -> None:
+        self._edge_requests.append((link, request))

@@ -2,12 +2,14 @@
 
 import random
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 
 from msgspec.structs import replace
 
 from rokstad.gateway.discovery import OwnerDiscovery
+from rokstad.gateway.edge_messages import EdgeQuery, EdgeReply, EdgeReport, EdgeRequest
+from rokstad.gateway.edge_selection import EdgeSelector
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch
@@ -22,10 +24,16 @@ MAX_BUFFERED_TICKS = 900
 _MAX_SILENT_OWNERS = 2
 _QUERY_AFTER_SECONDS = 1.0
 _STALLED_AFTER_SECONDS = 4.0
+# The interval of the queries to the edge collector, and while that is selected to the nodes.
+_EDGE_QUERY_SECONDS = 1.0
 
 
 class Gateway:
-    """Sends ticks to the owner of the highest known epoch, and accepts beacons only from it."""
+    """Sends ticks to the owner of the highest known epoch, and accepts beacons only from it.
+
+    With `send_to_edge`, an edge collector can take the owner's place. Each switch begins a session,
+    which voids the replies of the other side, and makes the next one start a new collector.
+    """
 
     def __init__(
         self,
@@ -37,6 +45,7 @@ class Gateway:
         clock: Clock,
         rng: random.Random,
         reports_commits: bool,
+        send_to_edge: Callable[[EdgeRequest], None] | None = None,
     ) -> None:
         self._link = link
         self._name = name
@@ -47,6 +56,8 @@ class Gateway:
         self._reports_commits = reports_commits
         self._session = rng.getrandbits(63)
         self._discovery = OwnerDiscovery(clock)
+        self._send_to_edge, self._edge = send_to_edge, EdgeSelector(clock)
+        self._edge_timer = RetryTimer(clock, _EDGE_QUERY_SECONDS)
         # The ticks that the owner has processed, but whose records are not known to be durable.
         self._answered: deque[messages.Tick] = deque()
         self._unanswered: deque[messages.Tick] = deque()
@@ -80,6 +91,11 @@ class Gateway:
         return self._discovery.owner is not None
 
     @property
+    def uses_edge(self) -> bool:
+        """Whether the edge collector gets the ticks."""
+        return self._edge.is_selected
+
+    @property
     def unanswered_count(self) -> int:
         """The number of ticks that the current owner has not processed."""
         return len(self._unanswered)
@@ -99,6 +115,8 @@ class Gateway:
         if self.uncommitted_count >= MAX_BUFFERED_TICKS:
             self._drop_oldest_tick()
         self._unanswered.append(messages.Tick(second, list(arrivals)))
+        if self._edge.count_tick():
+            self._switch_collector()
         self._send_ticks()
 
     def receive_reply(self, node: str, reply: messages.GatewayReply) -> list[Packet]:
@@ -111,9 +129,24 @@ class Gateway:
             if all(epoch.number < messages.GATEWAY_EPOCH_LIMIT for epoch in epochs):
                 self._receive_report(node, reply)
             return []
-        if reply.epoch != self.epoch or node != self._discovery.owner:
+        if reply.epoch != self.epoch or node != self._discovery.owner or self.uses_edge:
             self.refused_reply_count += 1
             return []
+        if self._unanswered and self._unanswered[0].second <= reply.answered_second:
+            self._edge.record_owner_progress()
+        return self._apply_reply(reply)
+
+    def receive_edge_reply(self, reply: EdgeReply) -> list[Packet]:
+        """Return the beacons to transmit."""
+        if reply.session != self._session:
+            return []
+        if isinstance(reply, EdgeReport):
+            self._edge.record_edge_reply(reply)
+            return []
+        self._edge.record_edge_reply()
+        return self._apply_reply(reply) if self.uses_edge else []
+
+    def _apply_reply(self, reply: messages.TickReply) -> list[Packet]:
         while self._unanswered and self._unanswered[0].second <= reply.answered_second:
             self._answered.append(self._unanswered.popleft())
             self._sent_count = max(self._sent_count - 1, 0)
@@ -137,10 +170,29 @@ class Gateway:
             else:
                 self._send_batch(None, [self._answered[-1]])
         is_searching = not self.is_attached or waiting_seconds >= _QUERY_AFTER_SECONDS
-        if is_searching and self._query_timer.poll_expiry():
+        is_edge_query_due = False
+        if self._send_to_edge and (is_edge_query_due := self._edge_timer.poll_expiry()):
+            self._send_to_edge(EdgeQuery(self._session, self._discovery.owned_epoch))
+        if (
+            is_edge_query_due
+            if self.uses_edge
+            else is_searching and self._query_timer.poll_expiry()
+        ):
             # The random nodes reveal a replica set that has changed completely.
             others = self._rng.sample(nodes, min(len(nodes), 2))
-            self._send_queries(others, is_stalled=waiting_seconds >= _STALLED_AFTER_SECONDS)
+            is_stalled = waiting_seconds >= _STALLED_AFTER_SECONDS and not self.uses_edge
+            self._send_queries(others, is_stalled=is_stalled)
+
+    def _switch_collector(self) -> None:
+        """Offer the uncommitted ticks to the other side."""
+        self._session = self._rng.getrandbits(63)
+        if self.uses_edge:
+            # The owner then has a new epoch, and no collector, by the time of the handback.
+            self._discovery.fence_owner()
+        self._unanswered.extendleft(reversed(self._answered))
+        self._answered.clear()
+        self._sent_count = 0
+        self._record_progress()
 
     def _receive_report(self, node: str, report: messages.OwnerReport) -> None:
         discovery = self._discovery
@@ -152,6 +204,10 @@ class Gateway:
             self._open_grants = replace(self._open_grants, is_outdated=True)
         if is_first:
             self._send_queries((), is_stalled=False)
+        if self.uses_edge:
+            if node == discovery.owner and report.owned_epoch == self.epoch:
+                self._edge.record_owner_report()
+            return
         if discovery.epoch != epoch:
             self._unanswered.extendleft(reversed(self._answered))
             self._answered.clear()
@@ -189,18 +245,20 @@ class Gateway:
             self._send_batch(self._unanswered[first - 1].second if first else None, ticks)
 
     def _send_batch(self, previous_second: int | None, ticks: list[messages.Tick]) -> None:
-        if owner := self._discovery.owner:
+        batch = messages.TickBatch(
+            self._session,
+            self._discovery.owned_epoch if self.uses_edge else self.epoch,
+            self._budget,
+            previous_second,
+            ticks,
+            is_current=ticks[-1].second == self._newest_second,
+            reports_commits=self._reports_commits,
+            gateway_name=self._name,
+            recent_packet_count=sum(self._packet_counts),
+            open_grants=self._open_grants,
+        )
+        if self._send_to_edge and self.uses_edge:
+            self._send_to_edge(batch)
+        elif owner := self._discovery.owner:
             self._silent_owners.add(self._discovery.owner_incarnation)
-            batch = messages.TickBatch(
-                self._session,
-                self.epoch,
-                self._budget,
-                previous_second,
-                ticks,
-                is_current=ticks[-1].second == self._newest_second,
-                reports_commits=self._reports_commits,
-                gateway_name=self._name,
-                recent_packet_count=sum(self._packet_counts),
-                open_grants=self._open_grants,
-            )
             self._outbox.add_message(owner, self._link, batch)

@@ -42,7 +42,7 @@ class LocalAlarms:
             now=0,
             lost=local.summary.lost,
         )
-        local.collector.set_limits(self._monitor.critical_indices)
+        local.set_limits(self._monitor.critical_indices)
 
     def add_records(
         self,

@@ -1,5 +1,6 @@
 """Runs fields against their collectors in one process, in virtual time, with one ideal replica."""
 
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 import pyarrow as pa
@@ -12,7 +13,8 @@ from rokstad.delivery.source import LinkSource
 from rokstad.delivery.stream import OrderedStream
 from rokstad.prediction.neighbourhood import Neighbourhood, plan_neighbourhoods
 from rokstad.protocol.link import LinkConfig, Packet
-from rokstad.protocol.rates import Epoch
+from rokstad.protocol.open_grants import OpenGrants
+from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import Block, LinkSummary, Record
 from rokstad.storage.coverage import SensorRange
 from rokstad.storage.store import Store
@@ -33,7 +35,10 @@ class LocalLink:
             config, epoch=_EPOCH, summary=LinkSummary(), is_rate_table_complete=True,
             neighbourhood=neighbourhood, second=start,
         )  # fmt: skip
+        self.config, self.neighbourhood = config, neighbourhood
         self.summary = LinkSummary()
+        self._limits: Sequence[Limits] | None = None
+        self._earlier_counters: Counter[str] = Counter()
         self._link, self._store = config.link, store
         self._source = LinkSource(self.summary, config.sensors)
         self._stream = OrderedStream(
@@ -41,16 +46,45 @@ class LocalLink:
         )
         self._unwritten: list[Record] = []
 
-    def advance(self, second: int, arrivals: list[Packet]) -> Step:
+    def advance(self, second: int, arrivals: list[Packet], *, can_transmit: bool = True) -> Step:
         """Process one tick. Its records are durable at once."""
-        step = self.collector.advance(second, arrivals)
-        merge_records(self.summary, step.records)
-        self._source.note_records(step.records)
+        step = self.collector.advance(second, arrivals, can_transmit=can_transmit)
+        self.add_records(step.records)
         self.collector.confirm_records(step.records)
-        self._unwritten += step.records
+        return step
+
+    def add_records(self, records: list[Record]) -> None:
+        """Store `records`, and pass them to the stream."""
+        merge_records(self.summary, records)
+        self._source.note_records(records)
+        self._unwritten += records
         if len(self._unwritten) >= _WRITE_BATCH_RECORDS:
             self._write_records()
-        return step
+
+    def set_limits(self, limits: Sequence[Limits]) -> None:
+        """Give this and each later collector the sensors' critical limits."""
+        self._limits = limits
+        self.collector.set_limits(limits)
+
+    def restart_collector(
+        self,
+        epoch: Epoch,
+        neighbourhood: Neighbourhood | None,
+        second: int,
+        open_grants: OpenGrants | None,
+    ) -> None:
+        """Replace the collector, as the owner of a new epoch does."""
+        self._earlier_counters, self.neighbourhood = self.sum_counters(), neighbourhood
+        self.collector = LinkCollector(
+            self.config, epoch=epoch, summary=self.summary, is_rate_table_complete=True,
+            neighbourhood=neighbourhood, second=second, open_grants=open_grants,
+        )  # fmt: skip
+        if self._limits is not None:
+            self.collector.set_limits(self._limits)
+
+    def sum_counters(self) -> Counter[str]:
+        """Return the sums of `LinkStatus.counters` over all collectors so far."""
+        return self._earlier_counters + Counter(self.collector.get_status().counters)
 
     def poll_readings(self) -> Iterator[pa.RecordBatch]:
         """Yield the readings that the stream can deliver now."""

@@ -3,17 +3,22 @@
 import hashlib
 from collections import Counter
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from rokstad.alarms.rules import Rule
+from rokstad.collector.link import Step
 from rokstad.errors import RokstadError
 from rokstad.formats.scenario import Scenario, WeakPath
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.link import DEFAULT_MAX_AGE, MICROSECONDS, LinkConfig
 from rokstad.simulation.alarm_log import LocalAlarms, write_alarm_events
+from rokstad.simulation.backhaul import BackhaulSettings, DamSite
 from rokstad.simulation.drift_log import DriftLog
 from rokstad.simulation.field import create_field
+from rokstad.simulation.outages import OutageSchedule
 from rokstad.simulation.outputs import SCHEMAS, RunWriter
 from rokstad.simulation.runner import create_local_links
 from rokstad.simulation.summary import RunSummary
@@ -23,6 +28,7 @@ from rokstad.simulation.verification_times import VerificationTimes
 _PROGRESS_SECONDS = 24 * 3600
 # A run fails if a link delivers less than this share of the readings of such an interval.
 _MIN_PROGRESS_SHARE = 0.01
+_DEFAULT_BACKHAUL = BackhaulSettings()
 
 
 class _ProgressCheck:
@@ -63,12 +69,15 @@ def simulate_scenario(
     *,
     max_age: int = DEFAULT_MAX_AGE,
     has_side_information: bool = True,
+    has_edges: bool = True,
+    backhaul: BackhaulSettings = _DEFAULT_BACKHAUL,
     rules: Sequence[Rule] = (),
     report_progress: Callable[[int], None] = lambda reading_count: None,
 ) -> dict[str, Any]:
     """Write the run's files and return its summary. `report_progress` gets each delivered count.
 
-    Alarms are evaluated only if there are `rules`.
+    Alarms are evaluated only if there are `rules`. Only a dam with a `backhaul_outage` has
+    gateways, a `backhaul` and, if `has_edges`, an edge collector.
     """
     configs = build_link_configs(scenario, max_age)
     links = create_local_links(configs, scenario.start, has_side_information=has_side_information)
@@ -80,16 +89,29 @@ def simulate_scenario(
     )
     progress = _ProgressCheck(scenario)
     verification_times = VerificationTimes()
-    with RunWriter(output_directory, list(SCHEMAS), verification_times) as writer:
+    schedule = OutageSchedule(scenario)
+    create_site = partial(
+        DamSite, schedule=schedule, start=scenario.start, has_edge=has_edges, settings=backhaul
+    )
+    with ExitStack() as stack:
+        writer = stack.enter_context(RunWriter(output_directory, list(SCHEMAS), verification_times))
+        sites = [
+            stack.enter_context(closing(create_site({link: links[link] for link in dam_links})))
+            for dam_links in schedule.group_links(configs).values()
+        ]
+        second = scenario.start
         while fields:
+            second, steps = second + 1, dict[str, Step]()
+            arrivals = {link: field.run_second() for link, field in fields.items()}
+            for site in sites:
+                steps |= site.advance(second, arrivals)
             for link, field in list(fields.items()):
-                arrivals = field.run_second()
                 if field.radio.violations:
                     raise RokstadError(
                         f"link {link!r} exceeded the radio's {', '.join(field.radio.violations)} "
                         f"in second {field.second - 1 - scenario.start}"
                     )
-                step = links[link].advance(field.second, arrivals)
+                step = steps.get(link) or links[link].advance(second, arrivals[link])
                 verification_times.add_records(
                     field.config.sensors, step.records, field.second * MICROSECONDS
                 )
@@ -110,7 +132,10 @@ def simulate_scenario(
                     del fields[link]
                 else:
                     progress.check_link(field.config, field.second)
-        counters = {link: local.collector.get_status().counters for link, local in links.items()}
+        counters = {link: local.sum_counters() for link, local in links.items()}
+        for site in sites:
+            for link in site.gateways:
+                counters[link] += site.count_edge_events(link)
         document = {**summary.build_document(counters), **drift.build_document()}
         writer.write_summary(document)
     write_alarm_events(alarms.values(), output_directory)

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
-from rokstad.formats.scenario import RadioOutage, Scenario
+from rokstad.formats.scenario import BackhaulOutage, RadioOutage, Scenario
 from rokstad.protocol.link import MICROSECONDS
 
 _MAX_BINS = 240
@@ -77,7 +77,7 @@ def read_timeline(scenario: Scenario, output_directory: Path, max_age: int) -> T
         recoveries=[
             Recovery(event.link, event.start, end := event.start + event.duration, end)
             for event in scenario.events
-            if isinstance(event, RadioOutage)
+            if isinstance(event, RadioOutage | BackhaulOutage)
             and event.duration
             and event.start < scenario.row_count
         ],

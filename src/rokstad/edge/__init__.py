@@ -1,0 +1,1 @@
+"""The collector at a dam, which takes over its links while they have no owner."""

@@ -1,0 +1,71 @@
+"""The collection of one link for one session of its gateway."""
+
+import random
+
+from msgspec.structs import replace
+
+from rokstad.collector.link import LinkCollector
+from rokstad.edge.link_state import SavedLink
+from rokstad.prediction.neighbourhood import Neighbourhood
+from rokstad.protocol.link import LinkConfig, Packet
+from rokstad.protocol.open_grants import OpenGrants
+from rokstad.protocol.records import Record
+from rokstad.replication.messages import TickBatch, TickReply
+
+# An owner's generations count the replaced devices of its epoch, and rarely reach these.
+_GENERATIONS = range(31, 127)
+
+
+class Collection:
+    """Runs a `LinkCollector` from the first tick of `batch`, in the epoch of the last owner.
+
+    Sensors refuse an epoch below one that they have seen. An edge therefore begins none, so that
+    it cannot lock out an owner that has never heard of it.
+    """
+
+    def __init__(
+        self,
+        link: str,
+        master_key: bytes,
+        saved: SavedLink,
+        neighbourhood: Neighbourhood | None,
+        batch: TickBatch,
+        rng: random.Random,
+    ) -> None:
+        self.session, self.epoch, self.neighbourhood = batch.session, saved.epoch, neighbourhood
+        self.config = LinkConfig(link, saved.sensors, master_key, batch.budget, saved.max_age)
+        self._inherited = batch.open_grants
+        self.collector = LinkCollector(
+            self.config,
+            epoch=saved.epoch,
+            summary=saved.summary,
+            # Only the gateway's record of the last beacon can show that no rate has changed since.
+            is_rate_table_complete=batch.open_grants is not None or not saved.summary.rates,
+            neighbourhood=neighbourhood,
+            second=batch.ticks[0].second - 1,
+            open_grants=batch.open_grants,
+        )
+        self.collector.restrict_to_edge(rng.choice(_GENERATIONS))
+
+    def process_batch(self, batch: TickBatch) -> tuple[list[Record], TickReply | None]:
+        """Return the records of the new ticks, and the reply. After a gap there is none."""
+        collector, records, beacons = self.collector, list[Record](), list[Packet]()
+        if batch.previous_second is not None and batch.previous_second > collector.second:
+            return [], None
+        for tick in batch.ticks:
+            can_transmit = batch.is_current and tick is batch.ticks[-1]
+            step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
+            # This only lets it acknowledge alerts. The sensors keep the readings.
+            collector.confirm_records(step.records)
+            records += step.records
+            beacons += step.beacons
+        second, grants = collector.second, self._get_open_grants() if beacons else None
+        return records, TickReply(batch.session, batch.epoch, second, second, beacons, grants)
+
+    def _get_open_grants(self) -> OpenGrants:
+        """Keep what the gateway knows of the register, which may be newer than the edge's."""
+        grants = self.collector.get_open_grants()
+        if inherited := self._inherited:
+            ends, starts = inherited.inventory_ends, inherited.fixed_starts
+            return replace(grants, inventory_ends=ends, fixed_starts=starts)
+        return grants

@@ -1,0 +1,66 @@
+"""What an edge collector has verified, in the form in which it is spooled and uploaded."""
+
+import zlib
+from collections.abc import Iterable
+from operator import attrgetter
+
+import msgspec
+
+from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import Block, NewestReading, SeriesStart
+
+SpooledRecord = Block | NewestReading | SeriesStart
+
+
+class DeviceRecords(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Records of the device `series_id`, verified with the key of the installation `identity`."""
+
+    address: int
+    identity: int
+    series_id: int
+    records: list[SpooledRecord]
+
+
+class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`risk_balance` is the link's allowance of undetected errors, if that has changed."""
+
+    devices: list[DeviceRecords]
+    risk_balance: float | None = None
+
+    def list_blocks(self) -> list[Block]:
+        return [each for device in self.devices for each in device.records if type(each) is Block]
+
+
+def compute_identity(sensor: SensorInfo) -> int:
+    """Return a checksum of what a restore can change at an address."""
+    return zlib.crc32(msgspec.msgpack.encode((sensor.sensor_id, float(sensor.error_bound))))
+
+
+def merge_chunks(chunks: Iterable[Chunk]) -> Chunk:
+    """Return one chunk for `chunks`, oldest first, with each run of a device as one block."""
+    records: dict[tuple[int, int, int], list[SpooledRecord]] = {}
+    risk_balance = None
+    for chunk in chunks:
+        risk_balance = risk_balance if chunk.risk_balance is None else chunk.risk_balance
+        for device in chunk.devices:
+            key = device.address, device.identity, device.series_id
+            records.setdefault(key, []).extend(device.records)
+    devices = [DeviceRecords(*key, _merge_records(records[key])) for key in sorted(records)]
+    return Chunk(devices, risk_balance)
+
+
+def _merge_records(records: list[SpooledRecord]) -> list[SpooledRecord]:
+    merged: list[SpooledRecord] = [each for each in records if type(each) is SeriesStart]
+    runs: list[list[Block]] = []
+    for block in sorted((each for each in records if type(each) is Block), key=attrgetter("start")):
+        if runs and runs[-1][-1].end == block.start:
+            runs[-1].append(block)
+        else:
+            runs.append([block])
+    for run in runs:
+        payload = pack_symbols(unpack_symbols([block.payload for block in run]))
+        merged.append(Block(run[0].address, run[0].start, run[-1].end, payload))
+    if readings := [each for each in records if type(each) is NewestReading]:
+        merged.append(max(readings, key=lambda each: each.second))
+    return merged
