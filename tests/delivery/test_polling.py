@@ -50,7 +50,7 @@ class Node:
     def register_request_handler(self, channel, handler, *, senders):
         self.handlers[channel] = handler
 
-    async def send_request(self, peer, channel, payload, *, timeout_seconds):
+    async def send_request(self, peer, channel, payload, *, timeout_seconds, is_bulk):
         return await (self.handlers[channel](peer, payload) if peer == "live" else asyncio.Future())
 
     def commit_reading(self, link, second):

@@ -14,7 +14,10 @@ _Value = TypeVar("_Value")
 
 
 class Call(Generic[_Request, _Reply]):
-    """A request channel, with the types of its messages and the peers that may use it."""
+    """A request channel, with the types of its messages and the peers that may use it.
+
+    `is_bulk` is for reads with large replies. See `Transport.send_request`.
+    """
 
     def __init__(
         self,
@@ -23,11 +26,13 @@ class Call(Generic[_Request, _Reply]):
         reply_type: type[_Reply],
         *,
         senders: Collection[PeerKind] = (PeerKind.NODE,),
+        is_bulk: bool = False,
     ) -> None:
         self.channel = channel
         self._request_type = request_type
         self._reply_type = reply_type
         self._senders = senders
+        self._is_bulk = is_bulk
 
     def encode_message(self, value: object) -> bytes:
         return msgspec.msgpack.encode(value)
@@ -59,7 +64,11 @@ class Call(Generic[_Request, _Reply]):
     ) -> _Reply:
         """Like `Transport.send_request`."""
         reply = await transport.send_request(
-            node, self.channel, self.encode_message(request), timeout_seconds=timeout_seconds
+            node,
+            self.channel,
+            self.encode_message(request),
+            timeout_seconds=timeout_seconds,
+            is_bulk=self._is_bulk,
         )
         return self.decode_message(reply, self._reply_type)
 

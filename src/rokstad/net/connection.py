@@ -36,12 +36,16 @@ class FrameKind(enum.IntEnum):
 
 
 class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`request_id` pairs a response with its request. An error's payload is its UTF-8 text."""
+    """`request_id` pairs a response with its request. An error's payload is its UTF-8 text.
+
+    The handler of a request is cancelled after `timeout_seconds`, unless that is None.
+    """
 
     kind: FrameKind
     channel: str
     request_id: int
     payload: bytes
+    timeout_seconds: float | None = None
 
 
 class Hello(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +73,8 @@ class Connection(asyncio.Protocol):
         self.peer = peer
         self.peer_hello: Hello | None = None
         self.is_closed = False
+        # The number of the peer's requests whose handlers are running.
+        self.request_count = 0
         # The result is None if the connection closes first.
         self.responses: dict[int, asyncio.Future[Frame | None]] = {}
         self._on_open, self._on_frame, self._on_close = on_open, on_frame, on_close

@@ -4,8 +4,9 @@ A peer is named by its certificate. A node has its own name. Gateways and admini
 listen, and each of their connections is a peer named "gateway/N" or "admin/N". That of an edge
 collector is named "edge/CREDENTIAL/N".
 
-Messages and requests to a node use separate connections, so a large response never delays a
-message. Messages may be lost, and are in order unless a connection was replaced between them.
+Messages and requests to a node use separate connections, and so does the bulk traffic of each
+kind. A query or a repair therefore never delays a vote, a ping or a live reading. Messages may be
+lost. Those of one connection are in order, unless it was replaced between them.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ import itertools
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Mapping
+from typing import NamedTuple
 
 import msgspec
 import structlog
@@ -34,6 +36,8 @@ NODE_DOMAIN = "node.rokstad.internal"
 _PROTOCOL = "rokstad/5"
 _CONNECT_TIMEOUT_SECONDS = 3.0
 _RECONNECT_DELAY_SECONDS = 0.2
+# A connection's further requests are refused while the handlers of this many are running.
+_MAX_RUNNING_REQUESTS = 4096
 
 _logger = structlog.get_logger()
 
@@ -50,6 +54,12 @@ class PeerKind(enum.StrEnum):
     GATEWAY = "gateway"
     ADMIN = "admin"
     EDGE = "edge"
+
+
+class _Route(NamedTuple):
+    peer: str
+    kind: FrameKind
+    is_bulk: bool = False
 
 
 def format_node_host(name: str) -> str:
@@ -87,7 +97,7 @@ class Transport:
         self._request_handlers: dict[str, RequestHandler] = {}
         self._senders: dict[tuple[FrameKind, str], Collection[PeerKind]] = {}
         self._disconnect_listeners: list[Callable[[str], None]] = []
-        self._routes: dict[tuple[str, FrameKind], Connection] = {}
+        self._routes: dict[_Route, Connection] = {}
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._identifiers = itertools.count(1)
@@ -158,29 +168,39 @@ class Transport:
         for connection in [*self._connections, *self._routes.values()]:
             connection.close()
 
-    def send_message(self, peer: str, channel: str, payload: bytes) -> bool:
+    def send_message(
+        self, peer: str, channel: str, payload: bytes, *, is_bulk: bool = False
+    ) -> bool:
         """Send without blocking, also to this node. Return False if it was dropped at once."""
         _validate_size(channel, payload)
         if peer == self.name:
             asyncio.get_running_loop().call_soon(self._message_handlers[channel], peer, payload)
             return True
-        connection = self._get_connection(peer, FrameKind.MESSAGE)
+        connection = self._get_connection(_Route(peer, FrameKind.MESSAGE, is_bulk))
         frame = Frame(FrameKind.MESSAGE, channel, 0, payload)
         return connection is not None and connection.send_frame(frame)
 
     async def send_request(
-        self, peer: str, channel: str, payload: bytes, *, timeout_seconds: float = 5.0
+        self,
+        peer: str,
+        channel: str,
+        payload: bytes,
+        *,
+        timeout_seconds: float = 5.0,
+        is_bulk: bool = False,
     ) -> bytes:
         """Return the response of a node, which may be this one.
 
         Raises the handler's `InvalidInputError`, and `UnavailableError` on any other failure.
-        A request that failed may still have been executed.
+        A request that failed may still have been executed. The handler of a bulk request is
+        cancelled once its timeout has expired.
         """
         _validate_size(channel, payload)
-        request = Frame(FrameKind.REQUEST, channel, next(self._identifiers), payload)
+        request_id, handler_seconds = next(self._identifiers), timeout_seconds if is_bulk else None
+        request = Frame(FrameKind.REQUEST, channel, request_id, payload, handler_seconds)
         try:
             async with asyncio.timeout(timeout_seconds):
-                response = await self._exchange_frames(peer, request)
+                response = await self._exchange_frames(peer, request, is_bulk=is_bulk)
         except TimeoutError:
             raise UnavailableError(f"{peer} did not respond in {timeout_seconds:g} s") from None
         if response is None:
@@ -217,10 +237,10 @@ class Transport:
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         return dict(responses)
 
-    async def _exchange_frames(self, peer: str, request: Frame) -> Frame | None:
+    async def _exchange_frames(self, peer: str, request: Frame, *, is_bulk: bool) -> Frame | None:
         if peer == self.name:
             return await self._execute_request(peer, request)
-        connection = self._get_connection(peer, FrameKind.REQUEST)
+        connection = self._get_connection(_Route(peer, FrameKind.REQUEST, is_bulk))
         if connection is None or not connection.send_frame(request):
             return None
         connection.responses[request.request_id] = asyncio.get_running_loop().create_future()
@@ -237,11 +257,11 @@ class Transport:
             on_close=self._handle_close,
         )
 
-    def _get_connection(self, peer: str, kind: FrameKind) -> Connection | None:
-        connection = self._routes.get((peer, kind))
-        if connection is None and peer in self._nodes:
-            connection = self._routes[peer, kind] = self._create_connection(peer)
-            self._start_task(self._connect_node(connection, self._nodes[peer]))
+    def _get_connection(self, route: _Route) -> Connection | None:
+        connection = self._routes.get(route)
+        if connection is None and route.peer in self._nodes:
+            connection = self._routes[route] = self._create_connection(route.peer)
+            self._start_task(self._connect_node(connection, self._nodes[route.peer]))
         return connection
 
     async def _connect_node(self, connection: Connection, node: NodeInfo) -> None:
@@ -277,17 +297,20 @@ class Transport:
                 PeerKind.EDGE,
             ):
                 connection.peer += f"/{next(self._identifiers)}"
-                self._routes[connection.peer, FrameKind.MESSAGE] = connection
+                self._routes[_Route(connection.peer, FrameKind.MESSAGE)] = connection
 
     def _handle_close(self, connection: Connection) -> None:
         self._connections.discard(connection)
         loop = asyncio.get_running_loop()
-        for kind in (FrameKind.MESSAGE, FrameKind.REQUEST):
-            if self._routes.get((connection.peer, kind)) is connection:
+        for kind, is_bulk in itertools.product(
+            (FrameKind.MESSAGE, FrameKind.REQUEST), (False, True)
+        ):
+            if self._routes.get(route := _Route(connection.peer, kind, is_bulk)) is connection:
                 # The closed connection refuses frames until then, which paces reconnection.
-                loop.call_later(_RECONNECT_DELAY_SECONDS, self._routes.pop, (connection.peer, kind))
-                for listener in self._disconnect_listeners if kind is FrameKind.MESSAGE else ():
-                    loop.call_soon(listener, connection.peer)
+                loop.call_later(_RECONNECT_DELAY_SECONDS, self._routes.pop, route)
+                if kind is FrameKind.MESSAGE and not is_bulk:
+                    for listener in self._disconnect_listeners:
+                        loop.call_soon(listener, connection.peer)
 
     def _send_hello(self, connection: Connection) -> None:
         if not connection.send_frame(
@@ -330,7 +353,7 @@ class Transport:
             except (RokstadError, *DECODE_ERRORS) as error:
                 _logger.warning("message_refused", peer=connection.peer, error=str(error))
         elif frame.kind is FrameKind.REQUEST:
-            self._start_task(self._answer_request(connection, frame))
+            self._accept_request(connection, frame)
         elif (response := connection.responses.get(frame.request_id)) and not response.done():
             response.set_result(frame)
 
@@ -344,8 +367,22 @@ class Transport:
         if get_peer_kind(peer) not in self._senders[frame.kind, frame.channel]:
             raise InvalidInputError(f"channel {frame.channel!r} is not open to {peer}")
 
+    def _accept_request(self, connection: Connection, request: Frame) -> None:
+        if connection.request_count < _MAX_RUNNING_REQUESTS:
+            connection.request_count += 1
+            self._start_task(self._answer_request(connection, request))
+        else:
+            reason = f"{self.name} is busy with {connection.request_count} requests".encode()
+            connection.send_frame(Frame(FrameKind.UNAVAILABLE, "", request.request_id, reason))
+
     async def _answer_request(self, connection: Connection, request: Frame) -> None:
-        connection.send_frame(await self._execute_request(connection.peer, request))
+        try:
+            async with asyncio.timeout(request.timeout_seconds):
+                connection.send_frame(await self._execute_request(connection.peer, request))
+        except TimeoutError:
+            pass  # The sender has stopped waiting.
+        finally:
+            connection.request_count -= 1
 
     async def _execute_request(self, peer: str, request: Frame) -> Frame:
         try:
