@@ -22,7 +22,7 @@ from rokstad.gateway.host import GatewayHost
 from rokstad.ownership.collector_host import CollectorHost
 from rokstad.ownership.data_plane import DataPlane
 from rokstad.ownership.runtime import NodeRuntime
-from rokstad.ownership.worker_messages import ENCODER, FRAME_DECODER, REQUEST_DECODER
+from rokstad.ownership.worker_messages import ENCODER
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.rates import Coding, Mode, Rate, RateVersion
 from rokstad.protocol.records import Block, RateRecord, SeriesStart
@@ -112,8 +112,7 @@ class Harness:
             output = plane.drain_output()
             frames += [(name, *each) for each in output.frames]
             for worker_id, frame in self.pools[name].drain_frames():
-                requests = map(REQUEST_DECODER.decode, FRAME_DECODER.decode(frame))
-                results = [self.hosts[name].execute_request(*each) for each in requests]
+                results = [result for result, _ in self.hosts[name].execute_round(frame)]
                 self.pools[name].receive_frame(worker_id, ENCODER.encode(results))
                 has_operations = True
             for operation in output.disk_operations:

@@ -140,7 +140,7 @@ def test_owner_without_a_quorum_does_not_blame_the_gateway():
         assert reasons == {"no_quorum"}
 
 
-def test_collector_and_its_pending_writes_survive_a_replica_set_change():
+def test_collector_and_its_pending_writes_survive_a_replica_set_change(monkeypatch):
     with run_cluster(node_count=6, sample_count=40) as cluster:
         cluster.run_for(20)
         owned = cluster.get_owned_link()
@@ -150,9 +150,11 @@ def test_collector_and_its_pending_writes_survive_a_replica_set_change():
         assert pending_count > count_stored_readings(cluster, "B")
         begin_change(cluster, writer="B", joining="F", leaving="E")
         cluster.wait_until(lambda: cluster.get_owned_link() is None)
-        confirmed, confirm_records = [], owned.collector.confirm_records
-        owned.collector.confirm_records = lambda each: (
-            confirmed.extend(each) or confirm_records(each)
+        confirmed, confirm_records = [], LinkCollector.confirm_records
+        monkeypatch.setattr(
+            LinkCollector,
+            "confirm_records",
+            lambda collector, each: confirmed.extend(each) or confirm_records(collector, each),
         )
         reconnect_nodes()
         cluster.run_for(10)

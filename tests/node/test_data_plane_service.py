@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import threading
+import time
 
 import pytest
 
@@ -135,3 +136,16 @@ def test_write_waits_while_a_majority_of_disks_is_full(tmp_path):
             await wait_until(lambda: "key" in contexts[2].store.get_summary(LINK).states)
 
     asyncio.run(run_test())
+
+
+def test_stall_of_the_event_loop_is_exported_but_is_no_overload(tmp_path):
+    async def run_test():
+        async with run_services(tmp_path / "cluster") as (_, services):
+            time.sleep(0.5)  # noqa: ASYNC251
+            await asyncio.sleep(0.2)
+            return services[0].load
+
+    monitor = asyncio.run(run_test())
+    (family,) = monitor.lag_histogram.collect()
+    assert next(each.value for each in family.samples if each.name.endswith("_sum")) >= 0.35
+    assert monitor.check_load() is None

@@ -1,7 +1,7 @@
 """The path from a gateway's ticks, through the collector in a worker, to quorum writes."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from rokstad.replication.coverage import (
     find_missing_coverage,
     list_sensor_ranges,
 )
+from rokstad.storage.batches import PackedRecord, count_records
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_coverage
 from rokstad.storage.summary import get_horizon
 
@@ -53,7 +54,7 @@ class CollectorDriver:
         self._has_pending_tick = False
         self._tick_result: worker_messages.TickResult | None = None
         self._is_rate_table_complete = False
-        self._pending_writes: deque[tuple[list[Record], Callable[[], None]]] = deque()
+        self._pending_writes: deque[tuple[Sequence[PackedRecord], Callable[[], None]]] = deque()
         # The ranges that the collector expects from repair, and so does not request by radio.
         self._repairing: Coverage = {}
         # The ranges that sensors have reported as overwritten.
@@ -133,7 +134,7 @@ class CollectorDriver:
             tick = replace(tick, arrivals=[])
         can_transmit = tick.second == session.current_second and not session.ticks
         self._has_pending_tick = True
-        collector.process_tick(worker_messages.ProcessTick(tick, can_transmit), self._store_result)
+        collector.process_tick(tick, self._store_result, can_transmit=can_transmit)
 
     def confirm_merge(self, metadata: list[Record], covered: Coverage) -> None:
         """Pass on what the replicas' reports have shown to be durable."""
@@ -217,38 +218,43 @@ class CollectorDriver:
         self._has_pending_tick, self._tick_result = False, None
         second = collector.submitted_second
         self._publisher.set_second(second)
-        records: list[Record] = []
-        for record in result.records:
-            if type(record) is LostRange:
-                add_range(
-                    self._overwritten.setdefault(record.address, []), record.start, record.end
-                )
-            else:
-                records.append(record)
+        for lost in result.overwritten:
+            add_range(self._overwritten.setdefault(lost.address, []), lost.start, lost.end)
+        records = result.records
         session.mark_processed(second, has_records=bool(records))
         if second == session.current_second:
             self._context.gateways.count_on_air_second(session.session, result.empty_slot_count)
         if records:
-            self._submit_write(records, partial(self._confirm_tick, collector, session, records))
+            self._submit_write(
+                records,
+                partial(self._confirm_tick, collector, session, second, count_records(records)),
+                may_wait=not (result.is_urgent or session.reports_commits),
+            )
             self._side_information.publish_blocks(self._context.link, records)
         session.send_reply(result.beacons, result.open_grants)
         if self._overwritten:
             self._declare_losses(collector)
         self._publisher.set_blocked(is_blocked=bool(result.deferred_addresses or self._overwritten))
 
-    def _submit_write(self, records: list[Record], on_commit: Callable[[], None]) -> None:
+    def _submit_write(
+        self,
+        records: Sequence[PackedRecord],
+        on_commit: Callable[[], None],
+        *,
+        may_wait: bool = False,
+    ) -> None:
         self._pending_writes.append((records, on_commit))
-        self._writer.submit_write(records, self._confirm_write)
+        self._writer.submit_write(records, self._confirm_write, may_wait=may_wait)
 
     def _confirm_write(self) -> None:
         _, on_commit = self._pending_writes.popleft()
         on_commit()
 
     def _confirm_tick(
-        self, collector: RemoteCollector, session: GatewaySession, records: list[Record]
+        self, collector: RemoteCollector, session: GatewaySession, second: int, record_count: int
     ) -> None:
-        self._context.runtime.counters["committed_records"] += len(records)
-        collector.confirm_records(records)
+        self._context.runtime.counters["committed_records"] += record_count
+        collector.remote.confirm_ticks(second)
         session.mark_committed()
 
     def _declare_losses(self, collector: RemoteCollector) -> None:

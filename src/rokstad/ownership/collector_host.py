@@ -1,14 +1,20 @@
 """The collectors and predictors of one worker process."""
 
 import traceback
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import TypeVar
 
 import msgspec
 
 from rokstad.collector.link import LinkCollector
 from rokstad.ownership import worker_messages as messages
 from rokstad.prediction.neighbourhood import Neighbourhood
+from rokstad.protocol.records import Block, LostRange, RateRecord, Record, SeriesStart, StateRecord
 from rokstad.storage.batches import pack_records
+
+_Request = TypeVar("_Request")
 
 
 def describe_exception(error: Exception) -> messages.Failure:
@@ -17,51 +23,99 @@ def describe_exception(error: Exception) -> messages.Failure:
     return messages.Failure(f"raised {type(error).__name__}", text)
 
 
-class CollectorHost:
-    """Executes a node's requests, without I/O."""
+def is_urgent_record(record: Record) -> bool:
+    """Return whether `record` must not wait for a batch, as a critical reading or rate command."""
+    if type(record) is Block:
+        # A critical reading is a block of its own.
+        return record.end - record.start == 1
+    if type(record) is RateRecord:
+        return record.pending is not None
+    return type(record) not in (SeriesStart, StateRecord)
 
-    def __init__(self, create_collector: Callable[..., LinkCollector] = LinkCollector) -> None:
-        self._create_collector = create_collector
-        self._collectors: dict[int, LinkCollector] = {}
+
+@dataclass(slots=True)
+class _HostedCollector:
+    collector: LinkCollector
+    # The second and the records of each tick whose records are not known to be durable.
+    unconfirmed: deque[tuple[int, list[Record]]] = field(default_factory=deque)
+
+    def confirm_ticks(self, confirmed_second: int) -> None:
+        while self.unconfirmed and self.unconfirmed[0][0] <= confirmed_second:
+            self.collector.confirm_records(self.unconfirmed.popleft()[1])
+
+
+class CollectorHost:
+    """Executes a node's rounds, without I/O."""
+
+    def __init__(
+        self,
+        create_collector: Callable[..., LinkCollector] = LinkCollector,
+        report_object: Callable[[int], None] = lambda _: None,
+    ) -> None:
+        """`report_object` gets the id of the object that is about to run, and 0 after it."""
+        self._create_collector, self._report_object = create_collector, report_object
+        self._collectors: dict[int, _HostedCollector] = {}
         self._predictors: dict[int, Neighbourhood] = {}
 
-    def execute_request(self, object_id: int, request: messages.Request) -> msgspec.Raw:
-        """Return the encoded result, which is a `Failure` after any exception."""
-        try:
-            encoded = messages.ENCODER.encode(self._route_request(object_id, request))
-        except Exception as error:  # noqa: BLE001
-            encoded = messages.ENCODER.encode(describe_exception(error))
-        return msgspec.Raw(encoded)
+    def execute_round(self, frame: bytes) -> Iterator[tuple[msgspec.Raw, bool]]:
+        """Yield each encoded result, and whether it is urgent. An exception gives a `Failure`."""
+        requests, ticks = messages.ROUND_DECODER.decode(frame)
+        for object_id, request in requests:
+            yield self._isolate_failure(self._execute_request, object_id, request)
+        for tick in ticks:
+            yield self._isolate_failure(self._process_tick, tick.collector_id, tick)
 
-    def _route_request(self, object_id: int, request: messages.Request) -> messages.Result:
+    def _isolate_failure(
+        self, execute: Callable[[int, _Request], messages.Result], object_id: int, request: _Request
+    ) -> tuple[msgspec.Raw, bool]:
+        self._report_object(object_id)
+        try:
+            result = execute(object_id, request)
+            encoded = messages.ENCODER.encode(result)
+        except Exception as error:  # noqa: BLE001
+            result = describe_exception(error)
+            encoded = messages.ENCODER.encode(result)
+        self._report_object(0)
+        is_urgent = result.is_urgent if type(result) is messages.TickResult else result is not None
+        return msgspec.Raw(encoded), is_urgent
+
+    def _process_tick(self, object_id: int, request: messages.LinkTick) -> messages.TickResult:
+        hosted, tick = self._collectors[object_id], request.tick
+        hosted.confirm_ticks(request.confirmed_second)
+        collector = hosted.collector
+        step = collector.advance(tick.second, tick.arrivals, can_transmit=request.can_transmit)
+        if records := [each for each in step.records if type(each) is not LostRange]:
+            hosted.unconfirmed.append((tick.second, records))
+        return messages.TickResult(
+            pack_records(records),
+            [each for each in step.records if type(each) is LostRange],
+            any(map(is_urgent_record, records)),
+            step.beacons,
+            collector.list_duplicate_addresses(),
+            collector.get_open_grants(),
+            collector.empty_slot_count,
+            collector.list_deferred_addresses(),
+        )
+
+    def _execute_request(self, object_id: int, request: messages.Request) -> messages.Result:
         match request:
-            case messages.ProcessTick(tick, can_transmit):
-                collector = self._collectors[object_id]
-                step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
-                # An invalid block must raise here, and not in the node.
-                pack_records(step.records)
-                duplicates = collector.list_duplicate_addresses()
-                grants = collector.get_open_grants()
-                return messages.TickResult(
-                    step.records, step.beacons, duplicates, grants, collector.empty_slot_count,
-                    collector.list_deferred_addresses(),
-                )  # fmt: skip
             case messages.ConfirmRecords(records):
-                self._collectors[object_id].confirm_records(records)
+                self._collectors[object_id].collector.confirm_records(records)
             case messages.ObserveBlocks(link, blocks):
                 self._predictors[object_id].observe_blocks(link, blocks)
-            case messages.ReportStatus(includes_sensors):
-                collector = self._collectors[object_id]
+            case messages.ReportStatus(includes_sensors, confirmed_second):
+                self._collectors[object_id].confirm_ticks(confirmed_second)
+                collector = self._collectors[object_id].collector
                 sensors = collector.get_sensor_statuses() if includes_sensors else None
                 return messages.StatusReport(collector.get_status(), sensors)
             case messages.ConfirmCoverage(covered):
-                self._collectors[object_id].confirm_coverage(covered)
+                self._collectors[object_id].collector.confirm_coverage(covered)
             case messages.SetHorizon(horizon):
-                self._collectors[object_id].set_horizon(horizon)
+                self._collectors[object_id].collector.set_horizon(horizon)
             case messages.SetLimits(limits):
-                self._collectors[object_id].set_limits(limits)
+                self._collectors[object_id].collector.set_limits(limits)
             case messages.SetUrgentStarts(starts):
-                self._collectors[object_id].set_urgent_starts(starts)
+                self._collectors[object_id].collector.set_urgent_starts(starts)
             case messages.CreatePredictor(links, max_age):
                 self._predictors[object_id] = Neighbourhood(links, max_age)
             case messages.LoadHistory(link, blocks):
@@ -69,7 +123,7 @@ class CollectorHost:
             case messages.FitHistory():
                 self._predictors[object_id].fit_history()
             case messages.CreateCollector():
-                self._collectors[object_id] = self._create_collector(
+                collector = self._create_collector(
                     request.config,
                     epoch=request.epoch,
                     summary=request.summary,
@@ -80,7 +134,10 @@ class CollectorHost:
                     second=request.second,
                     open_grants=request.open_grants,
                 )
-                return self._route_request(object_id, messages.ReportStatus(includes_sensors=True))
+                self._collectors[object_id] = _HostedCollector(collector)
+                return messages.StatusReport(
+                    collector.get_status(), collector.get_sensor_statuses()
+                )
             case messages.Release():
                 self._collectors.pop(object_id, None)
                 self._predictors.pop(object_id, None)

@@ -17,7 +17,7 @@ from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import RadioBudget
 from rokstad.replication import messages
-from rokstad.replication.disk import DiskOperation
+from rokstad.replication.disk import DiskOperation, WriteOperation
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, NODE_DECODER, decode_frame
 from rokstad.replication.transfers import TransferScheduler
 from rokstad.storage.identities import Identities, IdentityMap, is_prefix, list_identities
@@ -153,6 +153,8 @@ class DataPlane:
                 self._send_owner_report(peer, link, request.session)
 
     def finish_disk_operation(self, operation: DiskOperation) -> None:
+        if type(operation) is WriteOperation and operation.records:
+            self._runtime.counters["disk_transactions"] += 1
         if operation.errors:
             self._runtime.counters["disk_errors"] += 1
         self._runtime.disk.finish_operation(operation)

@@ -3,8 +3,7 @@
 import asyncio
 import random
 import time
-from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from contextlib import closing
 from functools import partial
 
@@ -22,6 +21,7 @@ from rokstad.ownership.load_monitor import LoadMonitor
 from rokstad.ownership.owner import REQUEST_TIMEOUT_SECONDS, Owner
 from rokstad.ownership.ownership_transfers import PREPARE_OWNERSHIP
 from rokstad.ownership.replica_changes import ChangeCommitter
+from rokstad.ownership.rounds import RoundScheduler
 from rokstad.ownership.runtime import NodeRuntime
 from rokstad.ownership.worker_processes import (
     WorkerLauncher,
@@ -29,16 +29,13 @@ from rokstad.ownership.worker_processes import (
     count_available_cores,
 )
 from rokstad.protocol.records import Record
+from rokstad.replication.frames import is_bulk_frame
 from rokstad.replication.messages import CHANNEL
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 from rokstad.storage.identities import IdentityMap
 
-# After this long, a round sends its output and lets other tasks run.
-_MAX_ROUND_SECONDS = 0.025
-# A longer queue is processed without reading the sockets, which slows down its senders.
-_MAX_DEFERRED_INPUTS = 256
-# The workers are saturated if one is busy for this share of the time. Below it, waiting for their
-# batches would add up to 35 ms to each step of a query, and save little.
+# The node is saturated if a worker is busy for this share of the time. Below it, delaying a round
+# would slow each step of a query, and save little.
 _SATURATED_SHARE = 0.5
 # That share is averaged over about this many steps of the timer.
 _BUSY_STEP_COUNT = 10
@@ -51,9 +48,8 @@ _logger = structlog.get_logger()
 class DataPlaneService:
     """The links that this node stores and owns. Use it on the event loop only.
 
-    Every input of the data plane is queued and then applied by one task, in rounds. The inputs of
-    a round share their frames and their fsync, and an exception stops the node. While the workers
-    are saturated, the next round waits for their batch, so rounds grow with the load.
+    Every input of the data plane is queued, and then applied in a round of a `RoundScheduler`.
+    An exception stops the node.
     """
 
     def __init__(self, context: NodeContext, launcher: WorkerLauncher) -> None:
@@ -71,22 +67,21 @@ class DataPlaneService:
         self.load = LoadMonitor(self.workers.get_delay)
         context.health_checks["load"] = self.load.check_load
         self._plane = DataPlane(runtime, context.configuration, context.radio_key)
-        self.counters: Mapping[str, int] = runtime.counters
+        self.counters = runtime.counters
         self.drained_seconds = runtime.drained_seconds
         self.owned_links: dict[str, events.OwnedLink] = {}
         self._listeners: list[Callable[[events.LinkEvent], None]] = []
-        self._inputs: deque[Callable[[], object]] = deque()
-        self._has_work, self._busy_share = asyncio.Event(), 0.0
+        self._rounds, self._busy_share = RoundScheduler(self._is_saturated), 0.0
         self._requests: dict[str, set[asyncio.Future[bool]]] = {}
         self._change_committer = ChangeCommitter(context)
         self._disk = DiskThreads(
-            context.store, self._plane.finish_disk_operation, self._queue_input
+            context.store, self._plane.finish_disk_operation, self._rounds.queue_input
         )
         context.transport.register_message_handler(
             CHANNEL, self._receive_frame, senders=(PeerKind.NODE, PeerKind.GATEWAY)
         )
         PREPARE_OWNERSHIP.register_handler(context.transport, self._prepare_ownership)
-        context.add_listener(partial(self._queue_input, self._apply_configuration))
+        context.add_listener(partial(self._rounds.queue_input, self._apply_configuration))
 
     @property
     def is_disk_healthy(self) -> bool:
@@ -107,7 +102,7 @@ class DataPlaneService:
     def unlock_conflicting_links(self) -> None:
         """Resume those of the locked links whose conflicts have been resolved."""
         self._plane.unlock_conflicting_links()
-        self._queue_input(self._apply_configuration)
+        self._rounds.queue_input(self._apply_configuration)
 
     def get_reachable_replicas(self, link: str) -> dict[str, bool]:
         """Return whether each replica that has recently answered the local owner had recovered."""
@@ -142,52 +137,42 @@ class DataPlaneService:
                 on_refresh = partial(_resolve_future, futures[-1], True)
                 owned.collector.refresh_status(on_refresh, includes_sensors=includes_sensors)
         if futures:
-            self._has_work.set()
+            self._rounds.request_round()
             await asyncio.wait(futures, timeout=_STATUS_TIMEOUT_SECONDS)
 
     async def run(self) -> None:
         """Work until cancelled."""
-        loop = asyncio.get_running_loop()
+        loop, queue_input = asyncio.get_running_loop(), self._rounds.queue_input
 
         def report_damage(link: str) -> None:
-            loop.call_soon_threadsafe(self._queue_input, partial(self._plane.report_damage, link))
+            loop.call_soon_threadsafe(queue_input, partial(self._plane.report_damage, link))
 
         self._context.store.add_damage_listener(report_damage)
-        self._queue_input(self._apply_configuration)
+        queue_input(self._apply_configuration)
+        queue_input(self._advance_time)
         with closing(self._disk):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._run_timer())
                 tasks.create_task(self._change_committer.run())
-                tasks.create_task(self.load.run())
-                processes = WorkerProcesses(self.workers, self._launcher, tasks, self._queue_input)
-                while await self._has_work.wait():
-                    self._run_round(processes)
-                    if self._busy_share > _SATURATED_SHARE and not self._inputs:
-                        await processes.wait_for_batch()
-                    await asyncio.sleep(0)
+                processes = WorkerProcesses(self.workers, self._launcher, tasks, queue_input)
+                await self._rounds.run(partial(self._finish_round, processes))
 
-    async def _run_timer(self) -> None:
-        """Queue one step of the clock at a time, so that a backlog slows retries and timeouts."""
-        has_advanced = asyncio.Event()
+    def _advance_time(self) -> None:
+        """One step of the clock is queued at a time, so a backlog slows retries and timeouts."""
+        self._plane.advance_time(time.monotonic())
+        self._busy_share += (self.workers.is_busy - self._busy_share) / _BUSY_STEP_COUNT
+        due_time = time.monotonic() + TIMER_INTERVAL_SECONDS
+        asyncio.get_running_loop().call_later(TIMER_INTERVAL_SECONDS, self._handle_timer, due_time)
 
-        def advance_time() -> None:
-            self._plane.advance_time(time.monotonic())
-            has_advanced.set()
+    def _handle_timer(self, due_time: float) -> None:
+        self.load.record_probe(max(time.monotonic() - due_time, 0.0))
+        self._rounds.queue_input(self._advance_time)
 
-        while True:
-            has_advanced.clear()
-            self._queue_input(advance_time)
-            await has_advanced.wait()
-            await asyncio.sleep(TIMER_INTERVAL_SECONDS)
-            self._busy_share += (self.workers.is_busy - self._busy_share) / _BUSY_STEP_COUNT
+    def _is_saturated(self) -> bool:
+        return self._busy_share > _SATURATED_SHARE and self.workers.is_busy
 
     async def _prepare_ownership(self, link: str) -> bool:
-        self._has_work.set()
+        self._rounds.request_round()
         return self._plane.prepare_ownership(link)
-
-    def _queue_input(self, apply_input: Callable[[], object]) -> None:
-        self._inputs.append(apply_input)
-        self._has_work.set()
 
     def _apply_configuration(self) -> None:
         context = self._context
@@ -199,18 +184,16 @@ class DataPlaneService:
         )
 
     def _receive_frame(self, peer: str, frame: bytes) -> None:
-        if get_peer_kind(peer) is PeerKind.NODE:
-            self._queue_input(partial(self._plane.receive_node_frame, peer, frame))
-        else:
-            self._queue_input(partial(self._plane.receive_gateway_frame, peer, frame))
+        if get_peer_kind(peer) is not PeerKind.NODE:
+            self._rounds.queue_frame(partial(self._plane.receive_gateway_frame, peer, frame))
+            return
+        apply_frame = partial(self._plane.receive_node_frame, peer, frame)
+        if not is_bulk_frame(frame):
+            self._rounds.queue_frame(apply_frame)
+        elif not self._rounds.queue_bulk_frame(apply_frame, len(frame)):
+            self.counters["dropped_frames"] += 1
 
-    def _run_round(self, processes: WorkerProcesses) -> None:
-        """Consumers must not run between a commit and its event, so this is no coroutine."""
-        inputs, deadline = self._inputs, time.monotonic() + _MAX_ROUND_SECONDS
-        while inputs and (time.monotonic() < deadline or len(inputs) > _MAX_DEFERRED_INPUTS):
-            inputs.popleft()()
-        if not inputs:
-            self._has_work.clear()
+    def _finish_round(self, processes: WorkerProcesses) -> None:
         # The workers need not wait for the disk.
         processes.flush_output()
         for operation in self._plane.start_disk_operations():
@@ -218,7 +201,10 @@ class DataPlaneService:
         output = self._plane.drain_output()
         processes.flush_output()
         for peer, frame in output.frames:
-            self._context.transport.send_message(peer, CHANNEL, frame)
+            is_sent = self._context.transport.send_message(
+                peer, CHANNEL, frame, is_bulk=is_bulk_frame(frame)
+            )
+            self.counters["sent_frames" if is_sent else "dropped_frames"] += 1
         for operation in output.disk_operations:
             self._disk.start_operation(operation, may_block=False)
         for event in output.events:
@@ -253,7 +239,7 @@ class DataPlaneService:
     async def _run_request(self, link: str, submit: Callable[[Callable[[], None]], None]) -> None:
         future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         submit(partial(_resolve_future, future, True))
-        self._has_work.set()
+        self._rounds.request_round()
         requests = self._requests.setdefault(link, set())
         requests.add(future)
         try:

@@ -15,7 +15,8 @@ class GatewaySession:
         self._context = context
         self._peer = peer
         self._epoch = batch.epoch
-        self._reports_commits = batch.reports_commits
+        # Whether the gateway waits for each commit.
+        self.reports_commits = batch.reports_commits
         self.session = batch.session
         self.budget = batch.budget
         self.start_second = batch.ticks[0].second - 1
@@ -58,7 +59,7 @@ class GatewaySession:
         """Record that the oldest uncommitted tick's records are durable."""
         self._uncommitted_seconds.popleft()
         # Otherwise the reply to the next tick reports it, which saves a message per second.
-        if self._reports_commits:
+        if self.reports_commits:
             self.send_reply([])
 
     def send_reply(self, beacons: list[Packet], grants: OpenGrants | None = None) -> None:

@@ -1,19 +1,15 @@
 """Measures the lag of a node's event loop and the delay of its workers."""
 
-import asyncio
 import statistics
-import time
 from collections import deque
 from collections.abc import Callable
 
 from prometheus_client import Histogram
 
-# The period of the timer whose lateness is the lag. A stall is measured short by at most this.
-_PROBE_SECONDS = 0.05
 # The upper bounds of the histogram's buckets, in seconds.
 _LAG_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0)
 # Overload is judged by the medians of this many probes, so that one stall or fit is none.
-_WINDOW_PROBE_COUNT = 200
+_WINDOW_PROBE_COUNT = 100
 # The median lag of an overloaded event loop.
 _MAX_LAG_SECONDS = 0.05
 # The median delay of an overloaded worker. At twice this, its links fall behind real time.
@@ -21,7 +17,7 @@ _MAX_WORKER_DELAY_SECONDS = 0.5
 
 
 class LoadMonitor:
-    """The service behind the `load` problem and the histogram of the lag."""
+    """The `load` problem and the histogram of the lag."""
 
     def __init__(self, get_worker_delay: Callable[[], float]) -> None:
         self._get_worker_delay = get_worker_delay
@@ -34,14 +30,8 @@ class LoadMonitor:
             registry=None,
         )
 
-    async def run(self) -> None:
-        """Probe until cancelled."""
-        while True:
-            due_time = time.monotonic() + _PROBE_SECONDS
-            await asyncio.sleep(_PROBE_SECONDS)
-            self.record_probe(max(time.monotonic() - due_time, 0.0))
-
     def record_probe(self, lag_seconds: float) -> None:
+        """Record the lateness of one step of the data plane's timer."""
         self.lag_histogram.observe(lag_seconds)
         self._lags.append(lag_seconds)
         self._worker_delays.append(self._get_worker_delay())

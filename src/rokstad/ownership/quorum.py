@@ -9,15 +9,14 @@ vote is never counted together with a vote of the peer that served that recovery
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from rokstad.ownership.publication import Publisher
 from rokstad.ownership.runtime import ShardContext
-from rokstad.protocol.records import Record
 from rokstad.replication import messages
-from rokstad.replication.timers import RetryTimer
-from rokstad.storage.batches import pack_records
+from rokstad.replication.timers import BATCH_DELAY_SECONDS, RetryTimer
+from rokstad.storage.batches import PackedRecord, pack_records, unpack_records
 
 _HEARTBEAT_INTERVAL_SECONDS = 1.2
 _PEER_TIMEOUT_SECONDS = 4.0
@@ -36,7 +35,7 @@ class _Peer:
 
 @dataclass(slots=True)
 class _PendingWrite:
-    records: list[Record]
+    records: list[PackedRecord]
     on_commit: Callable[[], None]
     voters: set[str] = field(default_factory=set)
 
@@ -75,25 +74,37 @@ class QuorumWriter:
             if peer.contact_time > oldest_time
         }
 
-    def submit_write(self, records: list[Record], on_commit: Callable[[], None]) -> None:
-        """Call `on_commit` once `records` and all earlier writes are synced on a quorum."""
+    def submit_write(
+        self,
+        records: Sequence[PackedRecord],
+        on_commit: Callable[[], None],
+        *,
+        may_wait: bool = False,
+    ) -> None:
+        """Call `on_commit` once `records` and all earlier writes are synced on a quorum.
+
+        With `may_wait`, the write waits for others with which it can share frames and fsyncs.
+        """
         if not self._pending:
-            self._resend_timer.restart_interval()
-        sequence = self.committed_sequence + len(self._pending) + 1
-        self._pending[sequence] = _PendingWrite(records, on_commit)
-        request = messages.Write(self._epoch, self.round_number, sequence, pack_records(records))
-        self._context.broadcast_message(request)
+            self._resend_timer.restart_interval(2 * BATCH_DELAY_SECONDS * may_wait)
+        # A backlog must not stall on its own delayed writes.
+        may_wait &= len(self._pending) < _MAX_PENDING_WRITES // 2
+        self._context.runtime.counters["batched_writes" if may_wait else "immediate_writes"] += 1
+        sequence, packed = self.committed_sequence + len(self._pending) + 1, pack_records(records)
+        self._pending[sequence] = _PendingWrite(packed, on_commit)
+        request = messages.Write(self._epoch, self.round_number, sequence, packed, may_wait)
+        self._context.broadcast_message(request, may_wait=may_wait)
 
     def send_claim(self, node: str) -> None:
         self._context.send_message(node, messages.Claim(self._epoch, self.round_number, 0))
 
-    def send_heartbeat(self) -> int:
+    def send_heartbeat(self, *, may_wait: bool = False) -> int:
         """Ask every replica to confirm the epoch, and return the heartbeat's sequence number."""
         self._heartbeat_sequence += 1
         heartbeat = messages.Heartbeat(
             self._epoch, self.round_number, self._heartbeat_sequence, self.committed_sequence
         )
-        self._context.broadcast_message(heartbeat)
+        self._context.broadcast_message(heartbeat, may_wait=may_wait)
         return self._heartbeat_sequence
 
     def mark_reconciled(self, node: str, token: int) -> None:
@@ -142,7 +153,7 @@ class QuorumWriter:
         if self._pending and self._resend_timer.poll_expiry():
             self._resend_writes()
         if self._heartbeat_timer.poll_expiry():
-            self.send_heartbeat()
+            self.send_heartbeat(may_wait=True)
 
     def _start_round(self) -> None:
         self.round_number += 1
@@ -153,9 +164,7 @@ class QuorumWriter:
     def _resend_writes(self) -> None:
         for sequence, write in self._pending.items():
             self._context.runtime.counters["resent_writes"] += 1
-            request = messages.Write(
-                self._epoch, self.round_number, sequence, pack_records(write.records)
-            )
+            request = messages.Write(self._epoch, self.round_number, sequence, write.records)
             for node in self._peers:
                 if node not in write.voters:
                     self._context.send_message(node, request)
@@ -168,5 +177,9 @@ class QuorumWriter:
             self._resend_timer.restart_interval()
             self._heartbeat_timer.restart_interval()
             is_local = self._context.runtime.name in write.voters
-            self._publisher.add_committed_write(self.committed_sequence, write.records, is_local)
+            if not is_local:
+                # Consumers now wait for the local replica.
+                self._context.runtime.disk.expedite_writes()
+            records = unpack_records(write.records)
+            self._publisher.add_committed_write(self.committed_sequence, records, is_local)
             write.on_commit()

@@ -8,6 +8,7 @@ from rokstad.ownership import worker_messages as messages
 from rokstad.ownership.workers import RemoteObject
 from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import Record
+from rokstad.replication.messages import Tick
 from rokstad.storage.coverage import Coverage
 
 
@@ -52,19 +53,20 @@ class RemoteCollector:
         self.remote.submit_request(messages.ConfirmCoverage(covered))
 
     def refresh_status(self, on_refresh: Callable[[], None], *, includes_sensors: bool) -> None:
-        """Request a new report. `on_refresh` is not called if the collector is closed first."""
-        request = messages.ReportStatus(includes_sensors)
-        self.remote.submit_request(request, partial(self._store_report, on_refresh))
+        """Request a new report. `on_refresh` is not called if none arrives."""
+        if not self.remote.worker.is_congested:
+            request = messages.ReportStatus(includes_sensors, self.remote.confirmed_second)
+            self.remote.submit_request(request, partial(self._store_report, on_refresh))
 
     def process_tick(
-        self, request: messages.ProcessTick, on_result: Callable[[messages.TickResult], None]
+        self, tick: Tick, on_result: Callable[[messages.TickResult], None], *, can_transmit: bool
     ) -> None:
         def handle_result(result: messages.TickResult) -> None:
             self._duplicate_addresses = result.duplicate_addresses
             on_result(result)
 
-        self.submitted_second = request.tick.second
-        self.remote.submit_request(request, handle_result)
+        self.submitted_second = tick.second
+        self.remote.submit_tick(tick, handle_result, can_transmit=can_transmit)
 
     def _store_report(self, on_refresh: Callable[[], None], report: messages.StatusReport) -> None:
         self._status = report.link

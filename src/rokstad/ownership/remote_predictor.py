@@ -102,7 +102,7 @@ class RemotePredictor:
         """Learn from new blocks of a link whose collector has another predictor."""
         if self.state in (TrainingState.QUEUED, TrainingState.LOADING):
             self._early_blocks[link] += blocks
-        elif blocks:
+        elif blocks and not self.remote.worker.is_congested:
             self.remote.submit_request(messages.ObserveBlocks(link, blocks))
 
     def receive_history(self, link: str, source: str, reply: BlockReply) -> None:

@@ -13,8 +13,9 @@ from rokstad.ownership.remote_predictor import RemotePredictor, TrainingState
 from rokstad.ownership.runtime import NodeRuntime
 from rokstad.prediction.neighbourhood import plan_neighbourhoods
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block, Record
+from rokstad.protocol.records import Block
 from rokstad.replication import messages
+from rokstad.storage.batches import PackedRecord, unpack_blocks
 
 # Predictors load serially, so that the first links resume early. A load that takes longer than
 # this delays no other.
@@ -104,11 +105,11 @@ class SideInformation:
             if not predictor.users:
                 self._remove_predictor(predictor)
 
-    def publish_blocks(self, link: str, records: list[Record]) -> None:
+    def publish_blocks(self, link: str, records: list[PackedRecord]) -> None:
         """Pass the blocks among a local collector's `records` to the other predictors of `link`."""
         nodes = self._remote_owners[link]
         others = [each for each in self._subscribers.get(link, ()) if link not in each.users]
-        if (nodes or others) and (blocks := [each for each in records if type(each) is Block]):
+        if (nodes or others) and (blocks := unpack_blocks(records)):
             for node in nodes:
                 self._runtime.send_message(node, link, messages.SideBlocks(blocks))
             for predictor in others:

@@ -2,8 +2,7 @@
 
 from rokstad.ownership.runtime import ShardContext
 from rokstad.ownership.side_information import SideInformation
-from rokstad.protocol.records import Block
-from rokstad.storage.batches import PackedRecord, unpack_records
+from rokstad.storage.batches import PackedRecord, unpack_blocks
 
 # A standby ends this long after the last request for it, since the transfer was cancelled.
 _EXPIRY_SECONDS = 30.0
@@ -29,5 +28,4 @@ class Standby:
         return self._predictor.is_ready(self._link) or self._predictor.remote.is_closed
 
     def observe_write(self, records: list[PackedRecord]) -> None:
-        blocks = [record for record in unpack_records(records) if type(record) is Block]
-        self._predictor.observe_blocks(self._link, blocks)
+        self._predictor.observe_blocks(self._link, unpack_blocks(records))

@@ -1,7 +1,8 @@
 """What a node and its worker processes exchange. They run the same code, so there is no version.
 
-A request names a collector or a predictor by its object id. Each request has one result, and
-neither is lost or reordered.
+The node sends a round, and the next one once it has all results of that. A round has requests,
+each of which names a collector or a predictor by its object id, and then at most one tick of each
+collector. Every request and tick has one result, in that order.
 """
 
 import msgspec
@@ -11,8 +12,9 @@ from rokstad.configuration.model import Inventory
 from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch, Limits
-from rokstad.protocol.records import Block, LinkSummary, Record
+from rokstad.protocol.records import Block, LinkSummary, LostRange, Record
 from rokstad.replication.messages import Tick
+from rokstad.storage.batches import PackedRecord
 from rokstad.storage.coverage import Coverage
 
 
@@ -58,15 +60,8 @@ class CreateCollector(_Message):
     open_grants: OpenGrants | None
 
 
-class ProcessTick(_Message):
-    """Advance a collector. The result is a `TickResult`."""
-
-    tick: Tick
-    can_transmit: bool
-
-
 class ConfirmRecords(_Message):
-    """Tell a collector that `records` are durable."""
+    """Tell a collector that `records`, which no `TickResult.records` had, are durable."""
 
     records: list[Record]
 
@@ -96,19 +91,38 @@ class SetUrgentStarts(_Message):
 
 
 class ReportStatus(_Message):
-    """The result is a collector's `StatusReport`."""
+    """The result is a collector's `StatusReport`. See `LinkTick` for `confirmed_second`."""
 
     includes_sensors: bool
+    confirmed_second: int
 
 
 class Release(_Message):
     """Delete the object."""
 
 
-class TickResult(_Message):
-    """A collector's `Step`, and its duplicate addresses after it."""
+class LinkTick(_Message):
+    """Advance a collector. The result is a `TickResult`.
 
-    records: list[Record]
+    The `TickResult.records` of its ticks up to `confirmed_second` are durable.
+    """
+
+    collector_id: int
+    tick: Tick
+    can_transmit: bool
+    confirmed_second: int
+
+
+class TickResult(_Message):
+    """A collector's `Step`, and its state after it.
+
+    `records` are in the form that replicas store. They lack `overwritten`, the ranges that sensors
+    no longer hold. `is_urgent` says that they must not wait for a batch.
+    """
+
+    records: list[PackedRecord]
+    overwritten: list[LostRange]
+    is_urgent: bool
     beacons: list[Packet]
     duplicate_addresses: list[int]
     open_grants: OpenGrants
@@ -143,7 +157,6 @@ Request = (
     | FitHistory
     | ObserveBlocks
     | CreateCollector
-    | ProcessTick
     | ConfirmRecords
     | ConfirmCoverage
     | SetHorizon
@@ -154,8 +167,8 @@ Request = (
 )
 Result = TickResult | StatusReport | Failure | None
 
-# A frame is an array of encoded (object id, request) pairs, or of encoded results.
-FRAME_DECODER = msgspec.msgpack.Decoder(list[msgspec.Raw])
-REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[int, Request])
+ROUND_DECODER = msgspec.msgpack.Decoder(tuple[list[tuple[int, Request]], list[LinkTick]])
+# Results are decoded one by one, so that a malformed one fails only its own link.
+ANSWER_DECODER = msgspec.msgpack.Decoder(list[msgspec.Raw])
 RESULT_DECODER: msgspec.msgpack.Decoder[Result] = msgspec.msgpack.Decoder(Result)
 ENCODER = msgspec.msgpack.Encoder()

@@ -20,14 +20,14 @@ from rokstad.ownership import worker_messages as messages
 from rokstad.ownership.collector_host import CollectorHost
 from rokstad.ownership.fork_server import ForkServer, serve_requests
 from rokstad.ownership.workers import WorkerPool
-from rokstad.processes import start_process, wait_for_event
+from rokstad.processes import start_process
 
 # The size of a frame's length field.
 _LENGTH_BYTES = 4
-# A worker collects results for this long, so that their writes share frames and an fsync.
-_MAX_BATCH_SECONDS = 0.025
-# A batch ends with the request that passes its deadline, so its results arrive slightly later.
-_BATCH_TIMEOUT_SECONDS = _MAX_BATCH_SECONDS + 0.01
+# A round that takes longer is answered in parts, so that beacons do not wait for a backlog.
+_MAX_ANSWER_SECONDS = 0.1
+# The same for a round with an urgent result.
+_MAX_URGENT_ANSWER_SECONDS = 0.025
 # The number of workers that a node can have at once.
 _SLOT_COUNT = 1 << 16
 
@@ -49,25 +49,25 @@ class _WorkerSlots:
     def run_worker(self, connection: socket.socket, slot: int) -> None:
         self.process_ids[slot] = os.getpid()
         faulthandler.enable()
-        host, stream = CollectorHost(), connection.makefile("rb")
+        host = CollectorHost(report_object=partial(self.object_ids.__setitem__, slot))
+        stream = connection.makefile("rb")
         with contextlib.suppress(ConnectionError):
             while size := int.from_bytes(stream.read(_LENGTH_BYTES)):
                 if len(frame := stream.read(size)) == size:
-                    self._answer_frame(host, frame, connection, slot)
+                    _answer_round(host, frame, connection)
 
-    def _answer_frame(
-        self, host: CollectorHost, frame: bytes, connection: socket.socket, slot: int
-    ) -> None:
-        requests, results = messages.FRAME_DECODER.decode(frame), []
-        deadline = time.monotonic() + _MAX_BATCH_SECONDS
-        for encoded in requests:
-            object_id, request = messages.REQUEST_DECODER.decode(encoded)
-            self.object_ids[slot] = object_id
-            results.append(host.execute_request(object_id, request))
-            self.object_ids[slot] = 0
-            if encoded is requests[-1] or time.monotonic() >= deadline:
-                connection.sendall(_add_length(messages.ENCODER.encode(results)))
-                results, deadline = [], time.monotonic() + _MAX_BATCH_SECONDS
+
+def _answer_round(host: CollectorHost, frame: bytes, connection: socket.socket) -> None:
+    results, start_time, max_seconds = [], time.monotonic(), _MAX_ANSWER_SECONDS
+    for result, is_urgent in host.execute_round(frame):
+        results.append(result)
+        if is_urgent:
+            max_seconds = _MAX_URGENT_ANSWER_SECONDS
+        if time.monotonic() - start_time >= max_seconds:
+            connection.sendall(_add_length(messages.ENCODER.encode(results)))
+            results, start_time, max_seconds = [], time.monotonic(), _MAX_ANSWER_SECONDS
+    if results:
+        connection.sendall(_add_length(messages.ENCODER.encode(results)))
 
 
 class WorkerLauncher(_WorkerSlots):
@@ -115,15 +115,6 @@ class WorkerProcesses:
         self._pool, self._launcher = pool, launcher
         self._tasks, self._queue_input = tasks, queue_input
         self._processes: dict[int, _Process] = {}
-        self._has_results = asyncio.Event()
-        # The monotonic time by which the batch that began with the latest frame should end.
-        self._batch_deadline = 0.0
-
-    async def wait_for_batch(self) -> None:
-        """Wait for a busy worker's next results. Return at once if all are idle or overdue."""
-        if self._pool.is_busy and (timeout_seconds := self._batch_deadline - time.monotonic()) > 0:
-            self._has_results.clear()
-            await wait_for_event(self._has_results, timeout_seconds)
 
     def flush_output(self) -> None:
         """Send the pool's frames, and start and kill processes as it demands."""
@@ -132,7 +123,6 @@ class WorkerProcesses:
             send = process.writer.write if process.writer else process.unsent.append
             if not (process.writer and process.writer.is_closing()):
                 send(_add_length(frame))
-            self._batch_deadline = time.monotonic() + _BATCH_TIMEOUT_SECONDS
         for worker_id in self._pool.drain_stopped_ids():
             self._kill_process(worker_id)
 
@@ -163,8 +153,6 @@ class WorkerProcesses:
                 size = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
                 frame = await reader.readexactly(size)
                 self._queue_input(partial(self._pool.receive_frame, worker_id, frame))
-                self._batch_deadline = time.monotonic() + _BATCH_TIMEOUT_SECONDS
-                self._has_results.set()
         self._queue_input(partial(self._handle_exit, worker_id))
 
     def _handle_exit(self, worker_id: int) -> None:

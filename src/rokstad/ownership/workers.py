@@ -15,12 +15,16 @@ import msgspec
 
 from rokstad.errors import DECODE_ERRORS
 from rokstad.ownership import worker_messages as messages
+from rokstad.replication.messages import Tick
 from rokstad.replication.timers import Clock
+from rokstad.storage.coverage import MIN_SECOND
 
 # A process costs memory, so another one starts only when each has at least this many sensors.
 _MIN_SENSORS_PER_WORKER = 1500
 # A request without a callback waits this long for one that wakes the worker anyway.
 _MAX_DEFERRAL_SECONDS = 2.0
+# A worker with this many unsent requests gets no further one that it can do without.
+_MAX_UNSENT_REQUESTS = 4096
 
 
 @dataclass(eq=False)
@@ -36,6 +40,8 @@ class RemoteObject:
     on_failure: Callable[[messages.Failure], None]
     # Whether it was released, has failed, or was lost with its worker.
     is_closed: bool = False
+    # See `LinkTick`.
+    confirmed_second: int = MIN_SECOND
 
     def submit_request(
         self, request: messages.Request, on_result: Callable[[Any], None] | None = None
@@ -43,6 +49,17 @@ class RemoteObject:
         """Queue a copy of `request`."""
         if not self.is_closed:
             self.worker.submit_request(self, request, on_result)
+
+    def submit_tick(
+        self, tick: Tick, on_result: Callable[[messages.TickResult], None], *, can_transmit: bool
+    ) -> None:
+        """Queue a collector's tick. Its previous one must have had its result."""
+        if not self.is_closed:
+            self.worker.submit_tick(self, tick, on_result, can_transmit=can_transmit)
+
+    def confirm_ticks(self, second: int) -> None:
+        """Note that the records of a collector's ticks up to `second` are durable."""
+        self.confirmed_second = second
 
     def close(self) -> None:
         """Delete the object in its worker."""
@@ -67,12 +84,14 @@ class Worker:
     objects: dict[int, RemoteObject] = field(default_factory=dict)
     # Whether the driver was told to kill the process.
     is_stopping: bool = False
-    _unsent: list[msgspec.Raw] = field(default_factory=list)
-    # The requests without a result, including the unsent ones.
-    _pending: deque[_PendingRequest] = field(default_factory=deque)
+    # The next round.
+    _requests: list[tuple[_PendingRequest, msgspec.Raw]] = field(default_factory=list)
+    _ticks: list[tuple[_PendingRequest, Tick, bool]] = field(default_factory=list)
     _send_deadline: float = math.inf
-    # The time since which a result is awaited.
-    _wait_start: float = math.inf
+    # The requests and ticks of the current round that have no result yet.
+    _pending: deque[_PendingRequest] = field(default_factory=deque)
+    # The time of the latest frame to or from the worker.
+    _contact_time: float = 0.0
 
     @property
     def sensor_count(self) -> int:
@@ -81,19 +100,26 @@ class Worker:
 
     @property
     def is_busy(self) -> bool:
-        """Whether a request that was sent has no result yet."""
-        return self._wait_start < math.inf
+        """Whether a round is in progress."""
+        return bool(self._pending)
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether optional requests must be dropped, so that the queue stays bounded."""
+        return len(self._requests) >= _MAX_UNSENT_REQUESTS
 
     @property
     def is_overdue(self) -> bool:
         """Whether it has been silent for longer than any pending request may take."""
-        seconds = self._clock.now - self._wait_start
-        return seconds > 0 and all(seconds > each.target.timeout_seconds for each in self._pending)
+        seconds, pending = self._clock.now - self._contact_time, self._pending
+        return bool(pending) and all(seconds > each.target.timeout_seconds for each in pending)
 
     def get_delay(self) -> float:
         """Return the age, in seconds, of the oldest request for whose result a caller waits."""
-        ages = (self._clock.now - each.submit_time for each in self._pending if each.on_result)
-        return next(ages, 0.0)
+        now = self._clock.now
+        return now - min(
+            (each.submit_time for each in self._pending if each.on_result), default=now
+        )
 
     def submit_request(
         self,
@@ -101,23 +127,43 @@ class Worker:
         request: messages.Request,
         on_result: Callable[[Any], None] | None,
     ) -> None:
-        now = self._clock.now
-        self._unsent.append(msgspec.Raw(messages.ENCODER.encode((target.id, request))))
-        self._pending.append(_PendingRequest(target, on_result, now))
+        now, encoded = self._clock.now, msgspec.Raw(messages.ENCODER.encode((target.id, request)))
+        self._requests.append((_PendingRequest(target, on_result, now), encoded))
         deadline = now if on_result else now + _MAX_DEFERRAL_SECONDS
         self._send_deadline = min(self._send_deadline, deadline)
 
+    def submit_tick(
+        self,
+        target: RemoteObject,
+        tick: Tick,
+        on_result: Callable[[messages.TickResult], None],
+        *,
+        can_transmit: bool,
+    ) -> None:
+        now = self._send_deadline = self._clock.now
+        self._ticks.append((_PendingRequest(target, on_result, now), tick, can_transmit))
+
     def drain_frame(self) -> bytes | None:
-        """Return the unsent requests if any of them is due."""
-        if self._clock.now < self._send_deadline or self.is_stopping:
+        """Return the next round if the worker is idle and any part of the round is due."""
+        if self._clock.now < self._send_deadline or self._pending or self.is_stopping:
             return None
-        frame, self._unsent = messages.ENCODER.encode(self._unsent), []
-        self._send_deadline = math.inf
-        self._wait_start = min(self._wait_start, self._clock.now)
-        return frame
+        requests, ticks = [], []
+        for pending, request in self._requests:
+            self._pending.append(pending)
+            requests.append(request)
+        for pending, tick, can_transmit in self._ticks:
+            if not (target := pending.target).is_closed:
+                self._pending.append(pending)
+                ticks.append(
+                    messages.LinkTick(target.id, tick, can_transmit, target.confirmed_second)
+                )
+        self._requests, self._ticks = [], []
+        self._send_deadline, self._contact_time = math.inf, self._clock.now
+        return messages.ENCODER.encode((requests, ticks))
 
     def receive_frame(self, frame: bytes) -> None:
-        for encoded in messages.FRAME_DECODER.decode(frame):
+        self._contact_time = self._clock.now
+        for encoded in messages.ANSWER_DECODER.decode(frame):
             target, on_result, _ = self._pending.popleft()
             if target.is_closed:
                 continue
@@ -130,8 +176,6 @@ class Worker:
                 target.on_failure(result)
             elif on_result:
                 on_result(result)
-        is_waiting = len(self._pending) > len(self._unsent)
-        self._wait_start = self._clock.now if is_waiting else math.inf
 
 
 class WorkerPool:

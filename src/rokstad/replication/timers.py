@@ -38,10 +38,10 @@ class RetryTimer:
         self._max_seconds = max(initial_seconds, max_seconds)
         self._deadline = 0.0
 
-    def restart_interval(self) -> None:
-        """Become due after the initial interval."""
+    def restart_interval(self, extra_seconds: float = 0.0) -> None:
+        """Become due after the initial interval plus `extra_seconds`."""
         self._interval_seconds = self._initial_seconds
-        self._deadline = self._clock.now + self._initial_seconds
+        self._deadline = self._clock.now + self._initial_seconds + extra_seconds
 
     def poll_expiry(self) -> bool:
         """Return whether the timer is due, and if so begin the next interval."""

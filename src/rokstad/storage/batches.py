@@ -7,7 +7,7 @@ to its log, and are next examined by array operations over many batches.
 import struct
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, cast
 
 import msgspec
 import numpy as np
@@ -77,18 +77,38 @@ def pack_records(records: Iterable[PackedRecord]) -> list[PackedRecord]:
 
 
 def unpack_records(records: Iterable[PackedRecord]) -> list[Record]:
-    """Replace the batches among `records` by their blocks."""
+    """Replace the batches among `records` by their blocks.
+
+    A block that several batches have, because it crosses an hour, is returned once.
+    """
     unpacked: list[Record] = []
+    crossing: set[Block] = set()
     for record in records:
-        if not isinstance(record, BlockBatch):
-            unpacked.append(record)
+        if type(record) is not BlockBatch:
+            unpacked.append(cast(Record, record))
             continue
-        offset = 0
+        offset, payloads, hour = 0, record.payloads, record.hour
         for address, start, length, size in _HEADER.iter_unpack(record.headers):
-            payload = record.payloads[offset : offset + size]
-            unpacked.append(Block(address, start, start + length, payload))
+            block = Block(address, start, start + length, payloads[offset : offset + size])
             offset += size
+            if start < hour or start + length > hour + HOUR_SECONDS:
+                if block in crossing:
+                    continue
+                crossing.add(block)
+            unpacked.append(block)
     return unpacked
+
+
+def unpack_blocks(records: Iterable[PackedRecord]) -> list[Block]:
+    """Return the blocks among `unpack_records(records)`."""
+    return [record for record in unpack_records(records) if type(record) is Block]
+
+
+def count_records(records: Iterable[PackedRecord]) -> int:
+    """Return the number of `records`, with a batch counted as its blocks."""
+    return sum(
+        [len(each.headers) // HEADER_BYTES if type(each) is BlockBatch else 1 for each in records]
+    )
 
 
 class BlockTable(NamedTuple):

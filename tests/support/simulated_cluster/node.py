@@ -45,6 +45,7 @@ class RecordingPool(WorkerPool):
     def create_object(self, *arguments: Any, **options: Any) -> RemoteObject:
         remote = super().create_object(*arguments, **options)
         submit_request, link = remote.submit_request, None
+        submit_tick, confirm_ticks, unconfirmed = remote.submit_tick, remote.confirm_ticks, {}
 
         def record_request(request, on_result=None):
             nonlocal link
@@ -61,7 +62,21 @@ class RecordingPool(WorkerPool):
                 self._history.events.append(Acknowledgement(link, [*blocks, *records]))
             submit_request(request, on_result)
 
-        remote.submit_request = record_request
+        def record_tick(tick, on_result, **options):
+            def record_result(result):
+                unconfirmed[tick.second] = unpack_records(result.records)
+                on_result(result)
+
+            submit_tick(tick, record_result, **options)
+
+        def record_confirmation(second):
+            for each in [each for each in unconfirmed if each <= second]:
+                if records := unconfirmed.pop(each):
+                    self._history.events.append(Acknowledgement(link, records))
+            confirm_ticks(second)
+
+        remote.submit_request, remote.submit_tick = record_request, record_tick
+        remote.confirm_ticks = record_confirmation
         return remote
 
 

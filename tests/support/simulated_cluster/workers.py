@@ -39,22 +39,22 @@ class SimulatedWorkers:
 
     def _answer_frame(self, worker_id: int, frame: bytes) -> None:
         if worker_id not in self.hosts:
-            self.hosts[worker_id] = CollectorHost()
-        results, seconds = [], 0.0
+            self.hosts[worker_id] = CollectorHost(
+                report_object=partial(setattr, self, "_object_id")
+            )
+        requests, _ = messages.ROUND_DECODER.decode(frame)
+        fit_count = sum(isinstance(request, messages.FitHistory) for _, request in requests)
         try:
-            for encoded in messages.FRAME_DECODER.decode(frame):
-                object_id, request = messages.REQUEST_DECODER.decode(encoded)
-                seconds += self.fit_seconds * isinstance(request, messages.FitHistory)
-                results.append(self.hosts[worker_id].execute_request(object_id, request))
+            results = [result for result, _ in self.hosts[worker_id].execute_round(frame)]
         except (WorkerCrash, WorkerHang) as fault:
-            self._blocked_object_ids[worker_id] = object_id
+            self._blocked_object_ids[worker_id] = self._object_id
             if isinstance(fault, WorkerCrash):
                 self._end_worker(worker_id)
             return
         receive_frame = partial(
             self.pool.receive_frame, worker_id, messages.ENCODER.encode(results)
         )
-        self._queue_output(worker_id, seconds, receive_frame)
+        self._queue_output(worker_id, fit_count * self.fit_seconds, receive_frame)
 
     def _end_worker(self, worker_id: int) -> None:
         self.hosts.pop(worker_id, None)

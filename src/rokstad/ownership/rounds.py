@@ -1,0 +1,108 @@
+"""The queues of a data plane's inputs, and the rounds in which the event loop applies them."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+
+Input = Callable[[], object]
+
+# After this long, a round sends its output and lets other tasks run.
+_MAX_ROUND_SECONDS = 0.025
+# A round applies no further bulk input after this long, so that votes wait little for it.
+_MAX_BULK_SECONDS = 0.005
+# A longer queue is processed without reading the sockets, which slows down its senders.
+_MAX_DEFERRED_INPUTS = 256
+# A bulk input is dropped while this many bytes are queued.
+_MAX_BULK_BYTES = 32 << 20
+# The memory of a queued input, apart from its frame.
+_INPUT_BYTES = 512
+# On a saturated node, a frame waits this long for others that can share its round.
+_SATURATED_DELAY_SECONDS = 0.01
+
+
+class RoundScheduler:
+    """Applies queued inputs, and then calls `finish_round` to perform their output.
+
+    The inputs of a round share their frames and their fsync. Use this on the event loop only.
+    """
+
+    def __init__(self, is_saturated: Callable[[], bool]) -> None:
+        self._is_saturated = is_saturated
+        self._inputs: deque[Input] = deque()
+        self._bulk_inputs: deque[tuple[Input, int]] = deque()
+        self._bulk_bytes = 0
+        self._finish_round: Callable[[], None] | None = None
+        self._next_round: asyncio.Handle | None = None
+        self._is_delayed = False
+
+    async def run(self, finish_round: Callable[[], None]) -> None:
+        """Run rounds until cancelled. The first exception of a round is raised."""
+        self._loop = asyncio.get_running_loop()
+        self._failure: asyncio.Future[None] = self._loop.create_future()
+        self._finish_round = finish_round
+        self.request_round()
+        try:
+            await self._failure
+        finally:
+            self._finish_round = None
+
+    def request_round(self) -> None:
+        """Run a round as soon as the event loop has read its sockets."""
+        if self._next_round and self._is_delayed:
+            self._next_round.cancel()
+            self._next_round = None
+        if self._finish_round and not self._next_round:
+            self._next_round, self._is_delayed = self._loop.call_soon(self._run_round), False
+
+    def queue_input(self, apply_input: Input) -> None:
+        self._inputs.append(apply_input)
+        self.request_round()
+
+    def queue_frame(self, apply_frame: Input) -> None:
+        """Like `queue_input`, but on a saturated node the round starts after a short delay."""
+        self._inputs.append(apply_frame)
+        if self._next_round:
+            return
+        if self._finish_round and self._is_saturated():
+            self._next_round = self._loop.call_later(_SATURATED_DELAY_SECONDS, self._run_round)
+            self._is_delayed = True
+        else:
+            self.request_round()
+
+    def queue_bulk_frame(self, apply_frame: Input, byte_count: int) -> bool:
+        """Queue an input behind all others. Return False if it is dropped instead."""
+        if self._bulk_bytes >= _MAX_BULK_BYTES:
+            return False
+        self._bulk_inputs.append((apply_frame, byte_count + _INPUT_BYTES))
+        self._bulk_bytes += byte_count + _INPUT_BYTES
+        self.request_round()
+        return True
+
+    def _run_round(self) -> None:
+        """Consumers must not run between a commit and its event, so this is no coroutine."""
+        if self._finish_round is None or self._failure.done():
+            return
+        self._is_delayed = False
+        try:
+            self._apply_inputs()
+            self._next_round = None
+            self._finish_round()
+        except Exception as error:  # noqa: BLE001
+            self._failure.set_exception(error)
+        if self._inputs or self._bulk_inputs:
+            self.request_round()
+
+    def _apply_inputs(self) -> None:
+        inputs, start_time = self._inputs, time.monotonic()
+        while inputs and (
+            time.monotonic() - start_time < _MAX_ROUND_SECONDS or len(inputs) > _MAX_DEFERRED_INPUTS
+        ):
+            inputs.popleft()()
+        # Each round applies at least one, so that an overloaded node still recovers its replicas.
+        while self._bulk_inputs:
+            apply_frame, byte_count = self._bulk_inputs.popleft()
+            self._bulk_bytes -= byte_count
+            apply_frame()
+            if time.monotonic() - start_time >= _MAX_BULK_SECONDS:
+                break
