@@ -1,5 +1,7 @@
 """No guess changes the sensor or the time of a reading."""
 
+import re
+import shlex
 from datetime import datetime, timedelta
 
 import numpy as np
@@ -12,6 +14,7 @@ from rokstad.importer.conversion import import_recordings
 from rokstad.importer.options import ImportOptions
 
 FIRST, SECOND = "2024-03-13 15:00", "2024-03-13 16:00"
+ONE_SERIES = [{FIRST: 1.5, SECOND: 2.5}]
 TWO_SERIES = [{FIRST: 1.5}, {SECOND: 2.5}]
 
 
@@ -44,7 +47,7 @@ def import_series(tmp_path):
         "Site,R,Well no.,{}",
         "Site:,,Well:,{}",
         "Location: R\nBorehole: {}",
-        "Site: R\nS/N: {}",
+        "Site: R\nBore ID: {}",
     ],
 )
 def test_every_label_above_a_table_separates_series(import_series, preamble):
@@ -61,7 +64,8 @@ def test_every_label_above_a_table_separates_series(import_series, preamble):
         ("Site: R\ntime,station,parameter,value", "P{},Level"),
         ("time,site,station,Level", "R,{}"),
         ("time,Point ID,Level", "{}"),
-        ("time,Well,Level", "P{}"),
+        ("time,Well name,Level", "P{}"),
+        ("time,device_id,Level", "{}"),
         ("time,instrument,parameter,result", "P,p{}"),
         ("time,sensor,channel,value", "P,{}"),
         ("time,sensor_id,value", "US/PZ-{}"),
@@ -82,15 +86,13 @@ def test_a_sensor_id_has_no_other_meaning(import_series, sensor_id):
 @pytest.mark.parametrize(
     ("names", "cells"),
     [
-        ("Date,Fill time,Time", "2024-03-13,1:25,15:00"),
-        ("Date,Time to fill,Reading time", "2024-03-13,1:25,15:00"),
         ("Date,Time,Time zone", "2024-03-13,16:00,CET"),
-        ("Date,On time,Time", "2024-03-13,1:25,15:00"),
         ("Date,Time,AM/PM", "2024-03-13,3:00,PM"),
         ("Timestamp,", "2024-03-13 3:00,p.m."),
         ("Date,Time", "2024-03-13 00:00:00,15:00"),
-        ("Date installed,Reading date", f"2020-01-20,{FIRST}"),
-        ("Date installed,timestamp", "2020-01-20,1710342000"),
+        ("Date (Y-M-D),Time (HH:MM)", "2024-03-13,15:00"),
+        ("Time", "20240313 1500"),
+        ("Time", "20240313T150000"),
     ],
 )
 def test_the_time_comes_from_the_columns_that_name_it(import_series, names, cells):
@@ -103,6 +105,13 @@ def test_the_time_comes_from_the_columns_that_name_it(import_series, names, cell
         ("Date,Time", "2024-03-13,1500", {"time_column": "Time"}),
         ("Date,Visit", "2024-03-13,15:00", {"time_column": "Visit"}),
         ("Date,Fill time", "2024-03-14,1:25", {"exclude": ("Fill time",), "timezone": "+09:00"}),
+        ("Date,Fill time,Time", "2024-03-13,1:25,15:00", {"time_column": "Time"}),
+        ("Date,Fill time,Time", "2024-03-13,1:25,15:00", {"exclude": ("Fill time",)}),
+        ("Date installed,timestamp", "2020-01-20,1710342000", {"time_column": "timestamp"}),
+        ("Timestamp,Time", "2024-03-13 00:00:00,15:00", {"time_column": "Time"}),
+        ("time", "2024031315", {"date_format": "%Y%m%d%H"}),
+        ("time,z", f"{SECOND},Europe/Oslo", {"timezone": "+01:00"}),
+        ("Time zone: UTC+1 without DST\ntime", SECOND, {"timezone": "+01:00"}),
         ("Sent,Taken", f"{SECOND},{FIRST}", {"time_column": "Taken"}),
         ("time", "24.03.13 15:00", {"date_format": "%y.%m.%d"}),
         ("time,type", f"{SECOND},PDT", {"timezone": "+01:00"}),
@@ -130,13 +139,11 @@ def test_an_ambiguous_time_needs_an_option(import_series, header, cells, options
     [
         ("Date,Time,a\n2024-03-13,15:00-16:00,1\n", "may be a period"),
         ("time,a\n2024-03-13 08:00-09:00,1\n2024-03-14 08:00-09:00,2\n", "may be a period"),
-        (f"time,tag,depth,value\n{FIRST},T,1,1\n{SECOND},T,2,2\n", "--sensor-column 'depth'"),
-        (f"time,Well,a\n{FIRST},1,1\n{SECOND},2,2\n", "--sensor-column 'Well'"),
         (f"time,a\n{FIRST},1\nTime zone: CET\n{SECOND},2\n", "line 3: .*or zone"),
         ("Date,Time,Shift,a\n2024-03-13,3:00,PM,1\n", "may be part of the time"),
         ("Date,Time,a\n45364,15:00,1\n", "is not a date"),
-        (f"time,Messstelle,a\n{FIRST},P1,1\n{SECOND},P2,2\n", "--sensor-column 'Messstelle'"),
-        (f"time,parameter,name,value\n{FIRST},a,x,1\n{SECOND},a,y,2\n", "--sensor-column 'name'"),
+        ("Date,HH,MM,a\n2024-03-13,10,30,1\n", "'HH'.*may be the clock time"),
+        (f"time,a\n{FIRST},1\nPZ-2\n{SECOND},2\n", "line 3: .*another series"),
         (f"time,station,a\n{FIRST},x,1\n{SECOND},,2\n{FIRST},y,3\n", "line 3: .*every row"),
         (f"Well: P1\ntime,a\n{FIRST},1\nWell: P2\n{SECOND},2\n", "line 4: .*another series"),
         (f'time,a,note\n{FIRST},1,"\n{SECOND},2,"\n', "line 2: .*ditto mark"),
@@ -148,7 +155,7 @@ def test_an_ambiguous_file_is_refused_with_its_cause(import_series, text, messag
         import_series(text)
 
 
-@pytest.mark.parametrize("time", [" 10:00-05:00", "T07:00-08:00", " 07:00:00-08:00"])
+@pytest.mark.parametrize("time", ["T07:00-08:00", " 07:00:00-08:00"])
 def test_the_offset_of_a_timestamp_outranks_the_option(import_series, time):
     assert import_series(f"time,a\n2024-03-13{time},1.5\n", timezone="CET") == [{FIRST: 1.5}]
 
@@ -193,10 +200,12 @@ def test_each_concatenated_file_may_have_a_byte_order_mark(import_series):
 
 
 def test_a_removed_column_shifts_no_values(import_series):
-    text = f"time,a,b\n2024-03-13 14:00,1,5\n{FIRST},6\n{SECOND},7\n"
+    text = f"time,a,b\n2024-03-13 14:00,1,5\n{FIRST},6\n{SECOND},2,7\n"
     with pytest.raises(InvalidInputError, match=r"line 3: .*--pad-short-rows"):
         import_series(text)
-    assert list(map(len, import_series(text, pad_short_rows=True))) == [3, 1]
+    assert list(map(len, import_series(text, pad_short_rows=True))) == [3, 2]
+    text = f"time,a,comment\n{FIRST},1.5\n{SECOND},2.5,rain\n"
+    assert import_series(text) == ONE_SERIES
 
 
 @pytest.mark.parametrize(("name", "offset"), [("time (CET)", ""), ("time", "+01:00")])
@@ -209,32 +218,20 @@ def test_start_is_in_the_zone_of_the_file(import_series, name, offset):
         import_series(text, start="2024-03-13+01:00")
 
 
-@pytest.mark.parametrize(
-    ("names", "cell"),
-    [("Timestamp (UTC),Local time", "01:00"), ("timestamp,HR", "50.5"), ("DateTime,Time", "00:00")],
-)
-def test_a_daily_timestamp_at_midnight_has_no_clock_column(import_series, names, cell):
-    series = import_series(f"{names},a\n2024-03-13 00:00:00,{cell},1.5\n")
-    assert series[-1] == {"2024-03-13 00:00": 1.5}
+def test_a_selected_timestamp_at_midnight_has_no_clock_column(import_series):
+    text = "Timestamp,Time,a\n2024-03-13 00:00:00,15:00,1.5\n"
+    assert import_series(text, time_column="Timestamp") == [{"2024-03-13 00:00": 1.5}]
 
 
 @pytest.mark.parametrize("name", ["timestamp", "Date"])
-@pytest.mark.parametrize(("clock_name", "cell"), [("hour", "{}"), ("time", "0{}:00")])
-def test_a_long_table_may_begin_at_midnight(import_series, name, clock_name, cell):
-    text = f"{name},{clock_name},sensor_id,value\n" + "".join(
-        f"2024-03-13 0{hour}:00:00,{cell.format(hour)},P{index},{hour}\n"
+def test_a_long_table_may_begin_at_midnight(import_series, name):
+    text = f"{name},time,sensor_id,value\n" + "".join(
+        f"2024-03-13 0{hour}:00:00,0{hour}:00,P{index},{hour}\n"
         for hour in range(2)
         for index in range(25)
     )
-    assert import_series(text) == [{"2024-03-13 00:00": 0, "2024-03-13 01:00": 1}] * 25
-
-
-def test_a_clock_column_that_contradicts_midnight_needs_an_option(import_series):
-    text = "Timestamp,Time,a\n2024-03-13 00:00:00,15:00,1.5\n"
-    with pytest.raises(InvalidInputError, match="--time-column 'Time'"):
-        import_series(text)
-    assert import_series(text, time_column="Time") == [{FIRST: 1.5}]
-    assert import_series(text, time_column="Timestamp") == [{"2024-03-13 00:00": 1.5}]
+    expected = [{"2024-03-13 00:00": 0, "2024-03-13 01:00": 1}] * 25
+    assert import_series(text, time_column=name) == expected
 
 
 @pytest.mark.parametrize(
@@ -244,9 +241,6 @@ def test_a_clock_column_that_contradicts_midnight_needs_an_option(import_series)
         ("DateTimeCET", SECOND),
         ("Start time UTC", FIRST),
         ("Timestamp (ISO 8601 UTC)", FIRST),
-        ("# Timezone: UTC (no daylight saving)\ntime", FIRST),
-        ("Time zone: UTC+1 without DST\ntime", SECOND),
-        ("# All timestamps are in UTC and values in metres\ntime", FIRST),
         ("Dato,Klokke", "2024-03-13,15:00"),
         ("Date,UTC", "2024-03-13,15:00"),
         ("Date,CET", "2024-03-13,16:00"),
@@ -261,180 +255,104 @@ def test_a_regional_zone_without_summer_time_is_refused(import_series):
         import_series(f"Time zone: Europe/Oslo (no DST)\ntime,a\n{FIRST},1\n")
 
 
-def format_successive_files(preamble):
-    rows = (f"{FIRST},1.5", f"{SECOND},2.5")
-    return [f"{preamble.format(index)}\ntime,a\n{row}\n" for index, row in enumerate(rows, 1)]
+def parse_remedies(error):
+    """Return the options that the first line of `error` gives for two sensors, and for one."""
+    match = re.search(r"pass (.*?) if it is,.* or else --exclude (.*)", str(error.value))
+    return tuple(shlex.split(match[1])[1::2]), tuple(shlex.split(match[2]))
 
 
-@pytest.mark.parametrize("line", ["Logger ID: 100{}", "S/N: {0}\nLogger: Model {0}", "Device: D{}"])
-def test_only_a_successive_logger_at_a_station_continues_its_series(import_series, line):
-    first, second = format_successive_files(f"Station: P\n{line}")
-    assert import_series(first, second) == [{FIRST: 1.5, SECOND: 2.5}]
-    assert import_series(first, second.replace(SECOND, FIRST)) == [{FIRST: 1.5}, {FIRST: 2.5}]
-    assert import_series(*format_successive_files(f"Site: R\n{line}")) == TWO_SERIES
-
-
-def format_long_table(name, cells, first_hour=10):
-    return f"time,sensor_id,value,{name}\n" + "".join(
-        f"2024-03-13 {hour}:00,P,{hour},{cell}\n"
-        for hour, cell in enumerate(cells.split(), first_hour)
-    )
+def assert_options_decide(import_series, *texts):
+    with pytest.raises(InvalidInputError, match="may be another sensor") as error:
+        import_series(*texts)
+    sensor_columns, exclude = parse_remedies(error)
+    assert import_series(*texts, sensor_columns=sensor_columns) == TWO_SERIES
+    assert import_series(*texts, exclude=exclude) == ONE_SERIES
 
 
 @pytest.mark.parametrize(
-    ("name", "cells"),
+    "line",
+    ["Anchor: A{}", "Anchor,A{}", "Anchor no.: {}", "Depth: {}.5", "S/N: {}", "Dam log {}", "P{}"],
+)
+def test_a_header_line_that_differs_needs_an_option(import_series, line):
+    rows = (f"{FIRST},1.5", f"{SECOND},2.5")
+    texts = [f"{line.format(index)}\nSite: R\ntime,a\n{row}\n" for index, row in enumerate(rows)]
+    assert_options_decide(import_series, *texts)
+    assert_options_decide(import_series, "".join(texts))
+
+
+def test_another_logger_at_a_campbell_station_needs_an_option(import_series):
+    table = '"TOA5","Crest","CR6","{}"\n"TIMESTAMP","a"\n"TS","m"\n"","Smp"\n"{}",{}\n'
+    assert_options_decide(import_series, table.format(1, FIRST, 1.5), table.format(2, SECOND, 2.5))
+
+
+@pytest.mark.parametrize("line", ["Exported 2024-04-0{} 08:00", "Comment: {}", "Mean: {}.5"])
+def test_times_comments_and_statistics_may_differ_between_files(import_series, line):
+    rows = (f"{FIRST},1.5", f"{SECOND},2.5")
+    texts = [f"{line.format(index)}\ntime,a\n{row}\n" for index, row in enumerate(rows, 1)]
+    assert import_series(*texts) == ONE_SERIES
+
+
+@pytest.mark.parametrize(
+    ("header", "first", "second"),
     [
-        ("channel", "1 1 2 2"),
-        ("channel", "1 2 1 2"),
-        ("S/N", "20 21 20 21"),
-        ("sensor_name", "old old new new"),
-        ("station,logger_id", "S,A S,A S,B S,B"),
-        ("type", "auto manual auto auto"),
-        ("quality", "Q0 Q1 Q0 Q1"),
-        ("message_id", "m1 m2 m3 m4"),
+        ("Abutment,Level", "left", "right"),
+        ("Well,Level", "Wet", "Dry"),
+        ("Drain,Level", "muddy", "silty"),
+        ("Well,Level", "1", "2"),
+        ("Anchor no.,Load", "7", "12"),
+        ("Anchor,Value", "1", "2"),
+        ("Channel,Level", "1.1", "1.2"),
+        ("Unit,Level (m)", "left", "right"),
+        (",Level", "left", "right"),
+        ("tag,depth,value", "T,1.5", "T,2.5"),
+        ("sensor_id,channel,value", "P,1", "P,2"),
+        ("sensor_id,type,value", "P,level", "P,flow"),
     ],
 )
-def test_an_attribute_beside_a_sensor_id_may_vary(import_series, name, cells):
-    expected = {f"2024-03-13 {hour}:00": hour for hour in range(10, 14)}
-    assert import_series(format_long_table(name, cells)) == [expected]
+def test_a_varying_column_without_a_role_needs_an_option(import_series, header, first, second):
+    header, rows = f"time,{header}\n", (f"{FIRST},{first},1.5\n", f"{SECOND},{second},2.5\n")
+    assert_options_decide(import_series, header + "".join(rows))
+    assert_options_decide(import_series, *(header + row for row in rows))
 
 
-def test_a_sensor_id_may_have_another_channel_in_a_later_file(import_series):
-    texts = format_long_table("channel", "1 1"), format_long_table("channel", "2 2", 12)
-    assert len(import_series(*texts)) == 1
-
-
-def test_quantities_of_one_sensor_id_are_not_merged(import_series):
-    text = f"time,sensor_id,channel,value\n{FIRST},P,1,1.5\n{FIRST},P,2,2.5\n"
-    assert import_series(text) == [{FIRST: 1.5}, {FIRST: 2.5}]
-    assert len(import_series(format_long_table("channel", "x y x y"))) == 2
-    with pytest.raises(InvalidInputError, match="--sensor-column 'type'"):
-        import_series(format_long_table("type", "level flow level flow"))
-
-
-@pytest.mark.parametrize("name", ["Weir", "Name", "Bore ID"])
-def test_an_instrument_below_a_site_separates_series(import_series, name):
-    assert import_series(*format_successive_files(f"Site: R\n{name}: V{{}}")) == TWO_SERIES
-
-
-@pytest.mark.parametrize("line", ["Anchor: A{}", "Anchor,A{}", "Anchor no.: {}"])
-def test_an_unknown_label_that_differs_is_refused(import_series, line):
-    texts = format_successive_files(f"Site: R\n{line}")
-    for inputs in (texts, ["".join(texts)]):
-        with pytest.raises(InvalidInputError, match="--exclude 'Anchor"):
-            import_series(*inputs)
-        assert len(import_series(*inputs, exclude=("Anchor", "Anchor no."))) == 1
-
-
-@pytest.mark.parametrize("line", ["Firmware: V{}", "File name: F{}", "Battery: 9{}", "Rows: {}"])
-def test_other_lines_may_differ_between_the_files_of_a_sensor(import_series, line):
-    assert len(import_series(*format_successive_files(f"Site: R\n{line}"))) == 1
-
-
-@pytest.mark.parametrize("line", ["Month: March 202{}", "Period: Q{}", "Week no.: {}", "Uke: U{}"])
-def test_a_calendar_period_does_not_name_a_sensor(import_series, line):
-    texts = format_successive_files(f"Site: R\n{line}")
-    assert import_series(*texts) == [{FIRST: 1.5, SECOND: 2.5}]
-
-
-def format_wide_table(name, first_cell, second_cell):
-    return f"time,level,{name}\n{FIRST},1.5,{first_cell}\n{SECOND},2.5,{second_cell}\n"
+def test_a_refusal_lists_every_ambiguous_column_and_the_mapping(import_series):
+    text = f"No,time,Side,Gauge,Level,Dam\n1,{FIRST},left,3,1.5,R\n2,{SECOND},right,4,2.5,R\n"
+    with pytest.raises(InvalidInputError) as error:
+        import_series(text)
+    side, gauge, *mapping = str(error.value).splitlines()
+    assert "line 3: column 'Side'" in side and "--include" not in side
+    assert "--include Gauge if it has readings" in gauge
+    assert mapping == [
+        "columns:",
+        "  time: 'time'",
+        "  readings: 'Level'",
+        "  skipped, constant for each sensor: 'Dam'",
+        "  skipped, record number: 'No'",
+        "  ambiguous: 'Side', 'Gauge'",
+    ]
+    series = import_series(text, exclude=("side",), include=("gauge",))
+    assert series == [{FIRST: 3, SECOND: 4}, *ONE_SERIES]
 
 
 @pytest.mark.parametrize(
-    "column", ["Drain open closed", "Weir Dry Flowing", "Gauge OK fault", "Logger on off"]
+    "column",
+    ["Quality,0,192", "Level_QC,1,4", "LevelFlag,0.0,1.0", "Level_cd,P,A", "Comment,,rain", "b,,"],
 )
-def test_a_column_of_states_does_not_split_a_series(import_series, column):
-    name, *cells = column.split()
-    assert import_series(format_wide_table(name, *cells)) == [{FIRST: 1.5, SECOND: 2.5}]
-    assert len(import_series(format_long_table(name, " ".join(cells * 2)))) == 1
+def test_quality_codes_comments_and_empty_columns_are_no_sensors(import_series, column):
+    name, first, second = column.split(",")
+    text = f"time,Level,{name}\n{FIRST},1.5,{first}\n{SECOND},2.5,{second}\n"
+    assert import_series(text) == ONE_SERIES
 
 
-def test_a_column_of_names_splits_a_series_and_a_mixed_one_is_refused(import_series):
-    assert import_series(format_wide_table("Drain", "north", "south")) == TWO_SERIES
-    with pytest.raises(InvalidInputError, match="--sensor-column 'Drain'"):
-        import_series(format_wide_table("Drain", "dry", "muddy"))
+def test_a_measured_quality_and_a_failed_instrument_are_sensors(import_series):
+    text = f"time,Signal quality,b\n{FIRST},1.5,NAN\n{SECOND},2.5,NAN\n"
+    assert import_series(text) == [*ONE_SERIES, {}]
 
 
-@pytest.mark.xfail(strict=True, reason="F1: an unknown label looks like a remark")
-def test_an_unknown_label_does_not_merge_series(import_series):
-    with pytest.raises(InvalidInputError, match="--sensor-column 'Abutment'"):
-        import_series(format_wide_table("Abutment", "left", "right"))
-
-
-@pytest.mark.parametrize("column", ["type wet dry", "Quarter_point QP1 QP2"])
-def test_a_label_that_resembles_a_state_or_a_period_is_not_merged(import_series, column):
-    with pytest.raises(InvalidInputError, match="--sensor-column"):
-        import_series(format_wide_table(*column.split()))
-
-
-@pytest.mark.parametrize("column", ["Gauge Active Dummy", "Målepunkt NO NV"])
-def test_a_name_that_resembles_a_state_separates_series(import_series, column):
-    header, *rows = format_wide_table(*column.split()).splitlines(keepends=True)
-    assert import_series(header + "".join(rows)) == TWO_SERIES
-    assert import_series(*(header + row for row in rows)) == TWO_SERIES
-
-
-def test_a_state_may_be_qualified_or_missing(import_series):
-    text = format_wide_table("Drain", "partly open", "NA") + "2024-03-13 17:00,3.5,open\n"
-    assert len(import_series(text)) == 1
-    assert len(import_series(*format_successive_files("Season: Spring 202{}"))) == 1
-
-
-STATE_OR_NAME = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F1: a word list tells states from names"
-)
-
-
-@pytest.mark.parametrize("cells", ["dry wet", pytest.param("muddy silty", marks=STATE_OR_NAME)])
-def test_unknown_states_do_not_split_a_series(import_series, cells):
-    assert import_series(format_wide_table("Drain", *cells.split())) == [{FIRST: 1.5, SECOND: 2.5}]
-
-
-@pytest.mark.parametrize("cells", ["North South", pytest.param("Wet Dry", marks=STATE_OR_NAME)])
-def test_sensors_that_are_named_by_states_are_not_merged(import_series, cells):
-    assert import_series(format_wide_table("Well", *cells.split())) == TWO_SERIES
-
-
-def format_rounds(header, cells, hours):
-    rows = (f"2024-03-13 0{hour}:00,{cell},8.5\n" for cell, hour in zip(cells, hours, strict=True))
-    return f"time,{header}\n{''.join(rows)}"
-
-
-@pytest.mark.parametrize("hours", ["01234", "01233"])
-def test_numbers_that_never_repeat_may_be_ids_or_readings(import_series, hours):
-    with pytest.raises(InvalidInputError, match="may be a sensor id or a reading"):
-        import_series(format_rounds("Piezometer,Reading", "12345", hours))
-
-
-def test_numbers_that_recur_in_order_are_ids(import_series):
-    text = format_rounds("Channel,Level", ["1.1", "1.2"] * 2, "0123")
-    assert list(map(len, import_series(text))) == [2, 2]
-
-
-def test_a_device_in_a_column_named_unit_does_not_replace_the_stated_unit(import_series):
-    text = f"time,Level (m),Unit\n{FIRST},1.5,left\n{SECOND},2.5,right\n"
-    assert import_series(text) == [{FIRST: 1.5, SECOND: 2.5}]
-
-
-@pytest.mark.parametrize("titles", [("Jan-2024", "Feb-2024"), ("Uke11", "Uke12")])
-def test_a_title_that_names_a_period_is_no_sensor(import_series, titles):
-    texts = f"{titles[0]}\ntime,a\n{FIRST},1.5\n", f"{titles[1]}\ntime,a\n{SECOND},2.5\n"
-    assert import_series(*texts) == [{FIRST: 1.5, SECOND: 2.5}]
-
-
-@pytest.mark.parametrize(
-    ("header", "cells"), [("Gauge,Value", ("1", "2")), ("Channel,Level", ("1.1", "1.2"))]
-)
-def test_numbers_are_ids_if_they_share_a_time(import_series, header, cells):
-    def format_table(time):
-        return f"time,{header}\n{FIRST},{cells[0]},1.5\n{time},{cells[1]},2.5\n"
-
-    name = header.partition(",")[0]
-    with pytest.raises(InvalidInputError, match=f"id or a reading; pass --sensor-column '{name}'"):
-        import_series(format_table(SECOND))
-    assert import_series(format_table(SECOND), sensor_column=name) == TWO_SERIES
-    assert import_series(format_table(FIRST)) == [{FIRST: 1.5}, {FIRST: 2.5}]
+def test_a_campbell_table_may_have_times_of_maxima_and_missing_texts(import_series):
+    text = '"TOA5","Crest"\n"TIMESTAMP","a","a_TMx","Mode"\n"TS","m","",""\n"","Max","TMx","Smp"\n'
+    text += f'"{FIRST}",1.5,"2024-03-13 14:10","NAN"\n"{SECOND}",2.5,"2024-03-13 15:20","night"\n'
+    assert import_series(text) == ONE_SERIES
 
 
 @pytest.mark.parametrize(
@@ -445,33 +363,19 @@ def test_a_column_of_units_separates_series(import_series, header, prefix):
     assert import_series(text) == TWO_SERIES
 
 
-@pytest.mark.parametrize(
-    ("text", "message"),
-    [
-        (f"time,a,b,Unit\n{FIRST},1,1,m\n{SECOND},2,2,cm\n", "line 3: .*changes the unit"),
-        (f"PZ-1\ntime,a\n{FIRST},1\n\nPZ-2\ntime,a\n{SECOND},2\n", "'PZ-2' may be another sensor"),
-        ("Date,HH,MM,a\n2024-03-13,10,30,1\n", "'HH'.*may be the clock time"),
-    ],
-)
-def test_a_unit_title_or_hour_is_not_ignored(import_series, text, message):
-    with pytest.raises(InvalidInputError, match=message):
-        import_series(text)
-
-
-def test_a_column_without_zones_is_not_reported_as_read(tmp_path):
+def test_a_column_without_zones_is_reported_as_ignored(tmp_path):
     (tmp_path / "a.csv").write_text(f"time,utc_offset,a\n{FIRST},2,1\n")
     result = import_recordings(
         [tmp_path / "a.csv"], tmp_path / "out", ImportOptions(timezone="UTC")
     )
-    (note,) = (note for note in result.notes if "utc_offset" in note)
-    assert "ignored 'utc_offset'" in note
+    assert any("ignored 'utc_offset'" in note for note in result.notes)
 
 
 @pytest.mark.parametrize(
     ("header", "options"),
     [
         *((f"Date,a,{name},b", {}) for name in ("Date2", "Date.1", "Date (2)", "date_1", "Date")),
-        *((f"Date,a,{name},b", {}) for name in ("Date_PZ2", "Table2.Date", "")),
+        *((f"Date,a,{name},b", {}) for name in ("Date_PZ2", "Date of b", "Updated", "")),
         ("timestamp,a,timestamp_right,b", {}),
         ("timestamp,a,timestamp.1,b", {}),
         ("Time (UTC),a,Time (UTC)2,b", {}),
@@ -528,23 +432,9 @@ def test_numbered_columns_are_no_pairs_of_time_and_value(import_series):
     assert import_series(text) == [{FIRST: 45000, SECOND: 45001}, {FIRST: 5, SECOND: 6}]
 
 
-def test_a_constant_date_between_readings_is_no_time(import_series):
-    text = f"Date,a,Calibration date,b\n{FIRST},1.5,2023-01-01,\n{SECOND},,2023-01-01,2.5\n"
-    assert import_series(text) == TWO_SERIES
-
-
-@pytest.mark.parametrize(
-    "names", ["Date,a,Updated", "Date,a,Date of max", "timestamp,a,received_timestamp"]
-)
-def test_dates_with_another_meaning_are_no_time(import_series, names):
-    text = f"{names},b\n{FIRST},1.5,2024-03-14,\n{SECOND},,2024-03-15,2.5\n"
-    assert import_series(text) == TWO_SERIES
-
-
-@pytest.mark.xfail(strict=True, reason="N196: the name does not tell it from `Date of max`")
-def test_a_pair_of_time_and_value_under_any_name_is_refused(import_series):
-    with pytest.raises(InvalidInputError, match="may be the time"):
-        import_series(f"Date,a,Date of b,b\n{FIRST},1.5,{SECOND},2.5\n{SECOND},1,{FIRST},2\n")
+def test_a_second_column_of_serial_dates_is_refused(import_series):
+    with pytest.raises(InvalidInputError, match="--exclude 'Date of b'"):
+        import_series("Date,a,Date of b,b\n45364.625,1.5,45364.75,2.5\n")
 
 
 def test_an_unnamed_index_of_times_is_not_outranked_by_another_name(import_series):

@@ -65,7 +65,7 @@ def format_rows(*rows, date="2024-03-13"):
         'Date,Time,level,flow\n3/13/24,11:45 PM,"1,204.5",-7999\n3/14/24,12:00 AM,-2,.25\n',
         "level,flow,at\n-2,2.5E-1,2024-03-14T01:00:00+01:00\n+1204.5,NA,2024-03-13T23:45Z\n",
         "Dato;Tid;level;flow\n13.03.2024;23.45;1.204,5;\n14.03.2024;00.00;-2;0,25\n",
-        "timestamp,level,flow\n1710373500000,1204.5\n1710374400000,-2,0.25\n",
+        "timestamp,level,flow\n1710373500000,1204.5,\n1710374400000,-2,0.25\n",
         ",time,level,flow\n0,45364.98958333,1204.5,#N/A\n1,45365,-2,0.25\n",
         "time,sensor,value\n2024-03-13 23:45,level,1204.5\n"
         "2024-03-14 00:00,flow,0.25\n2024-03-14,level,-2\n",
@@ -106,15 +106,22 @@ def test_dialects_give_the_same_readings(tmp_path, text):
             "well-a.csv well-b.csv",
             "10:00",
             {"PZ-1/LEVEL": [1810.5, 1811.5, 1812.5], "PZ-2/LEVEL": [320.5, 321.5, 322.5]},
-            "'ms' as the milliseconds",
+            "milliseconds: 'ms'",
         ),
-        ("row-counter-no.csv", "10:00", {"T1": [4.1, 4.12, 4.15]}, "record numbers: 'No'"),
+        ("row-counter-no.csv", "10:00", {"T1": [4.1, 4.12, 4.15]}, "record number: 'No'"),
         (
             "footer-with-comma.csv",
             "10:00",
             {"T1(oC)": [4.1, 4.12, 4.15], "T2(oC)": [5.2, 5.21, 5.19]},
             "text on line 5",
         ),
+        (
+            "summary-rows-between-headers.csv",
+            "10:00",
+            {"Depth m": [10.1, 10.2, 10.3, 10.4], "Temp C": [4.2, 4.3, 4.4, 4.5]},
+            "fraction of the second: 'Time (Fract. Sec)'",
+        ),
+        ("compact-date.csv", "06:30", {"Level m": [101.25, 101.5, 101.75]}, "time: 'Stamp'"),
         ("diver-footer.csv", "10:00", {"Pressure[cm]": [1042.25, 1043.25]}, "text on line 6"),
         (
             "same-name-twice.csv",
@@ -149,7 +156,7 @@ def test_units_are_found_below_other_rows(tmp_path, text):
         ("Nr.", (7, 8, 9), False),
         ("Sample #", (3, 2, 1), False),
         ("ID", (1, 2, 3), False),
-        ("NO", (12, 13, 11), True),
+        ("NO", (12.5, 13.5, 11.5), True),
         ("tips", (1, 2, 3), True),
     ],
 )
@@ -177,7 +184,9 @@ def test_a_header_is_told_from_metadata_by_the_rows_below_it(tmp_path, metadata,
 
 def test_a_remark_between_records_renames_no_sensor(tmp_path):
     text = "time,a,b\n2024-03-13,1,2\n{}\n2024-03-14,3,4\n"
-    _, values = import_texts(tmp_path, text.format("Time adjusted,by Ola"))
+    with pytest.raises(InvalidInputError, match=r"line 3: .*--skip-invalid-rows"):
+        import_texts(tmp_path, text.format("Time adjusted,by Ola"))
+    _, values = import_texts(tmp_path, text.format("Time adjusted,by Ola"), skip_invalid_rows=True)
     assert values == {"a": [1, 3], "b": [2, 4]}
     with pytest.raises(InvalidInputError, match=r"line 3: .*'Zeit' is not a date"):
         import_texts(tmp_path, text.format("Zeit,b,a"))
@@ -192,7 +201,7 @@ def test_a_remark_between_records_renames_no_sensor(tmp_path):
         "time,a\nUTC+01:00,m\n2024-03-13 10:00,1\n",
         "time,a\n# Times are in CET\n2024-03-13 10:00,1\n",
         "time,UTC offset (h),a\n2024-03-13 10:00,+1,1\n",
-        "time,a,z\n2024-03-13 10:00,1,Europe/Oslo\n",
+        "time,a,tz\n2024-03-13 10:00,1,Europe/Oslo\n",
         format_rows("10:00 CET,1"),
         "Time zone,Europe/Oslo\n" + format_rows("10:00,1"),
         "WEST abutment\nUTC offset:\n+1\n" + format_rows("10:00,1"),
@@ -283,8 +292,6 @@ def test_an_overflow_code_is_a_reading_only_within_the_range_of_its_column(
 @pytest.mark.parametrize(
     ("texts", "expected_ids"),
     [
-        ([TOA5, TOA5.replace('"1"', '"2"')], ["level (1)", "level (2)", "flow (1)", "flow (2)"]),
-        ([TOA5, TOA5.replace('"1"', '"2"').replace("03-13", "03-14")], ["level", "flow"]),
         (["time,a,a,a (2)\n2024-03-13,1,2,3\n"], ["a", "a (3)", "a (2)"]),
         (["time,site_no,a\n2024-03-13,01,1\n2024-03-14,02,2\n"], ["01/a", "02/a"]),
         (
@@ -299,10 +306,17 @@ def test_different_instruments_get_different_ids(tmp_path, texts, expected_ids):
     assert list(import_texts(tmp_path, *texts)[1]) == expected_ids
 
 
-def test_milliseconds_are_part_of_the_time(tmp_path):
-    text = "Date,Time,ms,a\n2024/03/13,10:00:00,0,1\n2024/03/13,10:00:00,500,2\n"
+@pytest.mark.parametrize(("name", "cell"), [("ms", "500"), ("Time (Fract. Sec)", "0.5")])
+def test_a_fraction_of_the_second_is_part_of_the_time(tmp_path, name, cell):
+    text = f"Date,Time,{name},a\n2024/03/13,10:00:00,0,1\n2024/03/13,10:00:00,{cell},2\n"
     result, values = import_texts(tmp_path, text)
     assert (result.interval_seconds, values) == (0.5, {"a": [1, 2]})
+
+
+def test_a_date_format_may_include_the_clock_time(tmp_path):
+    paths = [CASE_DIRECTORY / "compact-date.csv"]
+    result, _ = import_paths(tmp_path, paths, time_column="Stamp", date_format="%Y%m%d_%H%M")
+    assert (result.start, result.row_count) == ("2024-05-02T06:30:00Z", 3)
 
 
 def test_the_command_reports_what_it_skipped_and_assumed(tmp_path):
@@ -473,6 +487,7 @@ def test_an_error_names_the_option_that_resolves_it(tmp_path, text, message, opt
         (format_rows("00:00,1,5"), {}, "line 2: the header has 2 cells"),
         (format_rows("02:30,1", date="2024-03-31"), {"timezone": "Europe/Oslo"}, "does not exist"),
         (format_rows("02:30,1", date="2024-10-27"), {"timezone": "Europe/Oslo"}, "occurs twice"),
+        (TOA5, {"date_format": "%Y-%m-%d %H:%M%z"}, "must have no zone"),
         (TOA5, {"timezone": "Oslo"}, "--timezone must be"),
         (TOA5, {"timezone": "__init__/x"}, "--timezone must be"),
         (TOA5, {"value_column": "depth"}, "no column 'depth'"),

@@ -22,9 +22,17 @@ def import_files(
     time_column: Annotated[
         str | None, Option(help="Column with the time, or its date or clock time.")
     ] = None,
-    sensor_column: Annotated[str | None, Option(help="Column with a long table's ids.")] = None,
+    sensor_column: Annotated[
+        list[str] | None,
+        Option(help="Column or header line that tells sensors apart. Repeatable."),
+    ] = None,
     value_column: Annotated[str | None, Option(help="Column with a long table's values.")] = None,
-    exclude: Annotated[list[str] | None, Option(help="Column to skip. Repeatable.")] = None,
+    include: Annotated[
+        list[str] | None, Option(help="Column with readings, whatever its name. Repeatable.")
+    ] = None,
+    exclude: Annotated[
+        list[str] | None, Option(help="Column or header line to skip. Repeatable.")
+    ] = None,
     date_format: Annotated[str | None, Option(help="Date format, such as %d/%m/%Y.")] = None,
     timezone: Annotated[
         str | None,
@@ -65,8 +73,9 @@ def import_files(
     options = ImportOptions(
         encoding=encoding,
         time_column=time_column,
-        sensor_column=sensor_column,
+        sensor_columns=tuple(sensor_column or ()),
         value_column=value_column,
+        include=tuple(include or ()),
         exclude=tuple(exclude or ()),
         date_format=date_format,
         timezone=timezone,

@@ -21,7 +21,6 @@ from rokstad.formats.scenario import (
 )
 from rokstad.importer.error_bounds import propose_error_bound
 from rokstad.importer.grid import align_series, infer_interval_seconds, plan_grid
-from rokstad.importer.header_properties import validate_properties
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.parquet_table import read_parquet_table
 from rokstad.importer.sensor_ids import group_by_sensor
@@ -74,8 +73,6 @@ def import_recordings(
         _validate_input(options.sensors, output_directory, settings)
     notes: list[str] = []
     parts = group_by_sensor(series, notes)
-    for sensor_id, sensor_parts in parts.items():
-        validate_properties(sensor_id, sensor_parts, options.exclude, notes)
     sensors = _create_inventory(parts, options, notes)
     grid = plan_grid(series, len(sensors), options, notes)
     report_path = output_directory / IMPORT_REPORT_NAME

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.formats.number_text import DecimalSeparator
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import Column, Table
+from rokstad.importer.table import SAMPLED_CELLS, Column, Table
 from rokstad.protocol.validity import ERROR_CODES
 
 # Cells that mean no reading, in lower case.
@@ -18,6 +18,26 @@ MISSING_MARKERS = ("", "nan", "-nan", "na", "n/a", "#n/a", "null", "none", "-", 
 # Values that loggers write above their range. Unlike `ERROR_CODES`, they can be measurements.
 OVERFLOW_CODES = (6999.0, 7999.0, 9999.0, 99999.0, 2147483647.0, 9.9e37, 9.91e37)
 _AMBIGUITY_MESSAGE = "is ambiguous; pass --decimal comma or --decimal point"
+
+
+def has_numbers(column: Column) -> bool:
+    """Return whether `column` has a numeric type, or a cell that is a number in any notation."""
+    if not column.is_text:
+        predicates = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal)
+        return any(predicate(column.cells.type) for predicate in predicates)
+    parts = (Column(column.name, column.cells[:SAMPLED_CELLS]), column)
+    return any(_match_numbers(part, each).any() for part in parts for each in DecimalSeparator)
+
+
+def is_numeric(column: Column, options: ImportOptions) -> bool:
+    """Return whether `column` has a number, or only missing values."""
+    return has_numbers(column) or (column.is_text and bool(_match_markers(column, options).all()))
+
+
+def has_only_integers(table: Table, column: Column) -> bool:
+    """Return whether no cell of `column` has a fraction, other than the ".0" of a data frame."""
+    cells = table.convert_to_text(column)
+    return not pc.any(pc.match_substring_regex(cells, r"[.,](\d\d|[1-9])")).as_py()
 
 
 def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalSeparator:
@@ -64,32 +84,27 @@ def parse_values(
     is_used: BoolArray,
     separator: DecimalSeparator,
     options: ImportOptions,
-) -> FloatArray | None:
-    """Return the values, with NaN for missing ones, or None for a column without numbers.
+) -> FloatArray:
+    """Return the values, with NaN for missing ones.
 
     Only the rows that `is_used` selects are validated.
     """
     if not column.is_text:
-        predicates = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal)
-        if not any(predicate(column.cells.type) for predicate in predicates):
-            return None
+        if not has_numbers(column):
+            raise table.create_cell_error(column, 0, "is not a number")
         values = np.array(column.cells.cast(pa.float64(), safe=False))
         if pa.types.is_float32(column.cells.type):
             for code in OVERFLOW_CODES:
                 values = np.where(values == float(np.float32(code)), code, values)
         return values
-    markers = pa.array([*MISSING_MARKERS, *(marker.lower() for marker in options.missing)])
-    is_marker = pc.is_in(pc.utf8_lower(column.cells), markers).to_numpy()
     is_number = is_used & _match_numbers(column, separator)
-    is_invalid = is_used & ~is_marker & ~is_number
+    is_invalid = is_used & ~_match_markers(column, options) & ~is_number
     if is_invalid.any():
-        if not is_number.any():
-            return None
         raise table.create_cell_error(
             column,
             int(is_invalid.argmax()),
             f"is not a number with a decimal {separator}; pass it as --missing if it marks a "
-            "missing value, or --exclude the column",
+            "missing value, or pass the column as --sensor-column or --exclude",
         )
     cells = pc.if_else(is_number, column.cells, "nan")
     cells = pc.replace_substring_regex(cells, separator.group_pattern, "")
@@ -133,6 +148,11 @@ def _validate_decimal_points(table: Table, columns: Sequence[Column]) -> None:
         is_grouped = is_number & _match_cells(column, r"\.")
         if is_grouped.any() and _match_cells(column, r"^\D?[1-9]\d{0,2}$").any():
             raise table.create_cell_error(column, int(is_grouped.argmax()), _AMBIGUITY_MESSAGE)
+
+
+def _match_markers(column: Column, options: ImportOptions) -> BoolArray:
+    markers = pa.array([*MISSING_MARKERS, *(marker.lower() for marker in options.missing)])
+    return np.array(pc.is_in(pc.utf8_lower(column.cells), markers))
 
 
 def _match_numbers(column: Column, separator: DecimalSeparator) -> BoolArray:

@@ -1,4 +1,4 @@
-"""Options of an import. Each field is the command-line option of the same name."""
+"""Options of an import. Each field is the command-line option of that name."""
 
 from dataclasses import dataclass
 from enum import StrEnum
@@ -29,8 +29,9 @@ class ImportOptions:
 
     encoding: str = DEFAULT_ENCODING
     time_column: str | None = None
-    sensor_column: str | None = None
+    sensor_columns: tuple[str, ...] = ()
     value_column: str | None = None
+    include: tuple[str, ...] = ()
     exclude: tuple[str, ...] = ()
     date_format: str | None = None
     timezone: str | None = None
@@ -52,6 +53,11 @@ class ImportOptions:
             "a".encode(self.encoding)
         except (LookupError, ValueError) as error:
             raise InvalidInputError(f"--encoding: unknown encoding {self.encoding!r}") from error
+        if "%z" in (self.date_format or "").lower():
+            raise InvalidInputError(
+                f"--date-format must have no zone, got {self.date_format!r}; give only the date's "
+                "format, or pass --timezone"
+            )
         if self.interval is not None and not (
             MIN_INTERVAL_SECONDS <= self.interval <= MAX_INTERVAL_SECONDS
         ):

@@ -2,11 +2,11 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Collection
-from itertools import combinations
+from collections.abc import Callable
+from itertools import pairwise
 
 from rokstad.errors import InvalidInputError
-from rokstad.importer.label_names import ATTRIBUTE_SUBJECT, DEVICE_SUBJECTS
+from rokstad.importer.mapping import format_options
 from rokstad.importer.series import Series
 from rokstad.importer.table import format_names
 from rokstad.protocol.spellings import normalize_spelling
@@ -19,23 +19,10 @@ def group_by_sensor(series: list[Series], notes: list[str]) -> dict[str, list[Se
     for part in series:
         prefix = f"{part.logger.station}/" if has_several_stations and part.logger.station else ""
         groups[prefix + part.sensor_id].append(part)
-    sensors: dict[str, list[Series]] = groups
-    for list_qualifiers, reason in (
-        (_list_permanent_labels, "labels"),
-        (_list_concurrent_loggers, "concurrent loggers"),
-        (_list_concurrent_devices, "concurrent loggers"),
-        (_list_concurrent_attributes, "labels"),
-        (_list_units, "units"),
-    ):
-        sensors = _split_groups(sensors, list_qualifiers, reason, notes)
+    sensors = _split_groups(groups, _list_distinct_labels, "labels", notes)
+    sensors = _split_groups(sensors, lambda parts: [part.unit for part in parts], "units", notes)
     for sensor_id, parts in sensors.items():
-        for reason, qualifiers in (
-            ("loggers", [part.logger.serial_number for part in parts]),
-            ("loggers", _list_distinct_labels(parts, DEVICE_SUBJECTS)),
-            ("labels", _list_distinct_labels(parts, [ATTRIBUTE_SUBJECT])),
-        ):
-            if len(names := sorted(set(qualifiers) - {""})) > 1:
-                notes.append(f"merged {sensor_id!r} of successive {reason}: {format_names(names)}")
+        _validate_properties(sensor_id, parts)
     spellings: dict[tuple[str, ...], str] = {}
     for sensor_id in sensors:
         key = tuple(map(normalize_spelling, re.split(r"[/(),]", sensor_id)))
@@ -44,52 +31,36 @@ def group_by_sensor(series: list[Series], notes: list[str]) -> dict[str, list[Se
     return sensors
 
 
-def _list_distinct_labels(parts: list[Series], subjects: Collection[str]) -> list[str]:
-    """Return each part's values for `subjects`, without those that all labelled parts share."""
-    label_sets = [{each for each in part.logger.labels if each[0] in subjects} for part in parts]
+def _list_distinct_labels(parts: list[Series]) -> list[str]:
+    """Return each part's labels, without those that all labelled parts share."""
+    label_sets = [set(part.logger.labels) for part in parts]
     shared = set.intersection(*filter(None, label_sets)) if any(label_sets) else set()
     return [", ".join(value for _, value in sorted(labels - shared)) for labels in label_sets]
 
 
-def _list_permanent_labels(parts: list[Series]) -> list[str]:
-    subjects = {subject for part in parts for subject, _ in part.logger.labels}
-    return _list_distinct_labels(parts, subjects - {*DEVICE_SUBJECTS, ATTRIBUTE_SUBJECT})
-
-
-def _list_concurrent_loggers(parts: list[Series]) -> list[str]:
-    return _omit_replacements(parts, [part.logger.serial_number for part in parts])
-
-
-def _list_concurrent_devices(parts: list[Series]) -> list[str]:
-    return _omit_replacements(parts, _list_distinct_labels(parts, DEVICE_SUBJECTS))
-
-
-def _list_concurrent_attributes(parts: list[Series]) -> list[str]:
-    attributes = _list_distinct_labels(parts, [ATTRIBUTE_SUBJECT])
-    return attributes if _has_overlap(parts, attributes) else []
-
-
-def _list_units(parts: list[Series]) -> list[str]:
-    return [part.unit for part in parts]
-
-
-def _omit_replacements(parts: list[Series], devices: list[str]) -> list[str]:
-    """Return `devices`, or none if each only replaced the previous one at a named station."""
-    return [] if parts[0].logger.has_station and not _has_overlap(parts, devices) else devices
-
-
-def _has_overlap(parts: list[Series], qualifiers: list[str]) -> bool:
-    """Return whether two of `parts` with different `qualifiers` overlap in time."""
-    if len(set(qualifiers)) == 1:
-        return False
-    spans = [
-        (qualifier, part.times.min(), part.times.max())
-        for qualifier, part in zip(qualifiers, parts, strict=True)
-    ]
-    return any(
-        name != other_name and start <= other_end and other_start <= end
-        for (name, start, end), (other_name, other_start, other_end) in combinations(spans, 2)
-    )
+def _validate_properties(sensor_id: str, parts: list[Series]) -> None:
+    """Refuse `parts` that contradict each other in a header line or a constant column."""
+    sources: dict[str, dict[frozenset[str], Series]] = defaultdict(dict)
+    for part in parts:
+        values = defaultdict(set)
+        for key, value in part.logger.properties:
+            values[key].add(value)
+        for key, value_set in values.items():
+            sources[key].setdefault(frozenset(value_set), part)
+    problems = []
+    for key, by_values in sources.items():
+        # A key can occur several times, as a title does. Further lines contradict none.
+        conflicts = [(a, b) for a, b in pairwise(sorted(by_values, key=len)) if a - b]
+        for first, second in conflicts[:1]:
+            problems.append(
+                f"{by_values[second].table.describe_row(by_values[second].rows[0])}: "
+                f"{sensor_id!r} with {key!r} {min(second - first)[:60]!r} may be another sensor "
+                f"than with {min(first - second)[:60]!r} in {by_values[first].table.path}; pass "
+                f"{format_options('--sensor-column', key)} if it is, or else "
+                f"{format_options('--exclude', key)}"
+            )
+    if problems:
+        raise InvalidInputError("\n".join(problems))
 
 
 def _split_groups(

@@ -1,47 +1,30 @@
 """The sensors' series in a wide table (a column per sensor) or a long one (a row per reading)."""
 
-import re
 from collections import Counter
-from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 import pyarrow.compute as pc
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.errors import InvalidInputError
-from rokstad.formats.delimited import normalize_column_name, unescape_cell
+from rokstad.formats.delimited import unescape_cell
 from rokstad.importer.label_columns import (
-    LabelColumns,
-    find_label_columns,
-    has_only_names,
-    is_counter,
-    validate_other_column,
+    assign_label_roles,
+    assign_option_roles,
+    assign_remaining_roles,
+    build_logger,
+    find_value_column,
+    list_key_columns,
+    validate_groups,
 )
-from rokstad.importer.label_names import ATTRIBUTE_SUBJECT
+from rokstad.importer.mapping import ColumnMapping, Role
 from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, parse_values
 from rokstad.importer.options import ImportOptions
+from rokstad.importer.stated_zones import assign_zone_role
 from rokstad.importer.table import Column, Logger, Table, format_names
-from rokstad.importer.time_column import TimeColumn, extract_time_column
-from rokstad.importer.time_selection import find_index_column
-from rokstad.importer.time_text import TIME_COLUMN_PATTERN
-
-# The names of a long table's column of readings.
-_VALUE_COLUMNS = ("value", "reading", "measurement")
-# The names of a column with each row's unit.
-_UNIT_COLUMNS = (
-    "unit",
-    "units",
-    "uom",
-    "unit_of_measure",
-    "unit_of_measurement",
-    "einheit",
-    "enhet",
-)
-# The names of columns that number the rows.
-_RECORD_COLUMNS = ("record", "recnbr", "record_number", "row", "index", "#", "__index_level_0__")
-# The unit at the end of a name such as "Level (m)".
-_UNIT_SUFFIX = re.compile(r"\s[(\[]([^()\[\]]*[^\d,()\[\]][\d,]*)[)\]]$")
+from rokstad.importer.time_column import parse_time_column
+from rokstad.importer.time_selection import assign_time_roles
 
 
 @dataclass(frozen=True)
@@ -59,50 +42,36 @@ class Series:
 
 def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     """Return the series of `table`, whose columns are consumed."""
-    _remove_columns(table, set(map(normalize_column_name, options.exclude)), "excluded columns")
-    value_column = table.find_column(options.value_column, _VALUE_COLUMNS)
-    index_column = find_index_column(table, options)
-    columns = [column for column in table.columns if column is not index_column]
-    labels = find_label_columns(replace(table, columns=columns), value_column, options)
-    sensor_column = labels.sensor
-    unit_column = _find_unit_column(table, is_long=bool(sensor_column or value_column))
-    label_columns = (sensor_column, unit_column, *labels.subjects)
-    sensor_ids = _unescape_ids(table, sensor_column)
-    time_column = extract_time_column(table, (value_column, *label_columns), options)
-    valid_rows = time_column.get_valid_rows()
-    labels.validate_numbers(table, valid_rows, time_column.candidates[valid_rows, 0])
-    if value_column:
-        labels = _remove_attributes(table, labels, time_column, value_column)
-    groups = _group_rows(table, [sensor_column, *labels.subjects], valid_rows)
-    labels.validate_groups(table, groups)
-    _remove_columns(table, _RECORD_COLUMNS, "record numbers")
-    _remove_columns(table, [""], "columns without a name")
-    columns = [column for column in table.columns if column not in label_columns]
-    if counters := [each for each in columns if each is not value_column and is_counter(each)]:
-        names = [column.name for column in counters]
-        table.notes.append(f"skipped record numbers: {format_names(names)}")
-        columns = [column for column in columns if column not in counters]
-    is_wide = not (value_column and (sensor_column or options.value_column))
-    row_groups = list(groups.values())
-    for column in columns:
-        if column is not value_column and len(columns) > 1 and not table.is_export:
-            validate_other_column(
-                table, column, row_groups, may_have_readings=is_wide or not sensor_column
-            )
-    if value_column and not is_wide:
-        if others := [column.name for column in columns if column is not value_column]:
-            table.notes.append(f"skipped columns beside the value column: {format_names(others)}")
-        columns = [value_column]
+    mapping = ColumnMapping(table)
+    assign_option_roles(mapping, options)
+    value_column = find_value_column(mapping, options)
+    date_column = assign_time_roles(mapping, options)
+    assign_label_roles(mapping, value_column, options)
+    assign_zone_role(mapping)
+    time_column, valid_rows = None, np.arange(len(table.line_numbers))
+    if not mapping.get_column(Role.AMBIGUOUS):
+        time_column = parse_time_column(mapping, date_column, options)
+        valid_rows = time_column.get_valid_rows()
+    groups = _group_rows(table, list_key_columns(mapping), valid_rows)
+    assign_remaining_roles(mapping, value_column, groups, options)
+    mapping.validate_roles()
+    assert time_column is not None
+    validate_groups(mapping, groups)
+    description = "; ".join(mapping.describe_roles())
+    if not (columns := mapping.list_columns(Role.READINGS)):
+        raise InvalidInputError(
+            f"{table.path}: found no column of numbers among [{description}]; see --include"
+        )
+    table.notes.append(f"columns: {description}")
+    sensor_ids = _unescape_ids(table, mapping.get_column(Role.SENSOR))
     values = _parse_columns(table, columns, valid_rows, options)
-    names = _make_names_unique(table, list(values))
-    has_row_units = sensor_column is not None or len(values) == 1
-    if unit_column and not (has_row_units or value_column):
-        _validate_one_unit(table, unit_column, row_groups)
+    names = _make_names_unique(table, columns)
+    unit_column = mapping.get_column(Role.UNIT)
 
     series = []
-    for (sensor_text, *label_texts), rows in groups.items():
-        group_name = sensor_ids.get(sensor_text, sensor_text)
-        logger = labels.build_logger(table.logger, label_texts)
+    for key, rows in groups.items():
+        group_name = sensor_ids.get(key[0], key[0])
+        logger = build_logger(mapping, key)
         times = time_column.resolve_times(rows, values.values())
         for unit, unit_rows in _group_by_unit(table, unit_column, rows).items():
             unit_times = times[rows.searchsorted(unit_rows)]
@@ -111,54 +80,9 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
                 if group_name and len(values) > 1:
                     sensor_id = f"{group_name}/{name}"
                 samples = (unit_times, column_values[unit_rows], table, unit_rows)
-                row_unit = unit if has_row_units or column is value_column else ""
-                series.append(Series(sensor_id, row_unit or _get_unit(column), logger, *samples))
+                series.append(Series(sensor_id, unit or column.get_unit(), logger, *samples))
     table.columns.clear()
     return series
-
-
-def _find_unit_column(table: Table, *, is_long: bool) -> Column | None:
-    """Return the column with each row's unit. Its name can also mean a device or a sensor."""
-    if is_long and (column := table.find_column(None, ("unit", "units"))):
-        return column
-    if any(_get_unit(each) and not TIME_COLUMN_PATTERN.match(each.name) for each in table.columns):
-        return None
-    column = table.find_column(None, _UNIT_COLUMNS)
-    return column if column and (is_long or has_only_names(column)) else None
-
-
-def _remove_attributes(
-    table: Table, labels: LabelColumns, time_column: TimeColumn, value_column: Column
-) -> LabelColumns:
-    """Return `labels` without numbers, such as a radio channel, that vary within one sensor id.
-
-    Such a column remains a label if a sensor would otherwise have two values at one time.
-    """
-    for column, subject in list(labels.subjects.items()):
-        if subject != ATTRIBUTE_SUBJECT or not all(
-            re.fullmatch(r"[+-]?[\d.,]+", text) for text in column.list_distinct_texts()
-        ):
-            continue
-        subjects = {other: name for other, name in labels.subjects.items() if other is not column}
-        groups = _group_rows(table, [labels.sensor, *subjects], time_column.get_valid_rows())
-        varying = [
-            rows
-            for rows in groups.values()
-            if len(table.convert_to_text(column, rows).unique()) > 1
-        ]
-        if varying and not any(_has_conflict(time_column, value_column, rows) for rows in varying):
-            table.notes.append(f"skipped {column.name!r}, which varies within one sensor id")
-            labels = replace(labels, subjects=subjects)
-    return labels
-
-
-def _has_conflict(time_column: TimeColumn, value_column: Column, rows: IntArray) -> bool:
-    """Return whether two of `rows` have one time, outside a repeated hour, and different values."""
-    times, later_times = time_column.candidates[rows].T
-    texts = time_column.table.convert_to_text(value_column, rows).combine_chunks()
-    samples = np.column_stack([times, texts.dictionary_encode().indices.to_numpy()])
-    distinct_samples = np.unique(samples[times == later_times], axis=0)
-    return bool((np.diff(distinct_samples[:, 0]) == 0).any())
 
 
 def _unescape_ids(table: Table, column: Column | None) -> dict[str, str]:
@@ -196,18 +120,6 @@ def _make_names_unique(table: Table, columns: list[Column]) -> list[str]:
     return names
 
 
-def _get_unit(column: Column) -> str:
-    """Return the column's unit, or the one that ends a name such as "Level (m)"."""
-    match = _UNIT_SUFFIX.search(column.name[-40:])
-    return column.unit or (match[1] if match else "")
-
-
-def _remove_columns(table: Table, names: Collection[str], reason: str) -> None:
-    if removed := [each for each in table.columns if normalize_column_name(each.name) in names]:
-        table.columns = [column for column in table.columns if column not in removed]
-        table.notes.append(f"skipped {reason}: {format_names([column.name for column in removed])}")
-
-
 def _parse_columns(
     table: Table, columns: list[Column], valid_rows: IntArray, options: ImportOptions
 ) -> dict[Column, FloatArray]:
@@ -223,30 +135,12 @@ def _parse_columns(
     parsed = {}
     for column in columns:
         values = parse_values(table, column, is_used, separator, options)
-        if values is not None:
-            is_sentinel = np.isin(values, list_sentinels(table, values, options)) & may_be_invalid
-            sentinel_counts.update(values[is_sentinel].tolist())
-            parsed[column] = np.where(is_sentinel, np.nan, values)
-    text_names = format_names([column.name for column in columns if column not in parsed])
-    if not parsed:
-        raise InvalidInputError(f"{table.path}: found no column of numbers among [{text_names}]")
-    if text_names:
-        table.notes.append(f"skipped columns that are not numeric: {text_names}")
+        is_sentinel = np.isin(values, list_sentinels(table, values, options)) & may_be_invalid
+        sentinel_counts.update(values[is_sentinel].tolist())
+        parsed[column] = np.where(is_sentinel, np.nan, values)
     for sentinel, count in sentinel_counts.items():
         table.notes.append(f"read {sentinel:.12g} as a missing value in {count:,} cells")
     return parsed
-
-
-def _validate_one_unit(table: Table, column: Column, groups: list[IntArray]) -> None:
-    """Refuse a unit that changes in one of `groups` of rows, which have several readings each."""
-    for rows in groups:
-        for unit_rows in list(_group_by_unit(table, column, rows).values())[1:2]:
-            raise table.create_cell_error(
-                column,
-                unit_rows[0],
-                "changes the unit, but does not say of which column; pass that as "
-                f"--value-column, or else --exclude {column.name!r}",
-            )
 
 
 def _group_by_unit(table: Table, column: Column | None, rows: IntArray) -> dict[str, IntArray]:

@@ -1,5 +1,6 @@
 """The columns of one input file, before their cells are interpreted."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import tzinfo
@@ -12,7 +13,6 @@ from rokstad.delivery.schemas import READING_SCHEMA
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name
 from rokstad.formats.readings_file import translate_parquet_errors
-from rokstad.importer.label_names import AREA_SUBJECTS, DEVICE_SUBJECTS, POSITION_SUBJECTS
 
 # The limit of the input, and of the resulting scenario.
 MAX_CELLS = 100_000_000
@@ -20,6 +20,8 @@ MAX_CELLS = 100_000_000
 SAMPLED_CELLS = 20
 # The number of names that a message lists.
 _MAX_LISTED_NAMES = 8
+# The unit at the end of a name such as "Level (m)".
+_UNIT_SUFFIX_PATTERN = re.compile(r"\s[(\[]([^()\[\]]*[^\d,()\[\]][\d,]*)[)\]]$")
 # The first columns of an export.
 _EXPORT_NAMES: list[str] = READING_SCHEMA.names
 
@@ -37,6 +39,11 @@ class Column:
         """Whether the cells are strings, as opposed to typed Parquet values."""
         return bool(pa.types.is_string(self.cells.type))
 
+    def get_unit(self) -> str:
+        """Return the unit below the name, or the one that ends a name such as "Level (m)"."""
+        match = _UNIT_SUFFIX_PATTERN.search(self.name[-40:])
+        return self.unit or (match[1] if match else "")
+
     def sample_texts(self) -> list[str]:
         """Return the first cells of a text column."""
         return self.cells[:SAMPLED_CELLS].to_pylist() if self.is_text else []
@@ -51,20 +58,13 @@ class Logger:
     """The device that recorded a table, as far as the file identifies it.
 
     `labels` has every `(name, value)` that identifies a series, such as `("well", "PZ-1")`.
-    `properties` has the other `(key, value)` lines above the table that may do so.
+    `properties` has the other header lines and constant columns, which may do so.
     """
 
     station: str = ""
-    serial_number: str = ""
     is_campbell: bool = False
     labels: tuple[tuple[str, str], ...] = ()
     properties: tuple[tuple[str, str], ...] = ()
-
-    @property
-    def has_station(self) -> bool:
-        """Whether the labels name one position, as opposed to only an area or a device."""
-        subjects = {subject for subject, _ in self.labels} - {*AREA_SUBJECTS, *DEVICE_SUBJECTS}
-        return bool(subjects if self.station else subjects.intersection(POSITION_SUBJECTS))
 
 
 @dataclass

@@ -17,21 +17,11 @@ from rokstad.formats.delimited import (
     read_first_rows,
     unescape_cell,
 )
-from rokstad.importer.label_names import (
-    AREA_SUBJECTS,
-    IDENTIFIER_KEY_PATTERN,
-    LABEL_NAME,
-    LABEL_NAME_PATTERN,
-    METADATA_NAME_PATTERN,
-    SERIAL_SUBJECT,
-    TAG_PATTERN,
-    TITLE_KEY,
-    get_subject,
-)
+from rokstad.importer.label_names import ANNOTATION_NAME_PATTERN, LABEL_NAME_PATTERN, split_words
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import Logger, is_export_header
 from rokstad.importer.time_text import CLOCK_PATTERN, TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
-from rokstad.importer.zones import ZONE_LABEL_PATTERN, ZONE_PATTERN, find_zone_statements
+from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
 
 # The first cell of a Campbell Scientific table.
 _CAMPBELL_SIGNATURES = ("TOA5", "TOACI1")
@@ -43,25 +33,19 @@ _UNIX_TIME_PATTERN = re.compile(r"[1-4]\d{9}(\d{3})*([.,]\d+)?")
 _UNITS_LABEL_PATTERN = re.compile(r"\W*(units?|uom|einheit(en)?|enhet(er)?|unités?)\W*", re.I)
 # A column's width and type, which USGS RDB files have in the position of a unit.
 _RDB_TYPE_PATTERN = re.compile(r"\d+[sdn]")
-# A line that identifies a logger, or where it is installed.
-_LABEL_LINE_PATTERN = re.compile(rf"\W*{LABEL_NAME}\s*[:=\t][:=\s]*[^\t]", re.IGNORECASE)
-# A label and its value. A line can have several, in separate cells.
-_LABEL_PATTERN = re.compile(
-    rf"(?:^|\t)[^\w\t]*{LABEL_NAME} *[:=\t][:=\s]*(?![^\t]*:(?:\t|$))(?P<value>[^\t]+)",
-    re.IGNORECASE,
-)
-# Any key and its value.
+# A key and its value. A line can have several, in separate cells.
 _PROPERTY_PATTERN = re.compile(
-    r"(?:^|\t)[^\w\t]*(?P<key>[^\W\d][^:=\t]{0,40})[:=\t][:=\s]*(?P<value>[^\t]+)"
+    r"(?:^|\t)[^\w\t]*(?P<key>[^\W\d][^:=\t]{0,40})[:=\t][:=\s]*"
+    r"(?![^\t]*:(?:\t|$))(?P<value>[^\t]+)"
 )
-# A title such as "Jan-2024" or "Week11", which has the shape of a tag.
-_PERIOD_PATTERN = re.compile(
-    r"(jan(uary?)?|feb(ruary?)?|mar(ch|s)?|apr(il)?|ma[iy]|jun[ei]?|jul[iy]?|aug(ust)?"
-    r"|sep(t(ember)?)?|o[ck]t(ober)?|nov(ember)?|de[cs](ember)?|week|uke)[_./-]?\d+",
-    re.IGNORECASE,
+# The key of a logger's serial number.
+_SERIAL_KEY_PATTERN = re.compile(r"((logger|device) )?(serial|s ?n)( (no|nr|number|#))?")
+# The key of a row that summarizes the readings.
+_STATISTIC_KEY_PATTERN = re.compile(
+    r"(mean|average|standard deviation|(min|max)(imum)?|total)( value)?"
 )
-# Keys that name the instrument if no label does, and if their value is a tag, unlike "Run 2".
-_GENERIC_KEYS = ("name", "id", "navn")
+# The key of a line that has none.
+_TITLE_KEY = "title"
 # The subjects of the labels whose value can precede a sensor id.
 _STATION_SUBJECTS = ("location", "station", "site", "well", "plot title")
 # A line with the unit of the column that the preceding line names.
@@ -80,7 +64,11 @@ class Header:
 
 
 def parse_header(
-    preamble: Sequence[Row], name_row: Row, subheader: Sequence[Row], previous: Header | None
+    preamble: Sequence[Row],
+    name_row: Row,
+    subheader: Sequence[Row],
+    previous: Header | None,
+    options: ImportOptions,
 ) -> Header:
     """Interpret the rows above and below `name_row`. What they omit continues from `previous`."""
     names = tuple(map(unescape_cell, name_row.cells))
@@ -94,13 +82,12 @@ def parse_header(
     notes = []
     if preamble and is_signature(preamble[-1]):
         cells = preamble[-1].cells
-        logger = Logger(
-            cells[1], "".join(cells[3:4]), is_campbell=True, labels=(("station", cells[1]),)
-        )
+        pairs = [("station", cells[1]), *(("serial", cell) for cell in cells[3:4] if cell)]
+        logger = replace(_create_logger(pairs, options), is_campbell=True)
         skipped_rows = [*preamble[:-1], *subheader[2:]]
         lines = join_labels(skipped_rows)
     else:
-        logger = parse_logger(lines)
+        logger = _create_logger(_parse_properties(lines), options)
         skipped_rows = [*preamble, *(row for row in subheader if row is not unit_row)]
         if unit_row:
             notes.append(("read units", unit_row.line_number))
@@ -109,8 +96,9 @@ def parse_header(
     if previous:
         notes.append(("read a changed header", name_row.line_number))
         if logger == Logger(properties=logger.properties):
-            properties = dict(previous.logger.properties + logger.properties)
-            logger = replace(previous.logger, properties=tuple(properties.items()))
+            keys = dict(logger.properties)
+            inherited = [pair for pair in previous.logger.properties if pair[0] not in keys]
+            logger = replace(previous.logger, properties=(*inherited, *logger.properties))
         zone_lines = zone_lines or previous.zone_lines
         if names == previous.names and not any(units):
             units = list(previous.units)
@@ -121,7 +109,7 @@ def _is_index_name_row(names: Sequence[str], row: Row) -> bool:
     """Return whether `row` names the times of a pandas pivot table, below its columns' label."""
     return bool(
         len(row.cells) == len(names) > 1
-        and LABEL_NAME_PATTERN.fullmatch(normalize_column_name(names[0]))
+        and LABEL_NAME_PATTERN.fullmatch(split_words(names[0]))
         and TIME_COLUMN_PATTERN.match(row.cells[0])
         and not any(row.cells[1:])
     )
@@ -155,7 +143,9 @@ def is_signature(row: Row) -> bool:
 def is_property(row: Row) -> bool:
     """Return whether `row` gives a logger's station, serial number or time zone."""
     line = "\t".join(row.cells)
-    return bool(_LABEL_LINE_PATTERN.match(line) or ZONE_LABEL_PATTERN.match(line))
+    key = split_words(match["key"]) if (match := _PROPERTY_PATTERN.match(line)) else ""
+    is_label = LABEL_NAME_PATTERN.fullmatch(key) or _SERIAL_KEY_PATTERN.fullmatch(key)
+    return bool(is_label or ZONE_LABEL_PATTERN.match(line))
 
 
 def join_labels(rows: Sequence[Row]) -> list[str]:
@@ -170,46 +160,41 @@ def join_labels(rows: Sequence[Row]) -> list[str]:
     return lines
 
 
-def parse_logger(lines: Sequence[str]) -> Logger:
-    """Return the logger that labels such as "Well: PZ-1" in `lines` identify."""
-    matches = chain.from_iterable(map(_LABEL_PATTERN.finditer, lines))
-    pairs = [(get_subject(match), match["value"].strip(":= ")) for match in matches]
-    properties = {
-        key: match["value"].strip()
-        for match in chain.from_iterable(map(_PROPERTY_PATTERN.finditer, lines))
-        if _may_identify_series(key := match["key"].strip(), match["value"])
-    }
-    if titles := [line for line in lines if _is_tag(line) and not _PERIOD_PATTERN.fullmatch(line)]:
-        properties.setdefault(TITLE_KEY, titles[-1])
-    if all(subject in AREA_SUBJECTS for subject, _ in pairs):
-        pairs += [
-            (key.lower(), value)
-            for key, value in properties.items()
-            if key.lower() in _GENERIC_KEYS and _is_tag(value)
-        ]
-    return Logger(
-        next((value for subject, value in pairs if subject in _STATION_SUBJECTS), ""),
-        ", ".join(value for subject, value in pairs if subject == SERIAL_SUBJECT),
-        labels=tuple(pair for pair in pairs if pair[0] != SERIAL_SUBJECT),
-        properties=tuple(properties.items()),
+def _parse_properties(lines: Sequence[str]) -> list[tuple[str, str]]:
+    """Return each key and value in `lines`, except times, zones, annotations and statistics."""
+    pairs = []
+    for line in lines:
+        text = TIMESTAMP_PATTERN.sub("", line).strip()
+        if matches := list(_PROPERTY_PATTERN.finditer(text)):
+            pairs += [(match["key"].strip(), match["value"].strip(":= ")) for match in matches]
+        elif text and not find_zone_statements([line]):
+            pairs.append((_TITLE_KEY, text))
+    return [
+        (key, value)
+        for key, value in pairs
+        if not ZONE_LABEL_PATTERN.search(key)
+        and not ANNOTATION_NAME_PATTERN.search(split_words(key))
+        and not _STATISTIC_KEY_PATTERN.fullmatch(split_words(key))
+    ]
+
+
+def _create_logger(pairs: Sequence[tuple[str, str]], options: ImportOptions) -> Logger:
+    """Return the logger that keys and values such as `("Well", "PZ-1")` describe."""
+    selected, excluded = (
+        set(map(split_words, names)) for names in (options.sensor_columns, options.exclude)
     )
-
-
-def _is_tag(text: str) -> bool:
-    return bool(TAG_PATTERN.fullmatch(text)) and " " not in text
-
-
-def _may_identify_series(key: str, value: str) -> bool:
-    """Return whether a line is neither a known label nor metadata, a time or a measurement."""
-    if LABEL_NAME_PATTERN.fullmatch(key) or METADATA_NAME_PATTERN.search(key):
-        return False
-    if (
-        ZONE_LABEL_PATTERN.search(key)
-        or TIMESTAMP_PATTERN.match(value)
-        or ZONE_PATTERN.fullmatch(value)
-    ):
-        return False
-    return value[0].isalpha() or bool(IDENTIFIER_KEY_PATTERN.search(key))
+    labels, properties = [], []
+    for key, value in pairs:
+        if (words := split_words(key)) in excluded:
+            continue
+        if match := LABEL_NAME_PATTERN.fullmatch(words):
+            labels.append((words if words in selected else match["subject"], value))
+        elif words in selected:
+            labels.append((words, value))
+        else:
+            properties.append((key, value))
+    station = next((value for key, value in labels if key in _STATION_SUBJECTS), "")
+    return Logger(station, labels=tuple(labels), properties=tuple(properties))
 
 
 def find_header(path: Path, options: ImportOptions) -> tuple[str, int]:

@@ -23,8 +23,8 @@ from rokstad.formats.delimited import (
     iterate_rows,
     validate_quotes,
 )
+from rokstad.importer.numbers import has_numbers
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.short_rows import ShortRowRuns
 from rokstad.importer.table import (
     SAMPLED_CELLS,
     Column,
@@ -46,10 +46,9 @@ from rokstad.importer.text_header import (
     is_time_name,
     join_labels,
     parse_header,
-    parse_logger,
 )
 from rokstad.importer.time_text import TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
-from rokstad.importer.zones import ZONE_LABEL_PATTERN, find_zone_statements
+from rokstad.importer.zones import ZONE_LABEL_PATTERN
 
 # The number of cells that are converted to Arrow together.
 _BATCH_CELLS = 50_000
@@ -74,7 +73,7 @@ class _TableBuilder:
         self._line_numbers = array("q")
         self._chunks: list[list[pa.Array]] = [[] for _ in header.names]
         self._batch: list[list[str]] = []
-        self._short_rows = ShortRowRuns()
+        self._shortest_row: Row | None = None
         for action, line_number in header.notes:
             self.add_note(action, line_number)
 
@@ -95,13 +94,15 @@ class _TableBuilder:
             if self.header.logger.is_campbell or isinstance(row, UnterminatedRow):
                 return self.add_note(_TRUNCATED_ROW_NOTE, row.line_number)
             self.add_note("padded a short row with missing values", row.line_number)
+            self._shortest_row = min(
+                self._shortest_row or row, row, key=lambda each: len(each.cells)
+            )
         elif isinstance(row, UnterminatedRow) and self._may_be_truncated(cells[-1]):
             self.add_note(
                 f"skipped {cells[-1][:60]!r}, which may be truncated as no line break follows,",
                 row.line_number,
             )
             cells = cells[:-1]
-        self._short_rows.add_row(row)
         self._line_numbers.append(row.line_number)
         self._batch.append(cells[:column_count] + [""] * (column_count - len(cells)))
         if len(self._batch) >= max(64, _BATCH_CELLS // column_count):
@@ -123,7 +124,11 @@ class _TableBuilder:
             is_text &= len(row.cells) != next_cell_count or sum(map(bool, row.cells)) == 1
             if is_text or first.startswith("#") or ZONE_LABEL_PATTERN.match(first):
                 if next_cell_count and not self._options.skip_invalid_rows:
-                    self._validate_remark(row)
+                    raise InvalidInputError(
+                        f"{self._path}: line {row.line_number}: {first[:60]!r} may begin another "
+                        "series or zone; repeat the header below it, or pass --skip-invalid-rows "
+                        "if it is a remark"
+                    )
                 self.add_note("skipped text", row.line_number)
                 self._comments.append(row)
             else:
@@ -137,13 +142,19 @@ class _TableBuilder:
             chunks += column.chunks
 
     def build_table(self) -> Table:
-        if not self._options.pad_short_rows:
-            self._short_rows.validate_layout(self._path)
         self._flush_batch()
         cells = (pa.chunked_array(chunks, pa.string()) for chunks in self._chunks)
+        columns = list(map(Column, self.header.names, cells, self.header.units))
+        row = None if self._options.pad_short_rows else self._shortest_row
+        if row and any(map(has_numbers, columns[len(row.cells) :])):
+            raise InvalidInputError(
+                f"{self._path}: line {row.line_number}: the row has {len(row.cells)} of "
+                f"{len(columns)} cells, and any reading may be the absent one; add a header above "
+                "it, or pass --pad-short-rows if short rows lack their last cells"
+            )
         return Table(
             self._path,
-            list(map(Column, self.header.names, cells, self.header.units)),
+            columns,
             np.array(self._line_numbers, np.int64),
             self._delimiter,
             self.header.logger,
@@ -151,20 +162,6 @@ class _TableBuilder:
             [f"{note} on line {format_names(lines)}" for note, lines in self._noted_lines.items()],
             is_export_header(self.header.names),
         )
-
-    def _validate_remark(self, row: Row) -> None:
-        """Raise `InvalidInputError` if `row`, between records, names another logger or zone."""
-        (line,) = join_labels([row])
-        stated, current = parse_logger([line]), self.header.logger
-        is_same_device = stated.serial_number in ("", current.serial_number)
-        new_zones = find_zone_statements([line]).keys() - find_zone_statements(
-            self.header.zone_lines
-        )
-        if any(new_zones) or not (is_same_device and set(stated.labels) <= set(current.labels)):
-            raise InvalidInputError(
-                f"{self._path}: line {row.line_number}: {line[:60]!r} may begin another series "
-                "or zone; repeat the header below it, or pass --skip-invalid-rows if it is a remark"
-            )
 
     def _flush_batch(self) -> None:
         validate_cell_count(self._path, len(self._line_numbers) * len(self._chunks))
@@ -239,7 +236,7 @@ class _TextReader:
                 name_index = len(rows)
             rows.append(row)
         header = self._header = parse_header(
-            rows[:name_index], rows[name_index], rows[name_index + 1 :], self._header
+            rows[:name_index], rows[name_index], rows[name_index + 1 :], self._header, self._options
         )
         if header in self._builders:
             self._builders[header].add_note("skipped a repeated header", rows[0].line_number)
@@ -322,8 +319,8 @@ def _split_preamble(rows: list[Row], column_count: int) -> tuple[list[Row], list
     """Split the `rows` between two tables into invalid records and the second one's preamble."""
 
     def is_record(row: Row) -> bool:
-        has_shape = len(row.cells) == column_count and not is_property(row)
-        return has_shape and has_data(row)
+        has_key = is_property(row) or next(filter(None, row.cells)).endswith(":")
+        return len(row.cells) == column_count and not has_key and has_data(row)
 
     records = list(takewhile(is_record, rows))
     return records, rows[len(records) :]

@@ -11,7 +11,8 @@ import pyarrow.compute as pc
 
 from rokstad.arrays import BoolArray, IntArray
 from rokstad.formats.readings_file import MAX_TIMESTAMP
-from rokstad.importer.time_text import DATE_AND_CLOCK_PATTERN, parse_clock, parse_date
+from rokstad.importer.table import SAMPLED_CELLS
+from rokstad.importer.time_text import COMPACT_TIME, DATE_AND_CLOCK_PATTERN, parse_clock, parse_date
 from rokstad.protocol.link import MICROSECONDS
 
 # Stays negative after any clock time or UTC offset is added.
@@ -24,9 +25,20 @@ _DAY_US = 86_400 * MICROSECONDS
 _SERIAL_DATE_OF_EPOCH = 25_569
 
 
-def split_timestamps(cells: pa.Array) -> tuple[pa.DictionaryArray, pa.DictionaryArray]:
-    """Return the date and the clock time of each cell. An absent part is ""."""
-    dates, clocks = pc.extract_regex(cells, DATE_AND_CLOCK_PATTERN).flatten()
+def split_timestamps(
+    cells: pa.Array, date_format: str | None
+) -> tuple[pa.DictionaryArray, pa.DictionaryArray]:
+    """Return the date and the clock time of each cell. An absent part is "".
+
+    A `date_format` that has the hour applies to the whole cell, which is then the date.
+    """
+    pattern = DATE_AND_CLOCK_PATTERN
+    if date_format and ("%H" in date_format or "%I" in date_format):
+        pattern = "(?P<date>.*)(?P<clock>)"
+    elif pc.any(pc.match_substring_regex(cells[:SAMPLED_CELLS], f"^{COMPACT_TIME}$")).as_py():
+        cells = pc.replace_substring_regex(cells, f"^{COMPACT_TIME}$", r"\1-\2-\3 \4:\5:\6")
+        cells = pc.utf8_rtrim(cells, ":")
+    dates, clocks = pc.extract_regex(cells, pattern).flatten()
     return dates.fill_null("").dictionary_encode(), clocks.fill_null("").dictionary_encode()
 
 
@@ -72,11 +84,12 @@ def parse_numeric_times(cells: pa.Array) -> tuple[IntArray, BoolArray]:
     return times, is_serial
 
 
-def parse_milliseconds(cells: pa.ChunkedArray) -> IntArray:
-    """Return the cells in microseconds, or `INVALID_TIME` unless they are in [0, 999]."""
-    is_valid = pc.match_substring_regex(cells, r"^\d{1,3}(\.0*)?$")
-    milliseconds = pc.if_else(is_valid, cells, "0").cast(pa.float64()).to_numpy()
-    return np.where(is_valid.to_numpy(), 1000 * milliseconds.astype(np.int64), INVALID_TIME)
+def parse_second_fractions(cells: pa.ChunkedArray, ticks_per_second: int) -> IntArray:
+    """Return the cells in microseconds, or `INVALID_TIME` unless they are under a second."""
+    is_number = pc.match_substring_regex(cells, r"^\d{1,3}([.,]\d*)?$")
+    texts = pc.replace_substring(pc.if_else(is_number, cells, "1000"), ",", ".")
+    seconds = texts.cast(pa.float64()).to_numpy() / ticks_per_second
+    return np.where(seconds < 1, np.rint(seconds * MICROSECONDS).astype(np.int64), INVALID_TIME)
 
 
 def convert_local_times(times: IntArray, zone: tzinfo) -> IntArray:

@@ -11,29 +11,27 @@ import pyarrow.compute as pc
 from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.delivery.times import UNIX_EPOCH
 from rokstad.formats.readings_file import MAX_TIMESTAMP
+from rokstad.importer.mapping import ColumnMapping, Role
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.repeated_hour import find_clock_change
-from rokstad.importer.stated_zones import assign_zones, extract_zone_column
+from rokstad.importer.stated_zones import assign_zones
 from rokstad.importer.table import Column, Table, format_names
 from rokstad.importer.time_arrays import (
     INVALID_TIME,
     convert_local_times,
-    parse_milliseconds,
     parse_numeric_times,
+    parse_second_fractions,
     parse_timestamps,
     split_timestamps,
 )
-from rokstad.importer.time_selection import extract_time_parts
+from rokstad.importer.time_selection import join_time_parts
 from rokstad.importer.time_text import infer_date_formats
 from rokstad.protocol.link import MICROSECONDS
 
 # YYYYMMDDHH, which has the magnitude of Unix seconds.
 _COMPACT_HOUR_PATTERN = r"^(19|20)\d\d[01]\d[0-3]\d[0-2]\d$"
 # "08:00-09:00", which is either a period or a clock time with a UTC offset.
-_PERIOD_PATTERN = (
-    r"\s(?P<hour>\d\d?)[:.](?P<minute>\d\d)(?i:\s?[AP]M)?\s*- ?"
-    r"(?P<end_hour>\d\d?)(?::(?P<end_minute>\d\d))?$"
-)
+_PERIOD_PATTERN = r"\s\d\d?[:.]\d\d(?i:\s?[AP]M)?\s*- ?\d\d?(:\d\d)?$"
 
 
 @dataclass(frozen=True)
@@ -83,25 +81,18 @@ class TimeColumn:
         return np.array(times)
 
 
-def extract_time_column(
-    table: Table, reserved: Collection[Column | None], options: ImportOptions
-) -> TimeColumn:
-    """Remove the columns that form the time from `table`, and parse them. None is in `reserved`."""
-
-    def list_free_columns() -> list[Column]:
-        return [column for column in table.columns if column not in reserved]
-
-    column, millisecond_column = extract_time_parts(table, reserved, options)
-    zone_column = extract_zone_column(table, list_free_columns())
+def parse_time_column(mapping: ColumnMapping, date: Column, options: ImportOptions) -> TimeColumn:
+    """Parse the column `date`, and the other parts of the time in `mapping`."""
+    table, column = mapping.table, join_time_parts(mapping, date)
     encoded = column.cells.combine_chunks().dictionary_encode()
     times, is_local = _parse_texts(table, column, encoded.dictionary, options)
     is_local &= (times >= 0) & (times < MAX_TIMESTAMP * MICROSECONDS)
     times, is_local = times[encoded.indices.to_numpy()], is_local[encoded.indices.to_numpy()]
-    if millisecond_column:
-        times += parse_milliseconds(table.convert_to_text(millisecond_column))
+    for role, ticks_per_second in ((Role.MILLISECONDS, 1000), (Role.SECOND_FRACTION, 1)):
+        if fractions := mapping.get_column(role):
+            times += parse_second_fractions(table.convert_to_text(fractions), ticks_per_second)
     candidates = np.column_stack([times, times])
-    zones = assign_zones(table, column, zone_column, list_free_columns(), is_local, options)
-    for zone, has_zone in zones:
+    for zone, has_zone in assign_zones(mapping, is_local, options):
         table.zones.add(zone)
         candidates[has_zone] = convert_local_times(times[has_zone], zone)
         for row in np.flatnonzero(candidates[:, 0] > candidates[:, 1])[:1]:
@@ -137,41 +128,29 @@ def format_time(time_us: int) -> str:
     return (UNIX_EPOCH + timedelta(microseconds=int(time_us))).isoformat().replace("+00:00", "Z")
 
 
-def _validate_offsets(table: Table, column: Column, unique_cells: pa.Array) -> None:
-    """Refuse times such as "08:00-09:00", unless the column shows that they have UTC offsets."""
-    matches = pc.extract_regex(unique_cells, _PERIOD_PATTERN).drop_null()
-    if not len(matches):
-        return
-    hours, minutes, end_hours, end_minutes = (
-        pc.utf8_lpad(part, 1, "0").cast(pa.int64()).to_numpy() for part in matches.flatten()
-    )
-    starts, ends = np.unique([hours + minutes / 60, end_hours + end_minutes / 60], axis=1)
-    # The offsets of one zone are at most 12 hours west, and differ only by summer time.
-    may_be_offsets = ends.max() <= 12 and set(ends - ends.min()) <= {0, 1}
-    may_be_periods = len(set(ends)) == len(ends) and ((ends - starts) % 24 <= 12).all()
-    if may_be_periods or not may_be_offsets:
-        raise table.create_cell_error(
-            column,
-            pc.index(pc.match_substring_regex(column.cells, _PERIOD_PATTERN), True).as_py(),
-            "may be a period or have a UTC offset; write one clock time and pass --timezone, "
-            "or write the offset after seconds, as in 08:00:00-09:00",
-        )
-
-
 def _parse_texts(
     table: Table, column: Column, unique_cells: pa.Array, options: ImportOptions
 ) -> tuple[IntArray, BoolArray]:
-    date_cells, clock_cells = split_timestamps(unique_cells)
+    date_cells, clock_cells = split_timestamps(unique_cells, options.date_format)
     dates = list(filter(None, date_cells.dictionary.to_pylist()))
-    if pc.all(pc.match_substring_regex(unique_cells, _COMPACT_HOUR_PATTERN)).as_py():
-        raise table.create_cell_error(column, 0, "is YYYYMMDDHH or Unix seconds; use ISO 8601")
+    is_compact = pc.all(pc.match_substring_regex(unique_cells, _COMPACT_HOUR_PATTERN)).as_py()
+    if is_compact and not dates:
+        raise table.create_cell_error(
+            column, 0, "is YYYYMMDDHH or Unix seconds; pass --date-format %Y%m%d%H, or use ISO 8601"
+        )
     if not dates:
         table.notes.append(f"read {column.name!r} as Unix times or spreadsheet serial dates")
         times, is_local = parse_numeric_times(unique_cells)
         if (times[~is_local] >= 0).any():
             table.zones.add(UTC)
         return times, is_local
-    _validate_offsets(table, column, unique_cells)
+    if pc.any(pc.match_substring_regex(unique_cells, _PERIOD_PATTERN)).as_py():
+        raise table.create_cell_error(
+            column,
+            pc.index(pc.match_substring_regex(column.cells, _PERIOD_PATTERN), True).as_py(),
+            "may be a period or have a UTC offset; write one clock time and pass --timezone, "
+            "or write the offset after seconds, as in 08:00:00-09:00",
+        )
     date_formats = [options.date_format] if options.date_format else infer_date_formats(dates)
     if len(date_formats) > 1:
         choices = " or ".join(f"--date-format '{date_format}'" for date_format in date_formats)

@@ -34,38 +34,20 @@ ZONE_LABEL_PATTERN = re.compile(
     r"|tidssone|zeitzone)(?![a-z])",
     re.IGNORECASE,
 )
-# An offset that only a label identifies as one, such as "-5".
-_BARE_OFFSET_PATTERN = re.compile(r"(?<![\w.])[+-](?:\d\d?|\d{4}|\d:\d\d)(?![\d.:])")
 # Text about times. Elsewhere, words such as "WEST" are not zones.
 _TIME_WORD_PATTERN = re.compile(
     r"time|clock|\btid|zeit|utc|gmt|\b(readings|data|dates)( are)? in\b", re.IGNORECASE
 )
 # Abbreviations that are also the states and locations of instruments.
-ORDINARY_WORDS = ("WET", "WEST", "EST")
-# The words of text that refers to the time of the readings and to nothing else.
-_READING_TIME_WORD_PATTERN = re.compile(
-    r"(date|(date)?time|(time|tm)?stamp)s?|clock|hour|hr|day|(time)?zone|local|standard|coordinated"
-    r"|universal|readings?|read|sampled?|sampling|measured|measurements?|observed|observation"
-    r"|recorded|reported|logged|given|shown|logger|device|station|site|data"
-    r"|all|the|and|are|is|in|at|of|note|24h|(yy|mm|dd|hh|ss)+"
-    r"|dato|tid|tider|tidspunkt|kl|klokk(a|en?|eslett)|klockan|klockslag|alle|er|i|oppgitt"
-    r"|datum|zeit|zeiten|uhrzeit|heure|hora"
-)
-# Words that say which time or notation has a zone, and do not qualify the zone.
-_NEUTRAL_WORD_PATTERN = re.compile(
-    r"(?<![a-z])(start|end|period|interval|iso[ _-]?8601|rfc[ _-]?3339|norsk normaltid"
-    r"|values( are)? in (met(re|er)s|[cm]?m|feet|kpa))(?![a-z])",
+ORDINARY_WORDS = frozenset({"WET", "WEST"})
+# What can precede the zone in the name of a time column, as in "Time (CET)" and "Date Time, UTC".
+_HEADER_PREFIX_PATTERN = re.compile(r"(^|[(\[,]|time|date|stamp|dato|tid|zeit|8601)[ _]*$", re.I)
+# A line that only states the zone of the times.
+_ZONE_LINE_PATTERN = re.compile(
+    rf"\W*(?:{ZONE_LABEL_PATTERN.pattern}(?: \(h\))?|(?:all )?time(?:stamp)?s(?: are)?(?: in)?)"
+    r"[:=\s]+(?P<zone>[^\t]+?)\.?",
     re.IGNORECASE,
 )
-# A remark that confirms a fixed offset.
-_NO_SUMMER_TIME_PATTERN = re.compile(
-    r"\b(no|without|ingen|uten) (daylight[ -]savings?( time)?|dst|summer ?time|sommertid)\b",
-    re.IGNORECASE,
-)
-# The boundary between two words in camel case.
-_WORD_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])")
-# The start of a further label on a line, as in "Time zone: UTC; Interval: 60".
-_NEXT_LABEL_PATTERN = re.compile(r"(?<=[\w)])[\t;,] ?[A-Za-z ]{1,40}[:=\t]")
 # A clock time, such as that of an export.
 _CLOCK_PATTERN = re.compile(r"(?<![+\d:-])(?<![+-] )\d\d?:\d\d")
 
@@ -94,63 +76,48 @@ def parse_timezone(name: str | None) -> tzinfo:
     return zone
 
 
-def find_zones(text: str) -> set[tzinfo | None]:
-    """Return the zones that occur in `text`, with None for an unknown or ambiguous one."""
-    return set(map(find_timezone, ZONE_PATTERN.findall(text)))
-
-
-def _mentions_zone(text: str) -> bool:
-    """Return whether `text` has a zone, also in another letter case or as in "TimeCET"."""
-    spaced = _WORD_BOUNDARY_PATTERN.sub(" ", text)
-    names = set(ZONE_PATTERN.findall(f"{spaced.upper()} {spaced.title()}")) - set(ORDINARY_WORDS)
-    return bool(names or find_zones(text))
-
-
-def names_reading_time(text: str) -> bool:
-    """Return whether `text` has only zones and words such as "Reading date" or "Times are in"."""
-    spaced = _WORD_BOUNDARY_PATTERN.sub(" ", ZONE_PATTERN.sub(" ", text))
-    words = re.findall(r"[^\W_]+", spaced.lower())
-    return all(map(_READING_TIME_WORD_PATTERN.fullmatch, words))
-
-
-def parse_zone_value(text: str) -> tzinfo | None:
-    """Return the zone that `text` states, or None if it has several or says anything else."""
-    if not (zones := find_zones(text)):
-        zones = set(map(find_timezone, _BARE_OFFSET_PATTERN.findall(text)))
-        text = _BARE_OFFSET_PATTERN.sub("", text)
-    text = _NEUTRAL_WORD_PATTERN.sub(" ", text)
-    if all(isinstance(zone, timezone) for zone in zones):
-        text = _NO_SUMMER_TIME_PATTERN.sub(" ", text)
-    is_plain = names_reading_time(re.sub(r"\b(h|hours)\b", "", text)) and "?" not in text
-    return zones.pop() if len(zones) == 1 and is_plain else None
-
-
-def find_header_zones(name: str, unit: str) -> dict[tzinfo | None, str]:
-    """Like `find_zone_statements`, for the `name` and `unit` of a time column."""
-    header = f"{name} {unit}".strip()
-    if not _mentions_zone(header):
-        return {}
-    spaced = header if find_zones(header) else _WORD_BOUNDARY_PATTERN.sub(" ", header)
-    if len(find_zones(spaced)) != 1:
-        return {None: header}
-    parts = filter(find_zones, [spaced, unit, *re.findall(r"[(\[]([^()\[\]]*)[)\]]", name)])
-    return {next(filter(None, map(parse_zone_value, parts)), None): header}
+def find_header_zones(texts: Iterable[str]) -> dict[tzinfo | None, str]:
+    """Like `find_zone_statements`, for the names and units of the time's columns."""
+    statements: dict[tzinfo | None, str] = {}
+    for text in filter(_mentions_zone, texts):
+        spaced = _separate_words(text)
+        match = ZONE_PATTERN.search(spaced)
+        is_plain = (
+            match
+            and _HEADER_PREFIX_PATTERN.search(spaced[: match.start()])
+            and spaced[match.end() :] in ("", ")", "]")
+        )
+        statements[find_timezone(match[0]) if match and is_plain else None] = text
+    return statements
 
 
 def find_zone_statements(lines: Iterable[str]) -> dict[tzinfo | None, str]:
     """Return each zone that `lines` state for a table, with its line. None is an unclear zone."""
     statements: dict[tzinfo | None, str] = {}
     for line in lines:
-        if label := ZONE_LABEL_PATTERN.search(line):
-            qualifier = re.split(r"[\t;,]", line[: label.start()])[-1]
-            value = _NEXT_LABEL_PATTERN.split(line[label.end() :])[0]
-            statements[parse_zone_value(f"{qualifier} {value}")] = line
+        if (match := _ZONE_LINE_PATTERN.fullmatch(line)) and (zone := find_timezone(match["zone"])):
+            statements[zone] = line
+        elif ZONE_LABEL_PATTERN.search(line):
+            statements[None] = line
         elif _CLOCK_PATTERN.search(line):
             # The zone of an export time may differ from that of the readings.
-            if find_zones(line) - {UTC}:
+            if set(map(find_timezone, ZONE_PATTERN.findall(line))) - {UTC}:
                 statements[None] = line
-        elif (word := _TIME_WORD_PATTERN.search(line)) and _mentions_zone(line):
-            # In "Station WEST time", the abbreviation is a name.
-            is_title = any(name.isalpha() for name in ZONE_PATTERN.findall(line[: word.start()]))
-            statements[None if is_title else parse_zone_value(line)] = line
+        elif _TIME_WORD_PATTERN.search(line) and _mentions_zone(line):
+            statements[None] = line
     return statements
+
+
+def _separate_words(text: str) -> str:
+    """Return `text` with "TimeCET" as "Time CET"."""
+    return re.sub(r"(?<=[a-z])(?=[A-Z]{3})", " ", text)
+
+
+def _mentions_zone(text: str) -> bool:
+    """Return whether `text` has a zone, also in another letter case."""
+    spaced = _separate_words(text)
+    names = set(ZONE_PATTERN.findall(f"{spaced.upper()} {spaced.title()}")) - {
+        *ORDINARY_WORDS,
+        "EST",
+    }
+    return bool(names or ZONE_PATTERN.search(spaced))
