@@ -91,6 +91,8 @@ def test_a_sensor_id_has_no_other_meaning(import_series, sensor_id):
         ("Timestamp,", "2024-03-13 3:00,p.m."),
         ("Date,Time", "2024-03-13 00:00:00,15:00"),
         ("Date (Y-M-D),Time (HH:MM)", "2024-03-13,15:00"),
+        ("Date,Time", "45364,15:00"),
+        ("Date,Time", "20240313,15:00"),
         ("Time", "20240313 1500"),
         ("Time", "20240313T150000"),
     ],
@@ -109,6 +111,7 @@ def test_the_time_comes_from_the_columns_that_name_it(import_series, names, cell
         ("Date,Fill time,Time", "2024-03-13,1:25,15:00", {"exclude": ("Fill time",)}),
         ("Date installed,timestamp", "2020-01-20,1710342000", {"time_column": "timestamp"}),
         ("Timestamp,Time", "2024-03-13 00:00:00,15:00", {"time_column": "Time"}),
+        ("Date,Time", "130324,15:00", {"date_format": "%d%m%y"}),
         ("time", "2024031315", {"date_format": "%Y%m%d%H"}),
         ("time,z", f"{SECOND},Europe/Oslo", {"timezone": "+01:00"}),
         ("Time zone: UTC+1 without DST\ntime", SECOND, {"timezone": "+01:00"}),
@@ -141,7 +144,6 @@ def test_an_ambiguous_time_needs_an_option(import_series, header, cells, options
         ("time,a\n2024-03-13 08:00-09:00,1\n2024-03-14 08:00-09:00,2\n", "may be a period"),
         (f"time,a\n{FIRST},1\nTime zone: CET\n{SECOND},2\n", "line 3: .*or zone"),
         ("Date,Time,Shift,a\n2024-03-13,3:00,PM,1\n", "may be part of the time"),
-        ("Date,Time,a\n45364,15:00,1\n", "is not a date"),
         ("Date,HH,MM,a\n2024-03-13,10,30,1\n", "'HH'.*may be the clock time"),
         (f"time,a\n{FIRST},1\nPZ-2\n{SECOND},2\n", "line 3: .*another series"),
         (f"time,station,a\n{FIRST},x,1\n{SECOND},,2\n{FIRST},y,3\n", "line 3: .*every row"),
@@ -341,6 +343,12 @@ def test_a_refusal_lists_every_ambiguous_column_and_the_mapping(import_series):
 def test_quality_codes_comments_and_empty_columns_are_no_sensors(import_series, column):
     name, first, second = column.split(",")
     text = f"time,Level,{name}\n{FIRST},1.5,{first}\n{SECOND},2.5,{second}\n"
+    assert import_series(text) == ONE_SERIES
+
+
+@pytest.mark.parametrize("name", ["station", "Side"])
+def test_unicode_forms_of_one_text_are_one_sensor(import_series, name):
+    text = f"time,{name},a\n{FIRST},\u00c5s,1.5\n{SECOND},A\u030as,2.5\n"
     assert import_series(text) == ONE_SERIES
 
 

@@ -5,6 +5,7 @@ must be constant within each series.
 """
 
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import replace
@@ -161,7 +162,8 @@ def build_logger(mapping: ColumnMapping, key: tuple[str, ...]) -> Logger:
     """Return the logger of the series that has the texts `key` in the key columns."""
     logger = mapping.table.logger
     columns = mapping.list_columns(Role.LABEL)
-    values = dict(zip(columns, map(unescape_cell, key[1:]), strict=True))
+    texts = (unicodedata.normalize("NFC", unescape_cell(text)) for text in key[1:])
+    values = dict(zip(columns, texts, strict=True))
     by_name = {normalize_column_name(column.name): value for column, value in values.items()}
     stations = (by_name[name] for name in _STATION_COLUMNS + _DEVICE_COLUMNS if name in by_name)
     # The ids of a long table get the station only where they collide.
@@ -207,7 +209,12 @@ def _assign_constant_role(
 ) -> None:
     """Skip `column` if it is constant in each of `groups`, apart from markers such as NA."""
     encoded = mapping.table.convert_to_text(column).combine_chunks().dictionary_encode()
-    texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
+    normalized = [unicodedata.normalize("NFC", text) for text in encoded.dictionary.to_pylist()]
+    distinct = pa.array(normalized).dictionary_encode()
+    texts, indices = (
+        distinct.dictionary.to_pylist(),
+        distinct.indices.take(encoded.indices).to_numpy(),
+    )
     is_marker = np.array([bool(text) and text.lower() in MISSING_MARKERS for text in texts])
     for key, group in groups.items():
         if not len(rows := group[~is_marker[indices[group]]]):

@@ -25,13 +25,17 @@ def has_numbers(column: Column) -> bool:
     if not column.is_text:
         predicates = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal)
         return any(predicate(column.cells.type) for predicate in predicates)
-    parts = (Column(column.name, column.cells[:SAMPLED_CELLS]), column)
-    return any(_match_numbers(part, each).any() for part in parts for each in DecimalSeparator)
+    sample = Column(column.name, column.cells[:SAMPLED_CELLS])
+    return any(_match_numbers(sample, each).any() for each in DecimalSeparator) or any(
+        _match_numbers(_deduplicate_cells(column), each).any() for each in DecimalSeparator
+    )
 
 
 def is_numeric(column: Column, options: ImportOptions) -> bool:
     """Return whether `column` has a number, or only missing values."""
-    return has_numbers(column) or (column.is_text and bool(_match_markers(column, options).all()))
+    return has_numbers(column) or (
+        column.is_text and bool(_match_markers(_deduplicate_cells(column), options).all())
+    )
 
 
 def has_only_integers(table: Table, column: Column) -> bool:
@@ -148,6 +152,10 @@ def _validate_decimal_points(table: Table, columns: Sequence[Column]) -> None:
         is_grouped = is_number & _match_cells(column, r"\.")
         if is_grouped.any() and _match_cells(column, r"^\D?[1-9]\d{0,2}$").any():
             raise table.create_cell_error(column, int(is_grouped.argmax()), _AMBIGUITY_MESSAGE)
+
+
+def _deduplicate_cells(column: Column) -> Column:
+    return Column(column.name, pa.chunked_array([column.cells.unique()]))
 
 
 def _match_markers(column: Column, options: ImportOptions) -> BoolArray:

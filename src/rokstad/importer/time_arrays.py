@@ -35,6 +35,8 @@ def split_timestamps(
     pattern = DATE_AND_CLOCK_PATTERN
     if date_format and ("%H" in date_format or "%I" in date_format):
         pattern = "(?P<date>.*)(?P<clock>)"
+    elif date_format:
+        pattern = pattern.replace("<date>", r"<date>\d{6,8}|")
     elif pc.any(pc.match_substring_regex(cells[:SAMPLED_CELLS], f"^{COMPACT_TIME}$")).as_py():
         cells = pc.replace_substring_regex(cells, f"^{COMPACT_TIME}$", r"\1-\2-\3 \4:\5:\6")
         cells = pc.utf8_rtrim(cells, ":")
@@ -82,6 +84,13 @@ def parse_numeric_times(cells: pa.Array) -> tuple[IntArray, BoolArray]:
         is_unix = (seconds >= 3e8) & (seconds < MAX_TIMESTAMP)
         times[is_unix] = np.rint(seconds[is_unix] * MICROSECONDS)
     return times, is_serial
+
+
+def format_serial_dates(cells: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return `cells` with each whole serial date of a spreadsheet in ISO 8601."""
+    is_serial = pc.match_substring_regex(cells, r"^[2-7]\d{4}$")
+    days = pc.subtract(pc.if_else(is_serial, cells, "0").cast(pa.int32()), _SERIAL_DATE_OF_EPOCH)
+    return pc.if_else(is_serial, days.cast(pa.int32()).cast(pa.date32()).cast(pa.string()), cells)
 
 
 def parse_second_fractions(cells: pa.ChunkedArray, ticks_per_second: int) -> IntArray:

@@ -11,7 +11,7 @@ from rokstad.importer.label_names import split_words
 from rokstad.importer.mapping import ColumnMapping, Role, format_options
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import SAMPLED_CELLS, Column, Table
-from rokstad.importer.time_arrays import parse_numeric_times
+from rokstad.importer.time_arrays import format_serial_dates, parse_numeric_times
 from rokstad.importer.time_text import CLOCK_PATTERN, TIME_COLUMN_PATTERN, TIMESTAMP_PATTERN
 from rokstad.importer.zones import ZONE_LABEL_PATTERN, ZONE_PATTERN
 
@@ -93,7 +93,7 @@ def join_time_parts(mapping: ColumnMapping, date: Column) -> Column:
     table = mapping.table
     name, cells = date.name, table.convert_to_text(date)
     if clock := mapping.get_column(Role.CLOCK):
-        dates = pc.replace_substring_regex(cells, _MIDNIGHT_PATTERN, "")
+        dates = format_serial_dates(pc.replace_substring_regex(cells, _MIDNIGHT_PATTERN, ""))
         name = f"{name} {clock.name}"
         cells = pc.binary_join_element_wise(dates, _format_clocks(table, clock), " ")
     if meridiem := mapping.get_column(Role.MERIDIEM):

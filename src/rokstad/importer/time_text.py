@@ -16,8 +16,8 @@ _DATE = (
     r"\d{1,4}[-/]\d\d?[-/]\d{1,4}|\d{1,4}\.\d\d?\.\d{1,4}"
     r"|\d\d?[- ][a-z]{3,9}[- ]\d{2,4}|[a-z]{3,9} \d\d?, \d{4}"
 )
-# YYYYMMDD HHMM, with or without seconds.
-COMPACT_TIME = r"((?:19|20)\d\d)([01]\d)([0-3]\d)[ T_-]([0-2]\d)([0-5]\d)([0-5]\d)?"
+# YYYYMMDD HHMM, with or without seconds and colons.
+COMPACT_TIME = r"((?:19|20)\d\d)([01]\d)([0-3]\d)[ T_-]([0-2]\d):?([0-5]\d):?([0-5]\d)?"
 CLOCK_PATTERN = re.compile(_CLOCK, re.IGNORECASE)
 TIMESTAMP_PATTERN = re.compile(
     rf"(?P<date>{_DATE})(?:(?:T|,?\s{{1,3}})(?P<clock>{_CLOCK}))?|{COMPACT_TIME}", re.IGNORECASE
