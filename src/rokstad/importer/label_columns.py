@@ -207,7 +207,7 @@ def _assign_constant_role(
     groups: Mapping[tuple[str, ...], IntArray],
     options: ImportOptions,
 ) -> None:
-    """Skip `column` if it is constant in each of `groups`, apart from markers such as NA."""
+    """Skip `column` if it is constant in each of `groups`. Otherwise it is ambiguous."""
     encoded = mapping.table.convert_to_text(column).combine_chunks().dictionary_encode()
     normalized = [unicodedata.normalize("NFC", text) for text in encoded.dictionary.to_pylist()]
     distinct = pa.array(normalized).dictionary_encode()
@@ -215,7 +215,9 @@ def _assign_constant_role(
         distinct.dictionary.to_pylist(),
         distinct.indices.take(encoded.indices).to_numpy(),
     )
-    is_marker = np.array([bool(text) and text.lower() in MISSING_MARKERS for text in texts])
+    # A Campbell logger writes NAN where a text variable has no value. Elsewhere, NA can be a name.
+    markers = set(MISSING_MARKERS) if mapping.table.logger.is_campbell else set()
+    is_marker = np.array([text.lower() in markers for text in texts])
     for key, group in groups.items():
         if not len(rows := group[~is_marker[indices[group]]]):
             continue

@@ -9,6 +9,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import normalize_column_name
 from rokstad.importer.label_names import split_words
 from rokstad.importer.mapping import ColumnMapping, Role, format_options
+from rokstad.importer.numbers import has_numbers
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import SAMPLED_CELLS, Column, Table
 from rokstad.importer.time_arrays import format_serial_dates, parse_numeric_times
@@ -73,7 +74,7 @@ def assign_time_roles(mapping: ColumnMapping, options: ImportOptions) -> Column:
     for column in mapping.list_columns(None):
         is_named = _TIME_WORD_PATTERN.search(split_words(column.name))
         has_dates = _has_times(table, column) if is_named else _has_dates(column)
-        if not (has_dates or _may_have_clocks(column, include_numbers=needs_clock)):
+        if not (has_dates or _may_have_clocks(column, include_numbers=lacks_clock)):
             continue
         part = date if has_dates else clock or date
         is_settled = (
@@ -121,6 +122,8 @@ def _mark_other_time(
             f"may be the time, as may column {part.name!r}. If it dates other columns, import "
             f"those from a file of their own; otherwise {remedy}"
         )
+    if has_numbers(column):
+        problem += f" ({format_options('--include', column.name)} if it has readings)"
     mapping.mark_ambiguous(column, problem)
 
 
@@ -164,7 +167,7 @@ def _has_times(table: Table, column: Column) -> bool:
 
 def _lacks_clock(table: Table, date: Column) -> bool:
     """Return whether every cell of `date` is a date, or its midnight, that a clock can follow."""
-    cells = table.convert_to_text(date)
+    cells = table.convert_to_text(date).unique()
     for part in (cells[:SAMPLED_CELLS], cells):
         dates = pc.replace_substring_regex(part, _MIDNIGHT_PATTERN, "")
         if pc.any(pc.match_substring_regex(dates, _TIME_OF_DAY_PATTERN)).as_py():
@@ -185,12 +188,14 @@ def _may_have_clocks(column: Column, *, include_numbers: bool) -> bool:
     """Return whether `column` has clock times, or with `include_numbers` may have HHMM or hours."""
     if any(map(_CLOCK_START_PATTERN.match, column.sample_texts())):
         return True
-    texts = map(str, column.cells[:SAMPLED_CELLS].to_pylist())
+    cells = column.cells[:SAMPLED_CELLS].to_pylist()
+    texts = [str(cell) for cell in cells if cell not in ("", None)]
     return bool(
         include_numbers
         and _TIME_WORD_PATTERN.search(split_words(column.name))
         and not ZONE_LABEL_PATTERN.match(column.name)
-        and any(map(_NUMERIC_CLOCK_PATTERN.fullmatch, texts))
+        and texts
+        and all(map(_NUMERIC_CLOCK_PATTERN.fullmatch, texts))
     )
 
 
