@@ -1,17 +1,28 @@
 """What the kernel does with an HTTP/1.0 response that its consumer has not yet read."""
 
 import asyncio
+import ctypes
 import socket
+import struct
 
 import pytest
 import uvicorn
 from uvicorn.server import ServerState
 
+from rokstad.web.api import limits
 from rokstad.web.api.http_protocol import HttpProtocol
 from tests.node.test_data_plane_service import wait_until
 
 # It fits the sender's kernel buffer, but not the receiver's.
 BODY = b"x" * 10_000
+SO_ATTACH_FILTER = 26
+
+
+def drop_incoming_packets(client):
+    """Attach a socket filter whose one instruction, `BPF_RET | BPF_K`, accepts no byte."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    header = struct.pack("HP", 1, ctypes.addressof(program))
+    client.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, header)
 
 
 def test_complete_response_reaches_a_consumer_that_reads_after_the_close():
@@ -69,6 +80,33 @@ def test_abort_resets_a_connection_whose_complete_response_is_still_buffered():
         asyncio.run(serve_request())
         with pytest.raises(ConnectionResetError), client.makefile("rb") as response:
             response.read()
+
+
+def test_stream_ends_when_its_client_vanishes(monkeypatch):
+    monkeypatch.setattr(limits, "SEND_TIMEOUT_SECONDS", 1)
+
+    async def serve_request():
+        state = ServerState()
+
+        async def send_checkpoints(_scope, _receive, send):
+            await send({"type": "http.response.start", "status": 200, "headers": []})
+            drop_incoming_packets(client)
+            while state.connections:
+                await send({"type": "http.response.body", "body": b"{}", "more_body": True})
+                await asyncio.sleep(0.1)
+            ended.set()
+
+        ended, config = asyncio.Event(), uvicorn.Config(send_checkpoints, log_config=None)
+        server = await asyncio.get_running_loop().create_server(
+            lambda: HttpProtocol(config, state, {}), "127.0.0.1", 0
+        )
+        async with server, asyncio.timeout(30):
+            client.connect(server.sockets[0].getsockname())
+            client.sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            return await ended.wait()
+
+    with socket.socket() as client:
+        assert asyncio.run(serve_request())
 
 
 @pytest.mark.xfail(

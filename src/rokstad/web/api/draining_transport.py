@@ -32,6 +32,9 @@ class DrainingTransport:
         self._on_drained = on_drained
         self._transport = transport
         self._socket = transport.get_extra_info("socket")
+        # The small writes of a stream to a client that has vanished fill no buffer for hours.
+        timeout_ms = round(1000 * limits.SEND_TIMEOUT_SECONDS)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._is_paused = self._is_closing = self._is_disconnected = False
