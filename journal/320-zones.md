@@ -22,7 +22,11 @@ Slots go to the zone with the fewest slots per node that is below its limit. Whe
 | 6, 1, 1 | 3 | 6 | 2.67, the least possible |
 
 ## A lost zone
-Its nodes stay in the placement while the others cannot keep the limit. So their return moves nothing, and a dead node of another zone is still rebuilt. Giving the zone up is one command for all its nodes: removing them one by one would assign the first one's replicas to the next dead one, and wait for it.
+Its nodes stay in the placement while the others cannot keep the limit. So their return moves nothing, and a dead node of another zone is still rebuilt.
+
+The first version compared only expired nodes with the limit. On real processes, the zone's nodes expired a second apart, and the configuration changed eight times: the replicas of the first were assigned to the last. The same would happen at their return. So the rule looks at live nodes, and the timeouts of a zone's nodes start when its first node returns.
+
+Giving the zone up is one command for all its nodes: removing them one by one would assign the first one's replicas to the next dead one, and wait for it.
 
 ## What remains
 - The configuration needs a majority of all nodes, so a zone with half of them still stops it. That is only reported. A set of voters that is limited per zone would remove it.

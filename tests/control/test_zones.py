@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rokstad.configuration import node_changes, zones
 from rokstad.configuration.model import Configuration, NodeInfo
 from rokstad.configuration.node_commands import DrainZone
-from rokstad.configuration.placement import choose_etcd_nodes
+from rokstad.configuration.placement import choose_etcd_nodes, group_links
 from rokstad.configuration.sensor_changes import add_sensors
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
@@ -136,6 +136,12 @@ def test_lost_zone_starts_no_rebuild(zone, replica_count):
     [remedy] = zones.describe_lost_zones(during, during.voters - dead_nodes)
     assert f"zone {zone!r}" in remedy
     assert_spread(converge_placement(during))
+
+
+def test_node_of_a_lost_zone_that_expires_first_keeps_its_replicas():
+    before = build_cluster("abc" * 3)
+    live_nodes, groups = before.voters - list_nodes(before, "c"), group_links(before.links)
+    assert node_changes.reconcile_nodes(before, groups, live_nodes, {"node-02"}, {}) == before
 
 
 def test_dead_node_is_rebuilt_on_live_nodes_while_a_zone_is_lost():

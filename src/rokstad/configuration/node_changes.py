@@ -21,7 +21,7 @@ from rokstad.configuration.placement import (
     transfer_links,
 )
 from rokstad.configuration.replica_moves import advance_placements
-from rokstad.configuration.zones import choose_member_count, find_required_nodes
+from rokstad.configuration.zones import choose_member_count, find_awaited_nodes
 from rokstad.errors import InvalidInputError
 
 MAX_NODES = 100
@@ -159,13 +159,13 @@ def reconcile_nodes(
         if node.state == "joining" and name in live_nodes:
             return _activate_node(configuration, node)
     placed = set(configuration.placement_nodes)
-    active = [node for node in configuration.nodes.values() if node.state == "active"]
-    expired = [
-        node for node in active if node.name in placed.intersection(expired_nodes) - live_nodes
-    ]
-    usable = [node for node in active if node.name in placed | live_nodes and node not in expired]
-    required = find_required_nodes(usable, expired, configuration.replica_count)
-    eligible = {node.name: node for node in active if node in usable or node in required}
+    usable = live_nodes | placed.difference(expired_nodes)
+    usable |= find_awaited_nodes(configuration, live_nodes)
+    eligible = {
+        name: node
+        for name, node in configuration.nodes.items()
+        if node.state == "active" and name in usable
+    }
     if len(eligible) >= configuration.replica_count:
         is_growing = has_recent_join and configuration.voters != configuration.nodes.keys()
         is_outdated = eligible.keys() != placed or exceeds_zone_limit(configuration)

@@ -33,14 +33,18 @@ def choose_member_count(nodes: Collection[NodeInfo]) -> int:
     return next(counts, max_count)
 
 
-def find_required_nodes(
-    usable: Collection[NodeInfo], expired: Collection[NodeInfo], member_count: int
-) -> list[NodeInfo]:
-    """Return the `expired` nodes without whose zones the members cannot be spread."""
-    if can_spread_members(usable, member_count):
-        return []
-    limit, sizes = get_zone_limit([*usable, *expired], member_count), count_zones(usable)
-    return [node for node in expired if sizes[node.zone] < limit < member_count]
+def find_awaited_nodes(configuration: Configuration, live_nodes: Collection[str]) -> set[str]:
+    """Return the dead nodes whose replicas cannot be rebuilt without giving a zone a majority."""
+    nodes = [node for node in configuration.nodes.values() if node.state == "active"]
+    live = [node for node in nodes if node.name in live_nodes]
+    dead = [
+        node for node in nodes if node not in live and node.name in configuration.placement_nodes
+    ]
+    replica_count = configuration.replica_count
+    if can_spread_members(live, replica_count):
+        return set()
+    limit, sizes = get_zone_limit([*live, *dead], replica_count), count_zones(live)
+    return {node.name for node in dead if sizes[node.zone] < limit < replica_count}
 
 
 def find_essential_zones(configuration: Configuration, members: Collection[str]) -> list[str]:
@@ -94,11 +98,9 @@ def describe_placement_risks(configuration: Configuration) -> Iterator[str]:
 
 def describe_lost_zones(configuration: Configuration, reachable: Collection[str]) -> Iterator[str]:
     """Yield the remedy for each zone whose replicas wait for it instead of being rebuilt."""
-    nodes = [node for node in configuration.nodes.values() if node.state == "active"]
-    usable = [node for node in nodes if node.name in reachable]
-    silent = [node for node in nodes if node.name not in reachable]
-    required = find_required_nodes(usable, silent, configuration.replica_count)
-    for zone in sorted(count_zones(required).keys() - count_zones(usable).keys()):
+    nodes = configuration.nodes
+    awaited_zones = {nodes[name].zone for name in find_awaited_nodes(configuration, reachable)}
+    for zone in sorted(awaited_zones - {nodes[name].zone for name in nodes if name in reachable}):
         yield (
             f"No node of zone {zone!r} responds. Its replicas are not rebuilt, because another "
             "zone would then hold a majority. Start or replace its nodes, or give it up with "

@@ -20,6 +20,7 @@ from rokstad.configuration.revocations import (
     confirm_revocations,
     list_unstopped_nodes,
 )
+from rokstad.configuration.zones import find_awaited_nodes
 from rokstad.context.node_context import ConfigurationEdit, NodeContext
 from rokstad.errors import RokstadError
 from rokstad.node.control.configuration_replica import ConfigurationReplica
@@ -178,9 +179,11 @@ class Coordinator:
 
         while True:
             await asyncio.sleep(2 * _INTERVAL_SECONDS)
+            # A zone's nodes return one by one, so their timeouts start when the first one does.
+            awaited = find_awaited_nodes(context.configuration, context.live_nodes)
             for name in context.configuration.nodes:
                 is_known_dead = context.has_lease() and name not in context.live_nodes
-                if not is_known_dead or name not in last_live_times:
+                if not is_known_dead or name in awaited or name not in last_live_times:
                     last_live_times[name] = time.monotonic()
             if context.configuration.voters - voters:
                 join_deadline = time.monotonic() + _RECENT_JOIN_SECONDS
