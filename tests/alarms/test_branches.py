@@ -4,6 +4,7 @@ import random
 import re
 import time
 from collections import Counter
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
@@ -12,6 +13,7 @@ from rokstad.alarms.channels import WebhookChannel
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.alarms.rules import LimitRule
+from rokstad.notifications import dispatcher
 from rokstad.protocol.records import Block, NewestReading
 from tests.support.alarm_owner import run_owners
 
@@ -21,7 +23,9 @@ CHANNELS = (WebhookChannel(name="hook", url="http://127.0.0.1/", reminder_second
 
 @pytest.fixture(autouse=True)
 def shrink_outbox(monkeypatch):
-    monkeypatch.setattr("rokstad.notifications.notifier._WEBHOOK_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(
+        dispatcher, "WEBHOOK_POLICY", replace(dispatcher.WEBHOOK_POLICY, interval_seconds=0)
+    )
     for name, value in (("PAGE_EVENT_COUNT", 2), ("RETAINED_PAGE_COUNT", 4), ("MAX_PAGE_COUNT", 6)):
         monkeypatch.setattr(f"rokstad.alarms.event_log.{name}", value)
     monkeypatch.setattr("rokstad.alarms.chunks.CHUNK_ENTRY_COUNT", 8)

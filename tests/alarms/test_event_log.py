@@ -41,10 +41,10 @@ def test_log_retains_newest_events_in_bounded_number_of_records():
     assert get_sequences_after_failover(harness) == list(range(3 * PAGE_EVENT_COUNT, event_count))
 
 
-def test_log_retains_unsent_events_up_to_its_limit_and_keeps_the_cursor():
+def test_log_retains_unsent_events_up_to_its_limit_and_counts_all():
     event_count = (MAX_PAGE_COUNT + 1) * PAGE_EVENT_COUNT
     harness = create_harness(event_count, ["unreachable"])
-    assert harness.state.log.cursors == {"unreachable": 0}
+    assert harness.state.log.count_unsent_entries("unreachable") == event_count
     assert get_sequences_after_failover(harness) == list(range(PAGE_EVENT_COUNT, event_count))
 
 

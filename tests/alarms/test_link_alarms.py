@@ -43,10 +43,10 @@ def test_id_of_an_earlier_outage_denotes_the_alarm_that_continues_it():
     table = harness.state.table
     table.add_notified_events(events := create_outage_events(100))
     first_id = events[0].alarm.id
-    table.shelve_alarms([first_id], Shelf(response, NOW + 60))
+    [(alarm, outcome)] = table.shelve_alarms([first_id], Shelf(response, NOW + 60))
+    assert (alarm.shelf, outcome) == (None, "not_shelvable")
     table.add_notified_events(create_outage_events(200))
     harness.commit_state()
     assert table.acknowledge_alarms([first_id], response, {first_id: 1})[0][1] == "raised_again"
-    table.shelve_alarms([first_id], Shelf(response, NOW))
     [(alarm, outcome)] = table.acknowledge_alarms([first_id], response)
     assert (alarm.id, outcome, harness.get_open_alarms()) == (first_id, "acknowledged", [])

@@ -2,10 +2,10 @@
 
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.model import Acknowledgement, Shelf
-from rokstad.alarms.reminders import create_reminders
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.views import create_event_view
 from rokstad.delivery.selection import Selection
+from rokstad.notifications.reminders import create_reminders
 from tests.support.alarms import NOW, MonitorHarness
 
 RESPONSE = Acknowledgement("ola", NOW, "called the dam keeper")

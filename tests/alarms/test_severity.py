@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.channels import WebhookChannel
-from rokstad.alarms.digest import get_urgency
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Shelf
 from rokstad.alarms.rules import DeadLinkRule, DriftRule, LimitRule, NoDataRule, RateOfChangeRule
+from rokstad.notifications.digest import get_urgency
 from tests.alarms.test_health import run_link
 from tests.alarms.test_moved_state import SHELF
 from tests.support.alarms import NOW, MonitorHarness
@@ -95,7 +95,11 @@ def change_severity(old, new):
 
 def test_change_to_critical_is_as_urgent_as_a_critical_raise():
     _, events = change_severity("warning", "critical")
-    assert list(map(get_urgency, events)) == ["warning", "critical", "advisory"]
+    assert [get_urgency(each.type, each.alarm.trigger.severity) for each in events] == [
+        "warning",
+        "critical",
+        "advisory",
+    ]
 
 
 def test_channel_that_got_an_alarm_gets_its_end_at_a_lower_severity():

@@ -9,7 +9,6 @@ import msgspec
 
 from rokstad.alarms import request_router as directory
 from rokstad.alarms.channels import EmailChannel
-from rokstad.alarms.digest import Digest, Entry
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.configuration.replica_set import ChangeReady
 from rokstad.configuration.requests import CommandRequest
@@ -24,6 +23,7 @@ from rokstad.node.alarms.service import AlarmService
 from rokstad.node.control.configuration_store import load_node_configuration
 from rokstad.node.control.configuration_writer import EXECUTE_COMMAND, ConfigurationWriter
 from rokstad.notifications import mailer
+from rokstad.notifications.digest import Digest, Entry
 from rokstad.ownership.replica_changes import ChangeCommitter
 from tests.cluster.test_frame_fuzzing import mutate_frame
 from tests.control.test_transport import create_directory, create_transport

@@ -51,6 +51,8 @@ def list_notifications(webhook: WebhookServer) -> list[Notification]:
             event["sampled_at"],
             event["alarm"]["sensor_id"],
             event["alarm"]["condition"],
+            event["alarm"]["id"],
+            event["alarm"]["severity"] == "critical",
         )
         for event in webhook.get_events()
     ]

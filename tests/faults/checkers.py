@@ -157,35 +157,44 @@ def _find_decreased_versions(tables: list[RateTable]) -> Iterator[str]:
 
 
 def check_notifications(history: History) -> Iterator[str]:
-    """A link's alarm events first arrive in sequence, and an id denotes one event.
+    """An alarm's events first arrive in sequence, none is missing, and an id denotes one event.
 
-    The sequence may go back only over revertible events, and must be consecutive from there.
-    An owner that finds a reverted event again repeats its id, under any sequence number that a
-    new event could have. No id is in the log twice.
+    Only a revertible event can lose its sequence number to another, or precede a lower one of its
+    alarm. An owner that finds a reverted event again repeats its id, under any sequence number
+    that a new event could have. No id is in the log twice.
     """
     revertible, events = history.revertible_notifications, history.notifications
     first_indices: dict[str, int] = {}
     arrival_indices: dict[Notification, int] = {}
     # By link and sequence, the index of the first arrival of the event that is now in the log.
-    logs: dict[str, list[int]] = defaultdict(list)
+    logs: dict[str, dict[int, int]] = defaultdict(dict)
+    # By link, the index and the sequence of each event that has taken the number of another.
+    rollbacks: dict[str, list[tuple[int, int]]] = defaultdict(list)
     for index, event in enumerate(events):
         log, first_index = logs[event.link], first_indices.setdefault(event.event_id, index)
         first, arrival_index = events[first_index], arrival_indices.setdefault(event, index)
         if first_index in revertible:
-            first = first._replace(sequence=event.sequence)
+            first = first._replace(sequence=event.sequence, alarm_id=event.alarm_id)
         if event != first:
             yield f"{event} has the id of {events[first_index]}"
-        elif event.sequence is None or (arrival_index < index and event.sequence != len(log)):
-            continue
-        elif event.sequence > len(log):
-            yield f"{event.link}: event {event.sequence} arrived before event {len(log)}"
-        else:
-            if not revertible.issuperset(log[event.sequence :]):
-                yield f"{event.link}: the sequence went back from {len(log)} to {event.sequence}"
-            del log[event.sequence :]
-            if first_index < index and any(events[i].event_id == event.event_id for i in log):
-                yield f"{event} repeats an id that no rollback has removed from the log"
-            log.append(arrival_index)
+        elif event.sequence is not None and (arrival_index == index or event.sequence not in log):
+            if event.sequence in log:
+                rollbacks[event.link].append((index, event.sequence))
+            for sequence, other_index in list(log.items()):
+                other = events[other_index]
+                is_overtaken = other.alarm_id == event.alarm_id and sequence > event.sequence
+                if is_overtaken or sequence == event.sequence or other.event_id == event.event_id:
+                    if other_index not in revertible:
+                        yield f"{event} arrived after {other}"
+                    del log[sequence]
+            log[event.sequence] = arrival_index
+    for link, log in logs.items():
+        # The run can end while a critical event is ahead of earlier ones.
+        end = max((each for each in log if not events[log[each]].is_critical), default=0)
+        for sequence in range(end):
+            later = [each for index, each in rollbacks[link] if index > log.get(sequence, 0)]
+            if sequence not in log or (later and min(later) < sequence < max(later)):
+                yield f"{link}: event {sequence} is missing before event {end}"
 
 
 def check_confirmed_changes(history: History) -> Iterator[str]:

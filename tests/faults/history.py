@@ -221,6 +221,8 @@ class Notification(NamedTuple):
     sampled_at: str | None = None
     sensor_id: str | None = None
     condition: str = "high"
+    alarm_id: str = ""
+    is_critical: bool = False
 
 
 @dataclass

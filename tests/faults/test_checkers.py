@@ -240,6 +240,15 @@ def test_only_a_reverted_event_is_renumbered_and_leaves_no_gap(
     assert list(find_violations(history)) == ([] if is_valid else ["notifications"])
 
 
+@pytest.mark.parametrize(("alarm_id", "expected"), [("other", []), ("first", ["notifications"])])
+def test_event_overtakes_only_those_of_other_alarms(history, alarm_id, expected):
+    history.notifications = [
+        Notification("link", 1, "b", alarm_id=alarm_id),
+        Notification("link", 0, "a", alarm_id="first"),
+    ]
+    assert list(find_violations(history)) == expected
+
+
 @pytest.mark.parametrize("sequence", [0, None])
 def test_two_events_with_one_id_violate_notifications(history, sequence):
     history.notifications = [

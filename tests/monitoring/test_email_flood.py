@@ -12,14 +12,21 @@ from msgspec.structs import replace
 from rokstad.admin.creation import create_cluster
 from rokstad.admin.ports import reserve_base_port
 from rokstad.alarms.channels import EmailChannel, WebhookChannel
-from rokstad.alarms.digest import MAX_ENTRY_COUNT, create_digest, format_digest, merge_digests
-from rokstad.alarms.rate_limit import BURST_EMAIL_COUNT, EmailRateLimit
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.state import LinkAlarmState
+from rokstad.alarms.views import create_event_view
 from rokstad.net.credentials import Credentials
 from rokstad.net.transport import Transport
 from rokstad.notifications import mailer
-from rokstad.notifications.notifier import LinkNotifier, Outbox
+from rokstad.notifications.digest import (
+    MAX_ENTRY_COUNT,
+    create_digest,
+    format_digest,
+    merge_digests,
+)
+from rokstad.notifications.dispatcher_pool import DispatcherPool
+from rokstad.notifications.notifier import EventSource, LinkNotifier
+from rokstad.notifications.rate_limit import BURST_EMAIL_COUNT, EmailRateLimit
 from rokstad.notifications.senders import NotificationSender
 from tests.support.alarms import MonitorHarness, create_sensors
 from tests.support.cluster import wait_until
@@ -48,7 +55,7 @@ class AlarmedLink(MonitorHarness):
             self.notifier.notify_commit()
 
     def is_notified(self):
-        return set(self.log.cursors.values()) == {self.log.committed_sequence}
+        return self.log.notified_sequence == self.log.committed_sequence
 
 
 @contextlib.asynccontextmanager
@@ -72,17 +79,12 @@ async def start_links(directory, channel, *, is_relay_reachable=True):
             if is_relay_reachable:
                 await transport.listen(HOST, node.transport_port)
             sender = NotificationSender()
-            node_mailer = RecordingMailer(transport, sender, lambda: nodes)
+            pool = DispatcherPool(sender, RecordingMailer(transport, sender, lambda: nodes))
             for link in owned:
-                outbox = Outbox(
-                    link.log,
-                    sender,
-                    node_mailer,
-                    link.sensors.copy,
-                    link.get_open_alarms,
-                    lambda: None,
+                source = EventSource(
+                    link.log, link.sensors.copy, link.get_open_alarms, lambda: None
                 )
-                link.notifier = LinkNotifier(outbox, group)
+                link.notifier = LinkNotifier(source, pool, group)
                 link.notifier.set_channels([channel])
         yield links, delays
         for link in links:
@@ -104,9 +106,9 @@ def channel(mailbox):
     )
 
 
-def test_flood_is_limited_across_nodes_and_critical_alarms_flush_every_event(
-    tmp_path, mailbox, channel
-):
+def test_flood_is_limited_across_nodes_and_delays_no_critical_alarm(tmp_path, mailbox, channel):
+    channel = replace(channel, digest_seconds=8)
+
     async def run_flood():
         async with start_links(tmp_path, channel) as (links, delays):
             for _ in range(BURST_EMAIL_COUNT):
@@ -115,7 +117,7 @@ def test_flood_is_limited_across_nodes_and_critical_alarms_flush_every_event(
                 await asyncio.to_thread(wait_until, links[1].is_notified)
             for link in links:
                 link.raise_alarms(WARNING_VALUE, 50)
-            await asyncio.to_thread(wait_until, lambda: len(delays) == len(links))
+            await asyncio.to_thread(wait_until, lambda: len(delays) == 2)
             assert len(mailbox.messages) == BURST_EMAIL_COUNT
             assert max(delays) <= channel.digest_seconds
             for link in links:
@@ -141,7 +143,7 @@ def test_owner_sends_deferred_events_itself_while_the_relay_is_unreachable(
                 links[-1].raise_alarms(WARNING_VALUE, 1)
                 await asyncio.to_thread(wait_until, links[-1].is_notified)
 
-    monkeypatch.setattr("rokstad.alarms.rate_limit.BURST_EMAIL_COUNT", 1)
+    monkeypatch.setattr("rokstad.notifications.rate_limit.BURST_EMAIL_COUNT", 1)
     asyncio.run(run_flood())
     assert [message["Subject"].split()[5] for message in mailbox.messages] == ["s0:", "s1:"]
 
@@ -184,7 +186,10 @@ def test_digest_counts_every_event_and_lists_the_most_urgent():
     for link in links:
         link.raise_alarms(WARNING_VALUE, 399)
     links[1].raise_alarms(CRITICAL_VALUE, 1)
-    parts = [create_digest(link.log.get_committed_events(), link.sensors) for link in links]
+    parts = [
+        create_digest([create_event_view(e, link.sensors) for e in link.log.get_committed_events()])
+        for link in links
+    ]
     text = format_digest(merge_digests([*parts, parts[0]]))
     assert text.splitlines()[:4] == [
         "800 events:",
@@ -204,14 +209,17 @@ def test_deferred_recipient_is_retried_without_delaying_or_repeating_for_the_oth
 
     async def send_alarms():
         async with start_links(tmp_path, channel) as ((*_, link), _):
-            for count in (1, 2):
+            for _ in range(2):
                 link.raise_alarms(WARNING_VALUE, 1)
                 await asyncio.to_thread(
-                    wait_until, lambda count=count: link.log.cursors["mail"] == count
+                    wait_until, lambda: not link.log.count_unsent_entries("mail")
                 )
             await asyncio.to_thread(wait_until, lambda: link.notifier.failing_channels)
             link.commit_state()
-            assert LinkAlarmState("link", link.records).log.cursors["mail c@example.org"] == 0
+            assert (
+                LinkAlarmState("link", link.records).log.count_unsent_entries("mail c@example.org")
+                == 2
+            )
             mailbox.deferred_recipients.clear()
             await asyncio.to_thread(wait_until, link.is_notified)
             link.raise_alarms(WARNING_VALUE, 1)
@@ -222,10 +230,7 @@ def test_deferred_recipient_is_retried_without_delaying_or_repeating_for_the_oth
     assert re.findall(r"/ (s\d)", mailbox.messages[2].get_content()) == ["s0", "s1"]
 
 
-def test_critical_alarm_ends_the_webhook_interval_and_is_repeated_until_acknowledged(
-    tmp_path, mailbox, channel, monkeypatch
-):
-    monkeypatch.setattr("rokstad.notifications.notifier._WEBHOOK_INTERVAL_SECONDS", 3600)
+def test_critical_alarm_is_repeated_until_acknowledged(tmp_path, mailbox, channel, monkeypatch):
 
     async def send_alarms(webhook):
         hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=1)
@@ -261,7 +266,7 @@ def test_recipient_that_is_deferred_and_then_rejected_is_not_retried(
             await asyncio.to_thread(wait_until, lambda: link.notifier.failing_channels)
             mailbox.rejected_recipients.add("c@example.org")
             await asyncio.to_thread(wait_until, link.is_notified)
-            return list(link.log.cursors), len(link.notifier.take_refusals())
+            return list(link.log.unsent_ranges), len(link.notifier.take_refusals())
 
     assert asyncio.run(send_alarm()) == (["mail"], 0 if other_recipients else 1)
     assert tuple(mailbox.recipients) == other_recipients
@@ -281,43 +286,3 @@ def test_server_that_is_slower_than_the_other_timeouts_gets_one_email(
     mailbox.delay_seconds = 2.5
     asyncio.run(send_alarm())
     assert len(mailbox.messages) == 1
-
-
-def post_alarms(directory, count, get_status):
-    """Return the addresses of the events that a webhook accepts, and the reported refusals."""
-
-    async def send_alarms():
-        hook = WebhookChannel(name="hook", url=webhook.url, reminder_seconds=0)
-        async with start_links(directory, hook) as ((link, *_), _):
-            link.raise_alarms(WARNING_VALUE, count)
-            await asyncio.to_thread(wait_until, link.is_notified)
-            refusals = link.notifier.take_refusals()
-            assert link.notifier.take_refusals() == []
-            return refusals
-
-    with start_webhook_server() as webhook:
-        webhook.get_status = get_status
-        refusals = asyncio.run(send_alarms())
-    assert max(len(body) for _, body in webhook.requests) <= 64 << 10
-    return [int(event["alarm"]["sensor_id"][1:]) for event in webhook.get_events()], refusals
-
-
-@pytest.mark.parametrize(
-    ("count", "max_bytes", "status"), [(200, 100 << 10, 413), (50, 8 << 10, 413), (6, 4 << 10, 500)]
-)
-def test_webhook_with_a_size_limit_gets_every_event_in_order(tmp_path, count, max_bytes, status):
-    result = post_alarms(tmp_path, count, lambda body: 200 if len(body) <= max_bytes else status)
-    assert result == (list(range(count)), [])
-
-
-def test_only_the_events_that_a_webhook_refuses_alone_are_set_aside(tmp_path):
-    addresses, [refusal] = post_alarms(
-        tmp_path, 10, lambda body: 422 if re.search(b'"s[34]"', body) else 200
-    )
-    assert addresses == [0, 1, 2, 5, 6, 7, 8, 9]
-    assert "channel hook has refused the event" in refusal and "422" in refusal
-
-
-def test_webhook_that_refuses_everything_until_its_repair_loses_no_event(tmp_path):
-    statuses = iter([400] * 10)
-    assert post_alarms(tmp_path, 6, lambda _: next(statuses, 200))[0] == list(range(6))

@@ -10,9 +10,9 @@ import pytest
 from aiosmtpd.smtp import AuthResult
 
 from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
-from rokstad.alarms.digest import create_digest
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.views import create_event_view
+from rokstad.notifications.digest import create_digest
 from rokstad.notifications.senders import NotificationError, NotificationSender
 from tests.support.alarms import MonitorHarness, create_sensors
 from tests.support.receivers import (
@@ -39,7 +39,9 @@ def send_event(channel, sensor_id="s0"):
     if isinstance(channel, WebhookChannel):
         asyncio.run(sender.send_webhook(channel, [create_event_view(create_event(), sensors)]))
     else:
-        asyncio.run(sender.send_email(channel, create_digest([create_event()], sensors)))
+        asyncio.run(
+            sender.send_email(channel, create_digest([create_event_view(create_event(), sensors)]))
+        )
     return sender.counts
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from rokstad.node.alarms import watchdog
 
-NODES = dict.fromkeys(["node-00", "node-01", "node-02"])
+NODES = dict.fromkeys(["node-00", "node-01", "node-02"], Mock(zone=""))
 
 
 class WatchdogCluster:
@@ -36,7 +36,7 @@ class WatchdogCluster:
         )
         context.transport.gather_responses = self._gather_responses
         settings = Mock(get_value=lambda: Mock(channels=()))
-        node = watchdog.LinkWatchdog(context, settings, Mock(), Mock(), lambda: self.served_links)
+        node = watchdog.LinkWatchdog(context, settings, Mock(), lambda: self.served_links)
         node._start_reports, self._turns[name] = record_alarms, asyncio.Queue()
         self._tasks[name] = asyncio.create_task(node.run(), name=name)
         self._turns[name].put_nowait(None)

@@ -16,6 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
+from rokstad.alarms.event_log import END_SEQUENCE
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts
 from rokstad.alarms.settings import AlarmSettings
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
@@ -153,7 +154,9 @@ def test_alarms_their_log_and_drift_reports(release, store, responses):
     assert len(log["events"]) + len(log.get("actions", [])) == sequences.stop
     events = [create_event_view(event, SENSORS) for event in state.log.get_committed_events()]
     assert_has_fields(events, log["events"][: len(events)][::-1])
-    assert state.log.cursors == CHANNEL_CURSORS[release]
+    assert state.log.unsent_ranges == {
+        name: [(cursor, END_SEQUENCE)] for name, cursor in CHANNEL_CURSORS[release].items()
+    }
     assert state.progress.evaluated == {sensor.address: [(START, END)] for sensor in SENSORS}
     active = [each for each in alarms if each.trigger.condition == "drift" and each.is_active]
     departures = {(each.address, each.start) for each in decode_state(records)}

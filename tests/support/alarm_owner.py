@@ -13,6 +13,7 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.delivery.selection import Selection
 from rokstad.node.alarms.worker import LinkWorker, WorkerResources
+from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, NewestReading, StateRecord
@@ -44,7 +45,13 @@ class AlarmOwner:
         settings.get_channel_times = lambda: self.channel_times
         context = Mock(store=self._store, configuration=configuration)
         resources = WorkerResources(
-            context, self, settings, self, None, lambda _: 0, lambda _: [], self.sources
+            context,
+            self,
+            settings,
+            DispatcherPool(self, None),
+            lambda _: 0,
+            lambda _: [],
+            self.sources,
         )
         self.worker = LinkWorker(resources, owned)
         self.worker._time_estimator._next_vote_time = math.inf  # The context has no voters.

@@ -46,9 +46,9 @@ class _Channel(
     def is_subscribed(self, alarm: Alarm, sensors: Sequence[SensorInfo]) -> bool:
         """Return whether this channel gets the events of `alarm`, whose link has `sensors`."""
         is_severe = SEVERITY_RANKS[alarm.max_severity] >= SEVERITY_RANKS[self.min_severity]
-        return is_severe and (
-            not self.dams or any(dam in self.dams for dam in list_dams(alarm, sensors))
-        )
+        if not self.dams or alarm.trigger.condition == "site_unavailable":
+            return is_severe
+        return is_severe and any(dam in self.dams for dam in list_dams(alarm, sensors))
 
 
 class WebhookChannel(_Channel, frozen=True, kw_only=True, tag="webhook"):

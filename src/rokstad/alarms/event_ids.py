@@ -2,7 +2,7 @@
 
 A cause recurs if a rule is set again, or if a finding returns with its former start. That is
 possible only at the newest second of an event type and condition, or within one alarm. So only
-those causes are remembered after their events have left the outbox.
+those causes are remembered after their events have left the log's pages.
 """
 
 from collections.abc import Iterable, Iterator

@@ -1,4 +1,4 @@
-"""The newest part of a link's alarm log, which is also the outbox of its notifications."""
+"""The newest part of a link's alarm log, and which of its entries each channel still lacks."""
 
 import math
 import zlib
@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from rokstad.alarms.event_ids import EventIds, RecurringCauses
 from rokstad.alarms.model import ActionEvent, AlarmEvent, LogEntry
-from rokstad.alarms.refused_events import RefusedEvent
 from rokstad.configuration.actions import OperatorAction
 from rokstad.protocol.ranges import Range
 
@@ -22,40 +21,35 @@ RETAINED_PAGE_COUNT = 32
 # The log grows to this size while a notification channel has not taken its oldest events.
 # The channel then reads older ones from the chunks.
 MAX_PAGE_COUNT = 256
+# The end of a range of sequence numbers that includes all future entries.
+END_SEQUENCE = 1 << 62
 
 
 class EventLog:
     """Events in sequence order, stored as full pages in reusable slots plus an unpaged tail.
 
-    `cursors` holds each notification channel's next sequence number, and `refused_events` the
-    earlier events that it has not confirmed, with their excess in `spilled_ranges`.
-    `early_sequences` has the unconfirmed events that it may have got before an earlier one of their
-    alarm. The entries before `archived_sequence` are in chunks, and no later one is overwritten.
+    `unsent_ranges` has the sequence numbers that each notification channel has not confirmed, up to
+    `END_SEQUENCE`. The entries before `archived_sequence` are in chunks, and no later one is
+    overwritten.
     """
 
     def __init__(
         self,
         pages: Mapping[int, list[LogEntry]],
         tail: Iterable[LogEntry],
-        cursors: Mapping[str, int],
+        unsent_ranges: Mapping[str, list[Range]],
         archived_sequence: int,
         recurring_causes: Iterable[RecurringCauses] = (),
-        refused_events: Mapping[str, list[RefusedEvent]] | None = None,
-        early_sequences: Mapping[str, set[int]] | None = None,
-        spilled_ranges: Mapping[str, list[Range]] | None = None,
     ) -> None:
         events = {event.sequence: event for page in (*pages.values(), tail) for event in page}
         self._events = [events[sequence] for sequence in sorted(events)]
         # (sequence number after the page, slot), oldest first
         self._pages = sorted((page[-1].sequence + 1, slot) for slot, page in pages.items())
         self.page_checksums = {slot: compute_checksum(page) for slot, page in pages.items()}
-        self.cursors = dict(cursors)
-        self.refused_events = dict(refused_events or {})
-        self.early_sequences = dict(early_sequences or {})
-        self.spilled_ranges = dict(spilled_ranges or {})
+        self.unsent_ranges = dict(unsent_ranges)
         self.archived_sequence = archived_sequence
         self.committed_sequence = self.next_sequence
-        # The entries that expired from the chunks or `refused_events` before a channel took them.
+        # The entries that expired, or were refused and discarded, before a channel took them.
         self.dropped_notification_count = 0
         self.ids = EventIds(recurring_causes)
         self.ids.reset_ids(self._events)
@@ -76,9 +70,8 @@ class EventLog:
     @property
     def notified_sequence(self) -> int:
         """The sequence number before which every channel has confirmed all events."""
-        refused = (each.event.sequence for part in self.refused_events.values() for each in part)
-        spilled = (ranges[0][0] for ranges in self.spilled_ranges.values() if ranges)
-        return min([*self.cursors.values(), *refused, *spilled], default=self.next_sequence)
+        starts = (ranges[0][0] for ranges in self.unsent_ranges.values() if ranges)
+        return min(starts, default=self.next_sequence)
 
     def create_event_id(self, cause_id: str) -> str:
         """Return the id of the next event of a cause, which repeats if a rule is set again."""
@@ -135,30 +128,22 @@ class EventLog:
     def set_channels(
         self, names: Collection[str], creation_times: Mapping[str, float] | None = None
     ) -> None:
-        """Keep one cursor per name. A new one starts at its wall-clock time, or else at the end.
+        """Keep the ranges of `names`. A new one starts at its wall-clock time, or else at the end.
 
         An owner with an old configuration learns of a channel long after its creation.
         """
-        self.cursors = {name: each for name, each in self.cursors.items() if name in names}
-        for by_name in self.refused_events, self.early_sequences, self.spilled_ranges:
-            for name in by_name.keys() - names:
-                del by_name[name]
-        for name in sorted(names - self.cursors.keys()):
+        self.unsent_ranges = {name: e for name, e in self.unsent_ranges.items() if name in names}
+        for name in sorted(names - self.unsent_ranges.keys()):
             start_time = (creation_times or {}).get(name, math.inf)
             sequences = (
                 e.sequence for e in self.get_committed_events() if e.wall_time >= start_time
             )
-            self.cursors[name] = next(sequences, self.committed_sequence)
+            self.unsent_ranges[name] = [(next(sequences, self.committed_sequence), END_SEQUENCE)]
 
-    def count_refused_events(self, name: str) -> int:
-        """Return the number of events before its cursor that the channel `name` is still owed."""
-        spilled_count = sum(end - start for start, end in self.spilled_ranges.get(name, ()))
-        return len(self.refused_events.get(name, ())) + spilled_count
-
-    def advance_cursor(self, name: str, sequence: int) -> None:
-        """Record that the channel `name`, if it still exists, needs no event before `sequence`."""
-        if name in self.cursors:
-            self.cursors[name] = max(self.cursors[name], sequence)
+    def count_unsent_entries(self, name: str) -> int:
+        """Return the number of committed entries that the channel `name` has not confirmed."""
+        limit = self.committed_sequence
+        return sum(min(end, limit) - min(start, limit) for start, end in self.unsent_ranges[name])
 
     def get_next_page(self) -> tuple[int, list[LogEntry]] | None:
         """Return a slot and a full page of committed events to store in it, if there is one."""
@@ -167,7 +152,7 @@ class EventLog:
             return None
         if len(self._pages) >= RETAINED_PAGE_COUNT:
             page_end, slot = self._pages[0]
-            is_notified = all(cursor >= page_end for cursor in self.cursors.values())
+            is_notified = page_end <= self.notified_sequence
             is_archived = page_end <= self.archived_sequence
             if is_archived and (is_notified or len(self._pages) >= MAX_PAGE_COUNT):
                 return slot, events

@@ -23,6 +23,7 @@ _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
     "notification_refused": "critical",
     "collector_failure": "critical",
     "replica_wait": "critical",
+    "site_unavailable": "critical",
 }
 
 

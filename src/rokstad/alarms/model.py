@@ -35,6 +35,7 @@ Condition = Literal[
     "notification_refused",
     "collector_failure",
     "replica_wait",
+    "site_unavailable",
 ]
 EventType = Literal[
     "raised",
@@ -49,7 +50,7 @@ EventType = Literal[
     "reminder",
 ]
 AcknowledgementOutcome = Literal["acknowledged", "already_acknowledged", "raised_again"]
-ShelfOutcome = Literal["shelved", "unshelved", "already_shelved", "not_shelved"]
+ShelfOutcome = Literal["shelved", "unshelved", "already_shelved", "not_shelved", "not_shelvable"]
 # (condition, limit, window_seconds)
 Threshold = tuple[Condition, float | None, int]
 

@@ -166,6 +166,11 @@ class AlarmRequestRouter:
         results = [result for part in parts for result in part]
         alarms = [alarm for alarm, _ in results]
         await self._refresh_shelves(alarms, is_required=not operation.duration_seconds)
+        if refused := [alarm.id for alarm, outcome in results if outcome == "not_shelvable"]:
+            raise InvalidInputError(
+                f"alarm {refused[0]!r} is link_unavailable, which cannot be shelved; the request "
+                f"was applied to {len(alarms) - len(refused)} of {len(operation.alarm_ids)} alarms"
+            )
         _require_alarms(operation, alarms, "open alarm")
         return results
 

@@ -1,6 +1,6 @@
 """A link's replicated alarm state and its encoding as state records.
 
-The alarms, the evaluated ranges and the notification cursors are in one record, so a new owner
+The alarms, the evaluated ranges and the unsent notifications are in one record, so a new owner
 always loads a consistent checkpoint: it evaluates exactly the readings that the alarms lack.
 """
 
@@ -14,10 +14,10 @@ from rokstad.alarms.boundaries import RangeBoundaries
 from rokstad.alarms.chunks import KnownChunks
 from rokstad.alarms.event_ids import RecurringCauses
 from rokstad.alarms.event_log import EventLog, select_own_pages
+from rokstad.alarms.legacy_notifications import RefusedEvent, convert_cursors
 from rokstad.alarms.model import Alarm, Condition, LogEntry, Sample, Threshold
 from rokstad.alarms.moves import Predecessor
 from rokstad.alarms.persistence import Run
-from rokstad.alarms.refused_events import RefusedEvent
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
@@ -125,10 +125,11 @@ class Progress(msgspec.Struct, array_like=True):
 
 class _Checkpoint(msgspec.Struct, array_like=True):
     # Earlier versions lack only trailing fields, which have defaults.
-    version: Literal[1, 2, 3, 4] = 4
+    version: Literal[1, 2, 3, 4, 5] = 5
     progress: Progress = msgspec.field(default_factory=Progress)
     alarms: list[Alarm] = []
     tail: list[LogEntry] = []
+    # Empty from version 5, like the three fields before `unsent_ranges`.
     cursors: dict[str, int] = {}
     archived_sequence: int = 0
     page_checksums: dict[int, int] = {}
@@ -137,6 +138,7 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     refused_events: dict[str, list[RefusedEvent]] = {}
     early_sequences: dict[str, set[int]] = {}
     spilled_ranges: dict[str, list[Range]] = {}
+    unsent_ranges: dict[str, list[Range]] = {}
 
 
 class _Page(msgspec.Struct, array_like=True):
@@ -162,9 +164,13 @@ class LinkAlarmState:
         self.log = EventLog(
             pages,
             checkpoint.tail,
-            checkpoint.cursors,
+            checkpoint.unsent_ranges,
             checkpoint.archived_sequence,
             checkpoint.recurring_causes,
+        )
+        convert_cursors(
+            self.log,
+            checkpoint.cursors,
             checkpoint.refused_events,
             checkpoint.early_sequences,
             checkpoint.spilled_ranges,
@@ -185,18 +191,14 @@ class LinkAlarmState:
         alarms = self.table.get_alarms()
         self.log.save_old_causes()
         checkpoint = _Checkpoint(
-            4,
-            self.progress,
-            alarms,
-            self.log.get_tail(),
-            self.log.cursors,
-            self.log.archived_sequence,
-            self.log.page_checksums,
-            list(filter(self._can_cause_recur, self.log.ids.saved.values())),
-            self.chunks,
-            {name: each for name, each in self.log.refused_events.items() if each},
-            {name: each for name, each in self.log.early_sequences.items() if each},
-            {name: each for name, each in self.log.spilled_ranges.items() if each},
+            progress=self.progress,
+            alarms=alarms,
+            tail=self.log.get_tail(),
+            archived_sequence=self.log.archived_sequence,
+            page_checksums=self.log.page_checksums,
+            recurring_causes=list(filter(self._can_cause_recur, self.log.ids.saved.values())),
+            chunks=self.chunks,
+            unsent_ranges=self.log.unsent_ranges,
         )
         return msgspec.msgpack.encode(checkpoint)
 

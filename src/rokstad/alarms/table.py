@@ -185,9 +185,9 @@ class AlarmTable:
         ):
             return  # A repeated request, or another node's report of the same period.
         for event in events:
-            alarm = replace(
-                _continue_alarm(previous, replace(event.alarm, shelf=None)), id=ended.id
-            )
+            alarm = replace(_continue_alarm(previous, event.alarm), id=ended.id, shelf=None)
+            if previous and previous.acknowledgement is None:
+                alarm = replace(alarm, acknowledgement=None)
             self.restore_alarm(alarm)
             self._log.append_event(replace(event, alarm=alarm, is_silent=True))
 
@@ -508,6 +508,9 @@ class AlarmTable:
     def _shelve_alarm(
         self, alarm: Alarm, response: Acknowledgement, shelf: Shelf | None
     ) -> tuple[Alarm, ShelfOutcome]:
+        # The node that reports an outage cannot ask the link's owner whether a shelf still holds.
+        if shelf and alarm.trigger.condition == "link_unavailable":
+            return alarm, "not_shelvable"
         if shelf and alarm.shelf and alarm.shelf.response.user != response.user:
             return self._add_comment(alarm, response), "already_shelved"
         if not (shelf or alarm.shelf):

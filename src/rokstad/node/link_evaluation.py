@@ -1,6 +1,7 @@
 """What the alarm and drift workers share: the queue, catch-up, checkpoint and failure handling."""
 
 import asyncio
+import math
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
@@ -37,8 +38,28 @@ _MAX_QUEUED_RECORDS = 20_000
 _MAX_CATCH_UP_READINGS = 200_000
 # The ranges of those readings. Evaluating one takes about 10 µs of the event loop.
 _MAX_CATCH_UP_RANGES = 4096
+# The least time between two log lines about delayed evaluations.
+_DELAY_LOG_SECONDS = 60.0
 
 _logger = structlog.get_logger()
+
+
+class _DelayLog:
+    """Logs the delays of all links together, because one lost site can delay hundreds at once."""
+
+    def __init__(self) -> None:
+        self._links: set[str] = set()
+        self._next_time = -math.inf
+
+    def add_delay(self, link: str, error: Exception) -> None:
+        self._links.add(link)
+        if (now := time.monotonic()) >= self._next_time:
+            count, self._links = len(self._links), set()
+            _logger.warning("evaluation_delayed", link=link, link_count=count, error=str(error))
+            self._next_time = now + _DELAY_LOG_SECONDS
+
+
+_delay_log = _DelayLog()
 
 
 class ReadingFeed:
@@ -231,7 +252,7 @@ class LinkEvaluator(ABC):
                         self.failure, self._failure_count = None, 0
                     await self._commit_results()
                 except UnavailableError as error:
-                    _logger.warning("evaluation_delayed", link=self.owned.link, error=str(error))
+                    _delay_log.add_delay(self.owned.link, error)
                     self.feed.is_behind = True
                 await wait_for_event(self.feed.wakeup, _TICK_SECONDS)
         finally:

@@ -1,7 +1,7 @@
 """One email for the events of all links, under a rate limit for the whole cluster.
 
-The relay is the live node with the lowest name. It holds no durable state: an owner advances its
-cursor only after the relay has reported that the SMTP server accepted the email.
+The relay is the live node with the lowest name. It holds no durable state: an owner counts an
+event as sent only after the relay has reported that the SMTP server accepted the email.
 """
 
 import asyncio
@@ -13,11 +13,11 @@ from typing import Any, Literal, cast
 import msgspec
 
 from rokstad.alarms.channels import EmailChannel
-from rokstad.alarms.digest import Digest, merge_digests
-from rokstad.alarms.rate_limit import EmailRateLimit
 from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.net.transport import Transport
+from rokstad.notifications.digest import Digest, merge_digests
+from rokstad.notifications.rate_limit import EmailRateLimit
 from rokstad.notifications.senders import (
     NotificationError,
     NotificationSender,
@@ -149,7 +149,7 @@ class Mailer:
     async def _send_merged_digests(
         self, channel: EmailChannel, digests: list[Digest]
     ) -> dict[str, EmailResult | str]:
-        """Bisect `digests` while the server rejects the content, so that it affects one link."""
+        """Bisect `digests` while the server rejects the content, so that it affects one node."""
         identities = [each.identity for each in digests]
         try:
             result = await self.send_digest(channel, merge_digests(digests))

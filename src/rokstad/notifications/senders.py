@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import email.policy
 import logging
-from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 
 import aiosmtplib
@@ -13,11 +13,11 @@ import httpx
 import structlog
 
 from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
-from rokstad.alarms.digest import Digest
-from rokstad.alarms.messages import create_email, create_webhook_request
 from rokstad.alarms.views import EventView
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import get_tls_context
+from rokstad.notifications.digest import Digest
+from rokstad.notifications.messages import create_email, create_webhook_request
 from rokstad.notifications.smtp import open_smtp_session
 
 # The timeout of a webhook request, and of each SMTP command.
@@ -32,9 +32,8 @@ _DEFERRAL_STATUSES = frozenset({429, 503})
 _AUTHENTICATION_REQUIRED = 530
 # The characters of a server's reply that an alarm's message can include.
 _MAX_REASON_LENGTH = 200
-_MAX_CONNECTIONS_PER_CHANNEL = 4
-# Retries of refused events can time out without end, and must leave connections for new events.
-_MAX_RETRY_CONNECTIONS_PER_CHANNEL = 2
+# The longest delay that a webhook can ask for.
+_MAX_RETRY_AFTER_SECONDS = 300
 _TRANSMISSION_ERRORS = (
     httpx.HTTPError,
     httpx.InvalidURL,
@@ -55,13 +54,13 @@ class NotificationError(UnavailableError):
 class DeferralError(NotificationError):
     """The receiver is unreachable, unavailable or overloaded, whatever the content."""
 
+    def __init__(self, message: str, retry_seconds: float = 0.0) -> None:
+        super().__init__(message)
+        self.retry_seconds = retry_seconds
+
 
 class RefusalError(NotificationError):
     """The receiver has refused the content of this notification."""
-
-
-class ResponseTimeoutError(NotificationError):
-    """The receiver, or the backend behind its gateway, has not responded in time."""
 
 
 class RecipientRefusalError(NotificationError):
@@ -80,17 +79,6 @@ class NotificationSender:
 
     def __init__(self) -> None:
         self.counts: Counter[tuple[str, str]] = Counter()
-        self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(_MAX_CONNECTIONS_PER_CHANNEL)
-        )
-        self._retry_semaphores: dict[str, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(_MAX_RETRY_CONNECTIONS_PER_CHANNEL)
-        )
-
-    async def retry_webhook(self, channel: WebhookChannel, events: Sequence[EventView]) -> None:
-        """Call `send_webhook` for `events` that were refused."""
-        async with self._retry_semaphores[channel.name]:
-            await self.send_webhook(channel, events)
 
     async def send_test_notification(self, channel: Channel) -> None:
         """Send a notification that has no events."""
@@ -103,28 +91,21 @@ class NotificationSender:
         """POST `events`. Only a 2xx status confirms them."""
         headers, body = create_webhook_request(channel, events)
         tls_context = get_tls_context(channel.ca_certificate)
-        async with (
-            self._track_attempt(channel),
-            asyncio.timeout(SEND_TIMEOUT_SECONDS),
-            httpx.AsyncClient(verify=tls_context, trust_env=False, timeout=None) as client,
-            client.stream("POST", channel.url, headers=headers, content=body) as response,
-        ):
-            message = f"the webhook returned status {response.status_code}"
-            if response.status_code in _REFUSAL_STATUSES:
-                raise RefusalError(message)
-            if response.status_code in _DEFERRAL_STATUSES:
-                raise DeferralError(message)
-            if response.status_code == httpx.codes.GATEWAY_TIMEOUT:
-                raise ResponseTimeoutError(message)
-            if not response.is_success:
-                raise NotificationError(message)
+        with self._track_attempt(channel):
+            async with (
+                asyncio.timeout(SEND_TIMEOUT_SECONDS),
+                httpx.AsyncClient(verify=tls_context, trust_env=False, timeout=None) as client,
+                client.stream("POST", channel.url, headers=headers, content=body) as response,
+            ):
+                _check_status(response)
 
     async def send_email(self, channel: EmailChannel, digest: Digest | None) -> list[str]:
         """Send `digest` to at least one recipient. Return those that the server has deferred."""
-        async with (
-            self._track_attempt(channel),
-            open_smtp_session(channel, SEND_TIMEOUT_SECONDS) as client,
-        ):
+        with self._track_attempt(channel):
+            return await self._transmit_email(channel, digest)
+
+    async def _transmit_email(self, channel: EmailChannel, digest: Digest | None) -> list[str]:
+        async with open_smtp_session(channel, SEND_TIMEOUT_SECONDS) as client:
             await client.mail(channel.sender)
             codes = {}
             for recipient in channel.recipients:
@@ -154,20 +135,31 @@ class NotificationSender:
             )
         return deferred
 
-    @contextlib.asynccontextmanager
-    async def _track_attempt(self, channel: Channel) -> AsyncIterator[None]:
-        """Limit the connections of `channel`, translate errors and count the result."""
+    @contextlib.contextmanager
+    def _track_attempt(self, channel: Channel) -> Iterator[None]:
+        """Translate errors and count the result."""
         result = "failed"
         try:
-            async with self._semaphores[channel.name]:
-                yield
+            yield
             result = "sent"
         except TimeoutError:
-            raise ResponseTimeoutError("the receiver did not respond in time") from None
+            raise NotificationError("the receiver did not respond in time") from None
         except _TRANSMISSION_ERRORS as error:
             raise _translate_error(error) from None
         finally:
             self.counts[channel.name, result] += 1
+
+
+def _check_status(response: httpx.Response) -> None:
+    message = f"the webhook returned status {response.status_code}"
+    if response.status_code in _REFUSAL_STATUSES:
+        raise RefusalError(message)
+    if response.status_code in _DEFERRAL_STATUSES:
+        delay = response.headers.get("Retry-After", "")
+        seconds = float(delay) if delay.isdecimal() else 0.0
+        raise DeferralError(message, min(seconds, _MAX_RETRY_AFTER_SECONDS))
+    if not response.is_success:
+        raise NotificationError(message)
 
 
 def _translate_error(error: Exception) -> NotificationError:

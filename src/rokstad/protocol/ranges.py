@@ -34,6 +34,18 @@ def add_ranges(ranges: list[Range], added: Sequence[Range]) -> None:
             add_range(ranges, start, end)
 
 
+def remove_range(ranges: list[Range], start: int, end: int) -> int:
+    """Remove `[start, end)` from `ranges` in place, and return how many elements that were."""
+    first = bisect_right(ranges, start, key=_get_end)
+    last = bisect_left(ranges, end, key=_get_start)
+    if start >= end or first >= last:
+        return 0
+    count = sum(min(each[1], end) - max(each[0], start) for each in ranges[first:last])
+    parts = (ranges[first][0], start), (end, ranges[last - 1][1])
+    ranges[first:last] = [part for part in parts if part[0] < part[1]]
+    return count
+
+
 def find_gaps(ranges: Sequence[Range], start: int, end: int) -> list[Range]:
     """Return the parts of `[start, end)` that `ranges` does not cover."""
     if not ranges or ranges[-1][1] <= start:

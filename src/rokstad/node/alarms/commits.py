@@ -1,6 +1,5 @@
 """Replication of one link's alarm state and log."""
 
-import asyncio
 import secrets
 import time
 from collections.abc import Callable, Sequence
@@ -26,7 +25,6 @@ class StateCommitter:
 
     `open_alarms` and `action_id` are as of the last commit, so no failover can revert them.
     `is_failing` says that the last commit failed, as on full disks. None starts once `is_closed`.
-    `next_commit` is set if the next commit that starts succeeds.
     """
 
     def __init__(
@@ -39,7 +37,6 @@ class StateCommitter:
     ) -> None:
         self.open_alarms, self.action_id = state.table.get_open_alarms(), state.progress.action_id
         self.is_failing = self.is_closed = False
-        self.next_commit = asyncio.Event()
         self._data_plane, self._owned, self._checkpoint = data_plane, owned, checkpoint
         self._state, self._on_commit = state, on_commit
         self._deadline = time.monotonic() + _CHECKPOINT_SECONDS
@@ -61,7 +58,7 @@ class StateCommitter:
             await self.commit_state()
 
     async def commit_state(self) -> None:
-        """Write the checkpoint, the chunks of its new entries, and the full pages of the outbox.
+        """Write the checkpoint, the chunks of its new entries, and the full pages of the log.
 
         The checkpoint has those entries too, so a successor completes an interrupted commit.
         """
@@ -73,7 +70,6 @@ class StateCommitter:
             self._create_chunks()
             checkpoint, sequence = state.encode_checkpoint(), log.next_sequence
             open_alarms, action_id = state.table.get_open_alarms(), state.progress.action_id
-            has_committed, self.next_commit = self.next_commit, asyncio.Event()
             try:
                 await self._checkpoint.write_value(checkpoint)
                 await self._write_chunks(sequence)
@@ -82,7 +78,6 @@ class StateCommitter:
                 raise
             self.open_alarms, self.action_id, self.is_failing = open_alarms, action_id, False
             first_sequence, log.committed_sequence = log.committed_sequence, sequence
-            has_committed.set()
             self._on_commit(log.get_committed_entries(first_sequence))
             while page := log.get_next_page():
                 await write_owned_state(self._data_plane, self._owned, *encode_page(*page))

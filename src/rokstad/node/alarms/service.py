@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import compress, islice
 from typing import Any
@@ -10,7 +10,7 @@ from typing import Any
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
-from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Alarm, Condition, Shelf
+from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Condition, Shelf
 from rokstad.alarms.request_router import (
     AcknowledgeAlarms,
     ExportSeries,
@@ -30,9 +30,11 @@ from rokstad.context.forwarded_requests import authorize_change, fetch_generatio
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.errors import UnavailableError
+from rokstad.node.alarms.sites import SiteMonitor
 from rokstad.node.alarms.watchdog import LinkWatchdog
 from rokstad.node.alarms.worker import ConditionSource, LinkWorker, WorkerResources
 from rokstad.node.link_evaluation import LinkEvaluators
+from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.notifications.mailer import Mailer
 from rokstad.notifications.senders import NotificationSender
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -49,20 +51,20 @@ class AlarmService:
         self.settings = AlarmSettingsHandle(context)
         self.sender = NotificationSender()
         mailer = Mailer(context.transport, self.sender, lambda: context.live_nodes)
+        dispatchers, self._sites = DispatcherPool(self.sender, mailer), SiteMonitor(context)
         self._sources: dict[Condition, ConditionSource] = {}
         self._context, self._data_plane, self._delivery = context, data_plane, delivery
         resources = WorkerResources(
-            context, data_plane, self.settings, self.sender, mailer,
+            context, data_plane, self.settings, dispatchers,
             self._estimate_second, self._list_failures, self._sources,
         )  # fmt: skip
         self._evaluators = LinkEvaluators(context, data_plane, partial(LinkWorker, resources))
         self.workers = self._evaluators.workers
         self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
         self.watch_evaluators("alarms", self._evaluators)
-        self._watchdog = LinkWatchdog(
-            context, self.settings, self.sender, mailer, self._get_served_links, self._get_shelves
-        )
+        self._watchdog = LinkWatchdog(context, self.settings, dispatchers, self._get_served_links)
         self.add_condition_source("notification_refused", self._take_refusals)
+        self.add_condition_source("site_unavailable", self._find_down_sites)
         context.add_listener(self._wake_workers)
         create_call(Response[object]).register_handler(context.transport, self._handle_request)
 
@@ -99,6 +101,11 @@ class AlarmService:
         second = self._delivery.served.links[owned.link].estimate_second()
         return [Finding(LINK_ADDRESS, second, message)] if message else []
 
+    def _find_down_sites(self, owned: OwnedLink) -> list[Finding] | None:
+        table = self.workers[owned.link].state.table
+        active = table.find_active_alarm(LINK_ADDRESS, "site_unavailable")
+        return self._sites.get_findings(owned.link, self._estimate_second(owned), active)
+
     def _wake_workers(self) -> None:
         for worker in self.workers.values():
             worker.feed.wakeup.set()
@@ -110,10 +117,6 @@ class AlarmService:
             for link, worker in workers.items()
             if not worker.committer.is_failing
         }
-
-    def _get_shelves(self) -> dict[str, Shelf]:
-        workers = self._evaluators.find_current_workers(self.workers)
-        return _index_shelves({link: each.committer.open_alarms for link, each in workers.items()})
 
     def _estimate_second(self, owned: OwnedLink) -> int:
         return self._delivery.served.links[owned.link].estimate_second()
@@ -158,7 +161,11 @@ class AlarmService:
                     worker.state.table.add_notified_events(operation.events)
                 await worker.committer.commit_state()
         else:
-            result = await self._apply_responses(workers, operation)
+            result = [
+                each
+                for link, worker in workers.items()
+                for each in await self._apply_response(link, worker, operation)
+            ]
         if any(self.workers.get(link) is not worker for link, worker in workers.items()):
             raise UnavailableError(f"{self._context.name} lost a link during the request")
         return Response(list(workers), result)
@@ -196,25 +203,6 @@ class AlarmService:
                 scan.add_entries(await reader.read_original_entries(header), inventory[reader.link])
         return await asyncio.to_thread(scan.create_part)
 
-    async def _apply_responses(
-        self, workers: dict[str, LinkWorker], operation: AcknowledgeAlarms | ShelveAlarms
-    ) -> list[object]:
-        def get_table_shelves() -> dict[str, Shelf]:
-            return _index_shelves({link: e.state.table.get_alarms() for link, e in workers.items()})
-
-        before = get_table_shelves()
-        try:
-            return [
-                each
-                for link, worker in workers.items()
-                for each in await self._apply_response(link, worker, operation)
-            ]
-        finally:
-            # If the commit has failed, either shelf can be in force, so none silences an outage.
-            after = dict(get_table_shelves().items() & self._get_shelves().items())
-            if isinstance(operation, ShelveAlarms):
-                await self._watchdog.announce_shelves(before, after)
-
     async def _apply_response(
         self, link: str, worker: LinkWorker, operation: AcknowledgeAlarms | ShelveAlarms
     ) -> list[object]:
@@ -238,13 +226,3 @@ class AlarmService:
         )
         await worker.committer.commit_state()
         return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]
-
-
-def _index_shelves(alarms: Mapping[str, Iterable[Alarm]]) -> dict[str, Shelf]:
-    """Return the shelf of `link_unavailable` for each link of `alarms` that has one."""
-    return {
-        link: alarm.shelf
-        for link, each in alarms.items()
-        for alarm in each
-        if alarm.shelf and alarm.trigger.condition == "link_unavailable"
-    }

@@ -35,9 +35,8 @@ from rokstad.node.alarms.merger import BranchMerger
 from rokstad.node.alarms.moves import HandoverFetcher
 from rokstad.node.clocks import vote_link_time
 from rokstad.node.link_evaluation import DEFAULT_WAKEUP_COUNT, LinkEvaluator
-from rokstad.notifications.mailer import Mailer
-from rokstad.notifications.notifier import LinkNotifier, Outbox
-from rokstad.notifications.senders import NotificationSender
+from rokstad.notifications.dispatcher_pool import DispatcherPool
+from rokstad.notifications.notifier import EventSource, LinkNotifier
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
@@ -63,8 +62,7 @@ class WorkerResources:
     context: NodeContext
     data_plane: DataPlaneService
     settings: AlarmSettingsHandle
-    sender: NotificationSender
-    mailer: Mailer
+    dispatchers: DispatcherPool
     # Returns the link time, or an estimate of it.
     get_second: Callable[[OwnedLink], int]
     list_failures: Callable[[OwnedLink], list[Finding]]
@@ -160,17 +158,14 @@ class LinkWorker(LinkEvaluator):
         self.committer = StateCommitter(
             resources.data_plane, self.owned, self._checkpoint, self.state, self._announce_entries
         )
-        outbox = Outbox(
+        source = EventSource(
             self.state.log,
-            resources.sender,
-            resources.mailer,
             get_sensors=self._get_sensors,
             get_open_alarms=lambda: self.committer.open_alarms,
             request_commit=self._request_commit,
             read_old_entries=self._read_old_entries,
-            save_state=self._wait_for_commit,
         )
-        self.notifier = LinkNotifier(outbox, group)
+        self.notifier = LinkNotifier(source, resources.dispatchers, group)
         self._update_channels()
         self._monitor, self._acknowledgements = None, AcknowledgementSet()
         self._merger = BranchMerger(self._context.store, self.owned, self.feed, self.state)
@@ -335,10 +330,6 @@ class LinkWorker(LinkEvaluator):
                 acknowledged_by=alarm.acknowledged_by,
                 comment=alarm.comment,
             )
-
-    async def _wait_for_commit(self) -> None:
-        self._request_commit()
-        await self.committer.next_commit.wait()
 
     def _request_commit(self) -> None:
         self.committer.request_commit()

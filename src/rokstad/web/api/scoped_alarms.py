@@ -30,6 +30,7 @@ _SHARED_CONDITIONS: set[Condition] = {
     "clock_disagreement",
     "duplicate_gateway",
     "replica_wait",
+    "site_unavailable",
 }
 
 

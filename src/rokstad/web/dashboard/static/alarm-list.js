@@ -96,6 +96,7 @@ function renderButtons(alarm) {
   return createElement("div.buttons", { key: "buttons" }, [
     alarm.acknowledged_by === null &&
     createButton("Acknowledge", () => openAcknowledgement([alarm])),
+    (alarm.condition !== "link_unavailable" || alarm.shelved_until !== null) &&
     createButton(alarm.shelved_until === null ? "Shelve" : "Unshelve", () => openShelving(alarm)),
     alarm.is_active && renderResolutionButton(alarm),
   ]);

@@ -9,8 +9,8 @@ from email.message import EmailMessage
 import msgspec
 
 from rokstad.alarms.channels import EmailChannel, WebhookChannel
-from rokstad.alarms.digest import Digest, compute_rank, format_digest, format_heading
 from rokstad.alarms.views import EventView
+from rokstad.notifications.digest import Digest, compute_rank, format_digest, format_heading
 
 WEBHOOK_VERSION = 1
 _MAX_SUBJECT_LENGTH = 200

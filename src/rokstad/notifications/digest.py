@@ -9,10 +9,9 @@ from itertools import chain
 
 import msgspec
 
-from rokstad.alarms.model import AlarmEvent, EventType
+from rokstad.alarms.model import EventType
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
-from rokstad.alarms.views import EventView, create_event_view, list_dams
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.alarms.views import EventView
 
 # The events of an email that have their details.
 MAX_DETAILED_COUNT = 20
@@ -23,7 +22,7 @@ _URGENT_TYPES: tuple[EventType, ...] = ("raised", "reminder", "unshelved", "limi
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
-    """One listed event. `details` is empty beyond the first `MAX_DETAILED_COUNT` of its link."""
+    """One listed event. `details` is empty beyond the first `MAX_DETAILED_COUNT` of its node."""
 
     rank: tuple[bool, int]
     urgency: Severity
@@ -55,9 +54,9 @@ class Digest(msgspec.Struct, frozen=True, array_like=True):
         return self.entries[0].urgency
 
 
-def get_urgency(event: AlarmEvent) -> Severity:
+def get_urgency(event_type: EventType, severity: Severity) -> Severity:
     """Return the severity of an alarm that asks for a response, and otherwise "advisory"."""
-    return event.alarm.trigger.severity if event.type in _URGENT_TYPES else "advisory"
+    return severity if event_type in _URGENT_TYPES else "advisory"
 
 
 def compute_rank(event_type: EventType, severity: Severity) -> tuple[bool, int]:
@@ -65,19 +64,17 @@ def compute_rank(event_type: EventType, severity: Severity) -> tuple[bool, int]:
     return event_type in _URGENT_TYPES, SEVERITY_RANKS[severity]
 
 
-def create_digest(events: Sequence[AlarmEvent], sensors: Sequence[SensorInfo]) -> Digest:
-    """Return the digest of one link's `events`. `sensors` is indexed by address."""
+def create_digest(events: Sequence[EventView]) -> Digest:
+    """Return the digest of `events`."""
     listed = heapq.nlargest(
-        MAX_ENTRY_COUNT,
-        events,
-        key=lambda event: compute_rank(event.type, event.alarm.trigger.severity),
+        MAX_ENTRY_COUNT, events, key=lambda event: compute_rank(event.type, event.alarm.severity)
     )
     entries = [
-        _create_entry(event, sensors, has_details=index < MAX_DETAILED_COUNT)
+        _create_entry(event, has_details=index < MAX_DETAILED_COUNT)
         for index, event in enumerate(listed)
     ]
     identity = _hash_texts(event.id for event in events)
-    return Digest(identity, entries, Counter(_format_category(event, sensors) for event in events))
+    return Digest(identity, entries, Counter(map(_format_category, events)))
 
 
 def merge_digests(parts: Iterable[Digest]) -> Digest:
@@ -123,14 +120,13 @@ def format_heading(event: EventView) -> str:
     return _join_lines(f"{alarm.severity.upper()} {action}: {source}: {alarm.message}")
 
 
-def _create_entry(event: AlarmEvent, sensors: Sequence[SensorInfo], *, has_details: bool) -> Entry:
-    view = create_event_view(event, sensors)
+def _create_entry(view: EventView, *, has_details: bool) -> Entry:
     heading = format_heading(view)
     return Entry(
         rank=compute_rank(view.type, view.alarm.severity),
-        urgency=get_urgency(event),
-        wall_time=event.wall_time,
-        sequence=event.sequence,
+        urgency=get_urgency(view.type, view.alarm.severity),
+        wall_time=view.recorded_at.timestamp(),
+        sequence=view.sequence,
         heading=heading,
         line=f"{_format_field(view.sampled_at or view.recorded_at)}  {heading} ({view.alarm.id})",
         details="\n".join([heading, *_format_details(view)]) if has_details else "",
@@ -161,9 +157,9 @@ def _format_details(event: EventView) -> list[str]:
     return [f"  {label}: {_format_field(value)}" for label, value in fields.items() if value]
 
 
-def _format_category(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> str:
-    trigger, dams = event.alarm.trigger, ", ".join(list_dams(event.alarm, sensors))
-    return _join_lines(f"{dams}: {trigger.severity.upper()} {trigger.condition} {event.type}")
+def _format_category(event: EventView) -> str:
+    alarm, dams = event.alarm, ", ".join(event.alarm.dams)
+    return _join_lines(f"{dams}: {alarm.severity.upper()} {alarm.condition} {event.type}")
 
 
 def _format_field(value: object) -> str:

@@ -14,6 +14,11 @@ def get_next_reminder_time(interval_seconds: int, *, now: float) -> float:
     return (now // interval_seconds + 1) * interval_seconds
 
 
+def needs_reminder(alarm: Alarm) -> bool:
+    """Return whether `alarm` is critical, and no operator has responded to it."""
+    return alarm.trigger.severity == "critical" and not (alarm.acknowledgement or alarm.shelf)
+
+
 def create_reminders(
     alarms: Iterable[Alarm], interval_seconds: int, *, now: float
 ) -> list[AlarmEvent]:
@@ -21,7 +26,5 @@ def create_reminders(
     return [
         AlarmEvent(0, "reminder", now, alarm)
         for alarm in alarms
-        if alarm.trigger.severity == "critical"
-        and not (alarm.acknowledgement or alarm.shelf)
-        and now - alarm.raise_wall_time >= interval_seconds / 2
+        if needs_reminder(alarm) and now - alarm.raise_wall_time >= interval_seconds / 2
     ]

@@ -15,10 +15,11 @@ _logger = structlog.get_logger()
 
 
 class Outage(msgspec.Struct, frozen=True, array_like=True):
-    """`checkpoint` has one `link_unavailable` alarm, its events and the channels' cursors."""
+    """`checkpoint` has one `link_unavailable` alarm of `link`, which `other_links` share."""
 
     link: str
     checkpoint: bytes
+    other_links: tuple[str, ...] = ()
 
     def decode_state(self) -> LinkAlarmState:
         """Return the state of `checkpoint`."""

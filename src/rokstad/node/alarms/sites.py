@@ -1,0 +1,62 @@
+"""The source of the `site_unavailable` alarm. A site is the nodes of one zone."""
+
+import time
+from collections.abc import Collection, Sequence
+
+from rokstad.alarms.findings import Finding
+from rokstad.alarms.model import LINK_ADDRESS, Alarm
+from rokstad.configuration.model import Configuration
+from rokstad.context.node_context import NodeContext
+
+# A shorter absence is a restart.
+MIN_DOWN_SECONDS = 20.0
+
+
+class SiteMonitor:
+    """The alarm is one of the cluster's first link, which replicates and logs it like any other."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        # The monotonic time since which each zone has had no live node.
+        self._down_times: dict[str, float] = {}
+        context.add_listener(self._update_down_times)
+
+    def get_findings(self, link: str, second: int, active: Alarm | None) -> list[Finding] | None:
+        """Return the findings of `link` at link time `second`, or None while they are uncertain."""
+        if link != next(iter(self._context.configuration.links)):
+            return []
+        self._update_down_times()
+        if not (self._context.has_lease() and self._context.name in self._context.live_nodes):
+            return None
+        max_time = time.monotonic() - MIN_DOWN_SECONDS
+        zones = [zone for zone, down_time in self._down_times.items() if down_time <= max_time]
+        if not zones:
+            return None if self._down_times else []
+        message = f"{describe_zones(zones)} down: no node there is running or reachable"
+        if active is None:
+            return [Finding(LINK_ADDRESS, second, message)]
+        start = active.last_raise.second
+        if all(repr(zone) in active.message for zone in zones):
+            return [Finding(LINK_ADDRESS, start, message)]
+        # A further site is a further occurrence.
+        second = max(second, start + 1)
+        return [Finding(LINK_ADDRESS, start, "", second), Finding(LINK_ADDRESS, second, message)]
+
+    def _update_down_times(self) -> None:
+        context, now = self._context, time.monotonic()
+        zones = find_down_zones(context.configuration, context.live_nodes)
+        is_known = context.name in context.live_nodes
+        self._down_times = {zone: self._down_times.get(zone, now) for zone in zones if is_known}
+
+
+def find_down_zones(configuration: Configuration, live_nodes: Collection[str]) -> list[str]:
+    """Return the zones that have a voter, and none of `live_nodes`."""
+    nodes = configuration.nodes
+    live_zones = {nodes[name].zone for name in live_nodes if name in nodes}
+    return sorted({nodes[name].zone for name in configuration.voters} - live_zones - {""})
+
+
+def describe_zones(zones: Sequence[str]) -> str:
+    """Return the subject and the verb of a sentence about `zones`."""
+    names = ", ".join(map(repr, zones))
+    return f"Sites {names} are" if len(zones) > 1 else f"Site {names} is"
