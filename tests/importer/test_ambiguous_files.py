@@ -145,7 +145,7 @@ def test_an_ambiguous_time_needs_an_option(import_series, header, cells, options
         (f"time,a\n{FIRST},1\nTime zone: CET\n{SECOND},2\n", "line 3: .*or zone"),
         ("Date,Time,Shift,a\n2024-03-13,3:00,PM,1\n", "may be part of the time"),
         ("Date,Time,a,Time of b,b\n2024-03-13,10.00,1,10.20,2\n", "'Time of b'.*may be the time"),
-        (f"time,Side,a\n{FIRST},NA,1\n{SECOND},NB,2\n", "'NB' may be another sensor than 'NA'"),
+        (f"time,Side,a\n{FIRST},NA,1\n{SECOND},NB,2\n", "'NB' is no number, and may be another"),
         ("Date,HH,MM,a\n2024-03-13,10,30,1\n", "'HH'.*may be the clock time"),
         (f"time,a\n{FIRST},1\nPZ-2\n{SECOND},2\n", "line 3: .*another series"),
         (f"time,station,a\n{FIRST},x,1\n{SECOND},,2\n{FIRST},y,3\n", "line 3: .*every row"),

@@ -225,11 +225,15 @@ def _assign_constant_role(
             mapping.constants[key].append((column.name, text))
         for row in rows[indices[rows] != indices[rows[0]]][:1]:
             names = [each.name for each in [*mapping.list_columns(Role.SENSOR), column]]
-            include = f"{format_options('--include', column.name)} if it has readings, "
+            prefix, include = "is no number, and ", ""
+            if is_numeric(column, options):
+                prefix, include = (
+                    "",
+                    f"{format_options('--include', column.name)} if it has readings, ",
+                )
             problem = (
-                f"may be another sensor than {text[:60]!r}; pass "
-                f"{format_options('--sensor-column', *names)} if it is, "
-                f"{include if is_numeric(column, options) else ''}"
+                f"{prefix}may be another sensor than {text[:60]!r}; pass "
+                f"{format_options('--sensor-column', *names)} if it is, {include}"
                 f"or else {format_options('--exclude', column.name)}"
             )
             return mapping.mark_ambiguous(column, problem, row)
