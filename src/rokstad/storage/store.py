@@ -14,12 +14,14 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import Block, LinkSummary, LogChunk, Record, StateRecord
+from rokstad.protocol.records import Block, ChunkHeader, LinkSummary, LogChunk, Record, StateRecord
 from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_files
 from rokstad.storage.archive import Archive
 from rokstad.storage.batches import BlockBatch, PackedRecord, compute_address_mask, pack_records
 from rokstad.storage.buffer import MAX_READ_SYMBOLS, ReadBuffer, require_complete
 from rokstad.storage.coverage import (
+    MAX_SECOND,
+    MIN_SECOND,
     Coverage,
     SensorRange,
     clip_ranges,
@@ -32,14 +34,13 @@ from rokstad.storage.errors import CorruptDatabaseError, DamagedDataError, trans
 from rokstad.storage.files import acquire_deletion_lock, lock_directory, quarantine_files, sync_path
 from rokstad.storage.identities import IdentityTable
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
+from rokstad.storage.packed_summary import PackedSummary
 from rokstad.storage.private_files import write_private_file
 from rokstad.storage.rollups import RollupQuery, Rollups
 from rokstad.storage.salvage import salvage_entries
 from rokstad.storage.stored_link import StoredLink
 from rokstad.storage.summary import (
-    get_horizon,
     list_metadata_records,
-    merge_chunks,
     merge_coverage,
     merge_hour,
 )
@@ -119,15 +120,16 @@ class Store:
         return self._get_link(link).epoch
 
     def get_summary(self, link: str) -> LinkSummary:
-        """Return a copy of the merged records of `link`."""
-        with self._state_lock:
-            stored = self._get_link(link)
-            snapshot = stored.copy()
-        summary = snapshot.build_summary()
-        with self._state_lock:
-            stored.adopt_summary(snapshot)
-        merge_chunks(summary, self.log.list_chunk_headers(link))
-        return summary
+        """Return a copy of the merged records of `link`. Its cost grows with the link's gaps."""
+        return self.get_packed_summary(link).unpack_summary()
+
+    def get_packed_summary(self, link: str) -> PackedSummary:
+        """Return the merged records of `link`, at a cost that depends on the new ones."""
+        return self._build_summary(link, self.log.list_chunk_headers(link))
+
+    def get_coverage(self, link: str, start: int, end: int) -> Coverage:
+        """Return the seconds of `link` within `[start, end)` that have a block."""
+        return self._build_summary(link).unpack_coverage(start, end)
 
     def get_states(self, link: str) -> dict[str, StateRecord]:
         """Return `get_summary(link).states`, in a time that does not depend on the sensors."""
@@ -269,7 +271,7 @@ class Store:
         """
         period = int(edges[0]), int(edges[-1])
         requested = subtract_coverage({each.address: [period] for each in sensors}, excluded or {})
-        missing = subtract_coverage(requested, self.get_summary(link).covered)
+        missing = subtract_coverage(requested, self.get_coverage(link, *period))
         query = RollupQuery(sensors, edges, subtract_coverage(requested, missing))
         with self.handle_damage(link):
             self.archive.fill_rollups(link, query)
@@ -281,7 +283,7 @@ class Store:
         """Merge the summaries that have many new entries, so that no write has to."""
         for link in self.get_links():
             if self._get_link(link).is_merge_due:
-                self.get_summary(link)
+                self._build_summary(link)
 
     def rewrite_metadata(self, link: str) -> None:
         """Replace the link's metadata entries by one entry."""
@@ -389,9 +391,19 @@ class Store:
                 rebuilt.add_entry(entry)
             previous, current = self._get_link(link).copy(), rebuilt.copy()
             self._links[link] = rebuilt
-        return bool(
-            subtract_coverage(previous.build_summary().covered, current.build_summary().covered)
-        )
+        coverages = (each.build_summary().unpack_coverage() for each in (previous, current))
+        return bool(subtract_coverage(*coverages))
+
+    def _build_summary(
+        self, link: str, chunk_headers: Sequence[ChunkHeader] | None = None
+    ) -> PackedSummary:
+        with self._state_lock:
+            stored = self._get_link(link)
+            snapshot = stored.copy()
+        summary = snapshot.build_summary(chunk_headers)
+        with self._state_lock:
+            stored.adopt_summary(snapshot)
+        return summary
 
     def _get_link(self, link: str) -> StoredLink:
         return self._links.get(link) or StoredLink()
@@ -400,7 +412,7 @@ class Store:
         self, entries: list[Entry], link: str, records: Sequence[PackedRecord]
     ) -> None:
         if Block in map(type, records):
-            records = pack_records(_omit_stored_blocks(self.get_summary(link), records))
+            records = pack_records(self._omit_stored_blocks(link, records))
         metadata: list[Record] = []
         for record in records:
             if isinstance(record, BlockBatch):
@@ -420,22 +432,27 @@ class Store:
                     self._rebuild_entries[entry.link].append(entry)
 
     def _clip_to_coverage(self, link: str, ranges: Iterable[SensorRange]) -> list[SensorRange]:
-        covered = self.get_summary(link).covered
+        ranges = list(ranges)
+        covered = self._get_spanned_coverage(link, ranges)
         return [
             (address, *part)
             for address, start, end in ranges
             for part in clip_ranges(covered.get(address, ()), start, end)
         ]
 
+    def _omit_stored_blocks(self, link: str, records: Sequence[PackedRecord]) -> list[PackedRecord]:
+        """Return `records` without the single blocks that would add no coverage to `link`."""
+        ranges = [(each.address, each.start, each.end) for each in records if type(each) is Block]
+        covered, horizon = self._get_spanned_coverage(link, ranges), self.get_time_bounds(link)[0]
+        return [
+            record
+            for record in records
+            if not isinstance(record, Block)
+            or find_gaps(covered.get(record.address, ()), max(record.start, horizon), record.end)
+        ]
 
-def _omit_stored_blocks(
-    summary: LinkSummary, records: Iterable[PackedRecord]
-) -> list[PackedRecord]:
-    """Return `records` without the single blocks that would add no coverage to `summary`."""
-    covered, horizon = summary.covered, get_horizon(summary)
-    return [
-        record
-        for record in records
-        if not isinstance(record, Block)
-        or find_gaps(covered.get(record.address, ()), max(record.start, horizon), record.end)
-    ]
+    def _get_spanned_coverage(self, link: str, ranges: Sequence[SensorRange]) -> Coverage:
+        if not ranges:
+            return {}
+        _, starts, ends = zip(*ranges, strict=True)
+        return self.get_coverage(link, max(min(starts), MIN_SECOND), min(max(ends), MAX_SECOND))

@@ -1,15 +1,25 @@
 """What a store keeps in memory about one link."""
 
 import copy
+from collections.abc import Sequence
 
 import msgspec
 
 from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import LinkSummary, Record, StateRecord
+from rokstad.protocol.records import ChunkHeader, LinkSummary, LostRange, Record, StateRecord
 from rokstad.storage.batches import HEADER_BYTES, BlockBatch, BlockTable
 from rokstad.storage.compressed_rows import CompressedRows
+from rokstad.storage.coverage import HOUR_SECONDS, MIN_SECOND
 from rokstad.storage.log import BlockEntry, Entry, MetadataEntry
-from rokstad.storage.summary import get_horizon, get_newest_second, merge_hour, merge_records
+from rokstad.storage.packed_summary import (
+    PERIOD_SECONDS,
+    PackedSummary,
+    Period,
+    SensorTables,
+    group_chunks,
+)
+from rokstad.storage.range_table import EMPTY_TABLE, RangeTable
+from rokstad.storage.summary import get_horizon, get_newest_second, merge_records
 
 # The block headers of about 11 minutes of a link of 300 sensors.
 _MAX_UNMERGED_HEADER_BYTES = 1 << 16
@@ -18,23 +28,26 @@ _MAX_UNMERGED_RECORD_BYTES = 1 << 15
 # At this multiple of either size a write merges, which bounds a store that has no archiver.
 _FORCED_MERGE_FACTOR = 4
 _ARRAY_32_MARKER = b"\xdd"
+_EMPTY_TABLES = SensorTables.from_summary(LinkSummary())
 
-_decoder = msgspec.msgpack.Decoder(LinkSummary)
 _records_decoder = msgspec.msgpack.Decoder(list[Record])
 _encoder = msgspec.msgpack.Encoder()
 
 
 class StoredLink:
-    """A link's promised epoch and summary, without chunks. The caller serializes all calls.
+    """A link's promised epoch and summary. The caller serializes all calls.
 
-    A replica rarely needs its summary. It is kept encoded, in an eighth of the memory, and new
-    records are merged in bulk. Consecutive blocks of a sensor then cost one merge together.
+    A replica rarely needs its summary, so new records are merged in bulk. A merge encodes only the
+    periods that they change, and replaces `_periods` instead of changing it.
     """
 
     __slots__ = (
-        "_encoded_summary",
+        "_chunk_headers",
         "_entry_count",
+        "_merged_horizon",
+        "_periods",
         "_state_summary",
+        "_tables",
         "_unmerged_headers",
         "_unmerged_record_count",
         "_unmerged_records",
@@ -44,13 +57,19 @@ class StoredLink:
     )
 
     def __init__(self, summary: LinkSummary | None = None, epoch: Epoch = NO_EPOCH) -> None:
-        summary = summary or LinkSummary()
-        # The states are always current, and are not part of the encoded summary.
-        self._state_summary = LinkSummary(states=summary.states)
-        self._encode_summary(summary)
+        # The states are always current.
+        self._state_summary = LinkSummary(states=summary.states if summary else {})
+        self._merged_horizon = self.get_horizon()
+        self._tables = SensorTables.from_summary(summary) if summary else _EMPTY_TABLES
+        self._periods: dict[int, Period] = {}
+        # The headers that `_periods` reflects, or None if the horizon has moved since.
+        self._chunk_headers: Sequence[ChunkHeader] | None = None
+        self._clear_backlog()
         self._entry_count = 0
         self.epoch = epoch
-        self.newest_second = get_newest_second(summary)
+        self.newest_second = get_newest_second(summary) if summary else MIN_SECOND
+        if summary:
+            self._merge_ranges(*map(RangeTable.from_coverage, (summary.covered, summary.lost)))
 
     def get_horizon(self) -> int:
         """Return the first second that has not expired."""
@@ -60,19 +79,17 @@ class StoredLink:
         """Return a copy of the state records, by key."""
         return self._state_summary.states.copy()
 
-    def build_summary(self) -> LinkSummary:
-        """Merge everything that was added, and return a new copy of the summary."""
-        summary = _decoder.decode(self._encoded_summary)
-        array_header = _ARRAY_32_MARKER + self._unmerged_record_count.to_bytes(4)
-        records = _records_decoder.decode(array_header + self._unmerged_records.decompress_rows())
-        merge_records(summary, [*self._state_summary.states.values(), *records])
-        for hour, headers in self._unmerged_headers.items():
-            merge_hour(
-                summary, hour, BlockTable.from_headers(headers.decompress_rows()).list_runs()
-            )
-        if self._unmerged_headers or self._unmerged_record_count:
-            self._encode_summary(summary)
-        return summary
+    def build_summary(self, chunk_headers: Sequence[ChunkHeader] | None = None) -> PackedSummary:
+        """Merge everything that was added. Without `chunk_headers`, the chunks may be outdated."""
+        has_new_horizon = self.get_horizon() != self._merged_horizon
+        if has_new_horizon:
+            self._expire_seconds()
+        if has_new_horizon or self._unmerged_headers or self._unmerged_record_count:
+            self._merge_ranges(self._list_unmerged_blocks(), self._merge_records(has_new_horizon))
+            self._clear_backlog()
+        if chunk_headers is not None and chunk_headers != self._chunk_headers:
+            self._set_chunks(chunk_headers)
+        return PackedSummary(self.get_states(), self._tables, self._periods)
 
     def copy(self) -> "StoredLink":
         """Return an independent snapshot, without decoding anything."""
@@ -85,7 +102,10 @@ class StoredLink:
     def adopt_summary(self, snapshot: "StoredLink") -> None:
         """Keep the result of `snapshot.build_summary()`, unless an entry was added after `copy`."""
         if snapshot._entry_count == self._entry_count:
-            self._set_summary(snapshot._encoded_summary)
+            self._tables, self._periods = snapshot._tables, snapshot._periods
+            self._merged_horizon = snapshot._merged_horizon
+            self._chunk_headers = snapshot._chunk_headers
+            self._clear_backlog()
 
     def add_entry(self, entry: Entry) -> None:
         """Account for a synced entry."""
@@ -121,13 +141,74 @@ class StoredLink:
         elif byte_count > max_byte_count:
             self.is_merge_due = True
 
-    def _encode_summary(self, summary: LinkSummary) -> None:
-        self._set_summary(_encoder.encode(msgspec.structs.replace(summary, states={})))
-
-    def _set_summary(self, encoded_summary: bytes) -> None:
+    def _clear_backlog(self) -> None:
         self.is_merge_due = False
-        self._encoded_summary = encoded_summary
         self._unmerged_headers: dict[int, CompressedRows] = {}
         # The elements of a MessagePack array.
         self._unmerged_records = CompressedRows(1)
         self._unmerged_record_count = 0
+
+    def _list_unmerged_blocks(self) -> RangeTable:
+        tables = []
+        for hour, headers in self._unmerged_headers.items():
+            columns = BlockTable.from_headers(headers.decompress_rows()).columns[:3]
+            tables.append(RangeTable.from_columns(*columns).clip_seconds(hour, hour + HOUR_SECONDS))
+        return RangeTable.from_tables(tables)
+
+    def _merge_records(self, has_new_horizon: bool) -> RangeTable:
+        """Merge the unmerged records into `_tables`, and return the lost ranges among them."""
+        array_header = _ARRAY_32_MARKER + self._unmerged_record_count.to_bytes(4)
+        records = _records_decoder.decode(array_header + self._unmerged_records.decompress_rows())
+        lost = [(each.address, each.start, each.end) for each in records if type(each) is LostRange]
+        if has_new_horizon or len(lost) < len(records):
+            summary = self._tables.decode_summary()
+            merge_records(summary, self._state_summary.states.values())
+            merge_records(summary, (each for each in records if type(each) is not LostRange))
+            self._tables = SensorTables.from_summary(summary)
+        return RangeTable.from_ranges(lost) if lost else EMPTY_TABLE
+
+    def _merge_ranges(self, covered: RangeTable, lost: RangeTable) -> None:
+        self._periods = self._periods.copy()
+        for start, added in self._split_unexpired(covered):
+            period = self._get_period(start)
+            merged = RangeTable.from_tables([period.decode_covered(), added])
+            self._periods[start] = period.replace_parts(covered=merged)
+        for start, added in self._split_unexpired(lost):
+            period = self._get_period(start)
+            merged = RangeTable.from_tables([period.decode_lost(), added])
+            self._periods[start] = period.replace_parts(lost=merged)
+
+    def _split_unexpired(self, table: RangeTable) -> list[tuple[int, RangeTable]]:
+        if not table.range_count:
+            return []
+        return list(table.clip_seconds(self._merged_horizon).split_periods(PERIOD_SECONDS))
+
+    def _expire_seconds(self) -> None:
+        horizon = self._merged_horizon = self.get_horizon()
+        self._chunk_headers = None
+        self._replace_periods(
+            [
+                period.replace_parts(
+                    period.decode_covered().clip_seconds(horizon),
+                    period.decode_lost().clip_seconds(horizon),
+                )
+                for start, period in self._periods.items()
+                if start < horizon
+            ]
+        )
+
+    def _set_chunks(self, headers: Sequence[ChunkHeader]) -> None:
+        self._chunk_headers, horizon = headers, self._merged_horizon
+        groups = group_chunks(each for each in headers if not each.is_expired(horizon))
+        changed = []
+        for period in map(self._get_period, groups.keys() | self._periods.keys()):
+            if (chunks := groups.get(period.start, ())) != period.chunks:
+                changed.append(period.replace_parts(chunks=chunks))
+        self._replace_periods(changed)
+
+    def _get_period(self, start: int) -> Period:
+        return self._periods.get(start) or Period(start)
+
+    def _replace_periods(self, periods: list[Period]) -> None:
+        merged = self._periods | {period.start: period for period in periods}
+        self._periods = {start: period for start, period in merged.items() if period.byte_count}

@@ -1,0 +1,219 @@
+"""A link's summary as immutable, encoded periods with digests.
+
+A period is as long as the archive's longest segment, and is aligned with it. Its encoding is a
+function of the set of its seconds, so replicas that cut their blocks or segments differently have
+equal digests. A new record replaces only its own period, and an operation decodes only the periods
+that it needs.
+"""
+
+import functools
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from operator import attrgetter
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.protocol.records import ChunkHeader, LinkSummary, StateRecord
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, list_periods
+from rokstad.storage.policy import SEGMENT_PERIODS
+from rokstad.storage.range_table import EMPTY_TABLE, RangeTable
+from rokstad.storage.summary import find_missing_chunks, get_horizon
+
+PERIOD_SECONDS = SEGMENT_PERIODS[-1]
+# The distance between two streams in an encoded table. A period's end is a valid offset.
+_STREAM_STRIDE = PERIOD_SECONDS + 1
+# The approximate size of an encoded `ChunkHeader`.
+_CHUNK_HEADER_BYTES = 80
+
+_summary_decoder = msgspec.msgpack.Decoder(LinkSummary)
+
+
+class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The covered and the lost seconds from `start` on, and the chunks that were begun then."""
+
+    start: int
+    digest: int = 0
+    covered: bytes = b""
+    lost: bytes = b""
+    chunks: tuple[ChunkHeader, ...] = ()
+    reading_count: int = 0
+
+    @property
+    def byte_count(self) -> int:
+        """The approximate encoded size. It is 0 only for an empty period."""
+        return len(self.covered) + len(self.lost) + _CHUNK_HEADER_BYTES * len(self.chunks)
+
+    def decode_covered(self) -> RangeTable:
+        """Return the seconds that have a block."""
+        return _decode_table(self.covered, self.start)
+
+    def decode_lost(self) -> RangeTable:
+        """Return the seconds that are recorded as lost."""
+        return _decode_table(self.lost, self.start)
+
+    def replace_parts(
+        self,
+        covered: RangeTable | None = None,
+        lost: RangeTable | None = None,
+        chunks: tuple[ChunkHeader, ...] | None = None,
+    ) -> "Period":
+        """Return a period with the parts that are not None, which must be within this one."""
+        parts = (
+            self.covered if covered is None else _encode_table(covered, self.start),
+            self.lost if lost is None else _encode_table(lost, self.start),
+            self.chunks if chunks is None else chunks,
+        )
+        versions = [(header.key, header.end) for header in parts[2]]
+        digest = _compute_digest(msgspec.msgpack.encode((self.start, *parts[:2], versions)))
+        reading_count = self.reading_count if covered is None else covered.count_seconds()
+        return Period(self.start, digest, *parts, reading_count)
+
+
+class SensorTables(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The series starts, rates and newest readings, as an encoded `LinkSummary`."""
+
+    digest: int
+    data: bytes
+
+    @classmethod
+    def from_summary(cls, summary: LinkSummary) -> "SensorTables":
+        """Return the tables of `summary`."""
+        tables = LinkSummary(
+            series_starts=dict(sorted(summary.series_starts.items())),
+            rates=dict(sorted(summary.rates.items())),
+            newest=dict(sorted(summary.newest.items())),
+        )
+        data = msgspec.msgpack.encode(tables)
+        return cls(_compute_digest(data), data)
+
+    def decode_summary(self) -> LinkSummary:
+        """Return a new summary that has only these tables."""
+        return _summary_decoder.decode(self.data)
+
+
+class PackedSummary(NamedTuple):
+    """A `LinkSummary`. `periods` has the non-empty ones by their start. No field may be changed."""
+
+    states: Mapping[str, StateRecord]
+    tables: SensorTables
+    periods: Mapping[int, Period]
+
+    @property
+    def horizon(self) -> int:
+        """The first second that has not expired."""
+        return get_horizon(LinkSummary(states=dict(self.states)))
+
+    def get_period(self, start: int) -> Period:
+        """Return the period that begins at `start`, which may be empty."""
+        return self.periods.get(start) or Period(start)
+
+    def count_readings(self) -> int:
+        """Return the number of covered (stream, second) pairs."""
+        return sum(period.reading_count for period in self.periods.values())
+
+    def find_missing_chunks(self, headers: Iterable[ChunkHeader]) -> list[ChunkHeader]:
+        """Return the unexpired `headers` that have entries which this summary lacks."""
+        if not (headers := list(headers)):
+            return []
+        # A step of the clock can move a chunk to another period, so all of them are searched.
+        chunks = _index_chunks(self.periods.values())
+        return find_missing_chunks(LinkSummary(states=dict(self.states), chunks=chunks), headers)
+
+    def unpack_coverage(self, start: int = MIN_SECOND, end: int = MAX_SECOND) -> Coverage:
+        """Return the covered seconds within `[start, end)`."""
+        parts = {
+            first: period.covered
+            for first, period in self.periods.items()
+            if start - PERIOD_SECONDS < first < end
+        }
+        return _decode_tables(parts).clip_seconds(start, end).build_coverage()
+
+    def unpack_metadata(self) -> LinkSummary:
+        """Return a new summary with everything that belongs to no period."""
+        return msgspec.structs.replace(self.tables.decode_summary(), states=dict(self.states))
+
+    def unpack_summary(self) -> LinkSummary:
+        """Return a new, complete summary."""
+        summary = unpack_periods(self.periods.values(), self.tables)
+        summary.states = dict(self.states)
+        return summary
+
+
+def unpack_periods(periods: Iterable[Period], tables: SensorTables | None = None) -> LinkSummary:
+    """Return a new summary of `tables` and of `periods`, whose starts are distinct."""
+    periods, summary = list(periods), tables.decode_summary() if tables else LinkSummary()
+    summary.covered = _decode_tables({p.start: p.covered for p in periods}).build_coverage()
+    summary.lost = _decode_tables({p.start: p.lost for p in periods}).build_coverage()
+    summary.chunks = _index_chunks(periods)
+    return summary
+
+
+def group_chunks(headers: Iterable[ChunkHeader]) -> dict[int, tuple[ChunkHeader, ...]]:
+    """Return `headers` by the start of their period, in the order of their keys."""
+    groups = defaultdict(list)
+    for header in sorted(headers, key=attrgetter("key")):
+        groups[int(header.recorded[0]) // PERIOD_SECONDS * PERIOD_SECONDS].append(header)
+    return {start: tuple(group) for start, group in groups.items()}
+
+
+def list_used_periods(summary: LinkSummary) -> set[int]:
+    """Return the starts of the periods in which `summary` has a block or a chunk."""
+    starts = set(group_chunks(summary.chunks.values()))
+    for ranges in summary.covered.values():
+        for start, end in ranges:
+            starts.update(list_periods(start, end, PERIOD_SECONDS))
+    return starts
+
+
+def _index_chunks(periods: Iterable[Period]) -> dict[str, ChunkHeader]:
+    return {header.key: header for period in periods for header in period.chunks}
+
+
+def _compute_digest(data: bytes) -> int:
+    return int.from_bytes(hashlib.blake2b(data, digest_size=8).digest())
+
+
+def _encode_table(table: RangeTable, start: int) -> bytes:
+    """Return the stream count, the streams and the bounds, as differences of variable length."""
+    if not table.range_count:
+        return b""
+    streams = table.list_streams()
+    offsets = streams.searchsorted(table.streams) * _STREAM_STRIDE - start
+    bounds = np.column_stack([table.starts + offsets, table.ends + offsets]).ravel()
+    return _intern_bytes(pack_symbols(np.concatenate([[streams.size], streams, bounds])))
+
+
+@functools.lru_cache(maxsize=16)
+def _intern_bytes(data: bytes) -> bytes:
+    """Periods without a gap have equal encodings, which then share their memory."""
+    return data
+
+
+def _decode_table(data: bytes, start: int) -> RangeTable:
+    if not data:
+        return EMPTY_TABLE
+    values = unpack_symbols([data])
+    indices, offsets = np.divmod(values[1 + values[0] :], _STREAM_STRIDE)
+    return RangeTable(values[1 + indices[0::2]], start + offsets[0::2], start + offsets[1::2])
+
+
+def _decode_tables(parts: Mapping[int, bytes]) -> RangeTable:
+    """Return the union of `parts`, by period start. A run of full periods is decoded once."""
+    tables: list[RangeTable] = []
+    # The start and the data with which a period would continue the run that ends `tables`.
+    continuation = None
+    for start, data in sorted(parts.items()):
+        if (start, data) == continuation:
+            tables[-1].ends[:] = start + PERIOD_SECONDS
+        elif data:
+            tables.append(table := _decode_table(data, start))
+            if table.count_seconds() != table.range_count * PERIOD_SECONDS:
+                continue
+        else:
+            continue
+        continuation = start + PERIOD_SECONDS, data
+    return RangeTable.from_tables(tables)
