@@ -41,6 +41,9 @@ def restart_gateway(cluster):
 
 @pytest.mark.parametrize("evidence", ["gateway", "other_sensors"])
 def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(cluster, evidence):
+    # Clocks in 1970 would let the rollback repeat an epoch number, which sensors may refuse.
+    for node in cluster.nodes.values():
+        node.clock_offset = 1.8e9
     cluster.run_for(300)
     field = cluster.site.fields[LINK]
     field.devices[0].reboot(field.second + 50)

@@ -5,6 +5,7 @@ nodes consider themselves elected.
 """
 
 import math
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -22,6 +23,7 @@ from rokstad.replication.epochs import (
     compute_clock_number,
     select_confirmed_time,
 )
+from rokstad.replication.probes import OutstandingRequests
 from rokstad.replication.timers import RetryTimer
 
 # A fenced node leaves its successor at least this long to establish itself.
@@ -51,6 +53,7 @@ class Candidacy:
         self._fenced_time = self._stall_time = -math.inf
         self._claim_time = self._healthy_time = self._clock.now
         self._query_timer = RetryTimer(self._clock, 0.25, 1.0)
+        self._queries = OutstandingRequests(context.runtime.probes)
         self._steady_timer = RetryTimer(self._clock, _STEADY_INTERVAL_SECONDS)
         self._restart_query()
         self.advance_time()
@@ -111,6 +114,7 @@ class Candidacy:
             self.end_epoch()
 
     def receive_epoch_report(self, node: str, report: messages.EpochReport) -> None:
+        self._queries.remove_request(node)
         if self.owner is None and report.request_id == self._request_id:
             self._reports[node] = report
             self.observe_promise(report.promised)
@@ -139,13 +143,20 @@ class Candidacy:
             self.owner.advance_time()
         elif self._context.replica_set.is_quorum(self._reports):
             self._claim_epoch()
-        elif self._query_timer.poll_expiry():
-            self._context.broadcast_message(messages.EpochQuery(self._request_id))
+        else:
+            self._send_queries()
         reason = self._find_fault()
         if reason is None:
             self._healthy_time = self._clock.now
         elif self._clock.now - self._healthy_time >= _RESIGNATION_TIMEOUT_SECONDS:
             self._request_resignation(reason)
+
+    def _send_queries(self) -> None:
+        nodes = list(filterfalse(self._queries.is_outstanding, self._context.replica_set.nodes))
+        if nodes and self._query_timer.poll_expiry():
+            for node in nodes:
+                self._queries.add_request(node)
+                self._context.send_message(node, messages.EpochQuery(self._request_id))
 
     def _restart_query(self) -> None:
         self._request_id = self._context.runtime.rng.getrandbits(63)

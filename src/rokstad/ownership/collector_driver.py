@@ -17,7 +17,7 @@ from rokstad.ownership.runtime import ShardContext
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range
-from rokstad.protocol.records import LostRange, Record, SeriesStart
+from rokstad.protocol.records import LinkSummary, LostRange, Record
 from rokstad.replication import messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
@@ -25,7 +25,7 @@ from rokstad.replication.coverage import (
 )
 from rokstad.storage.batches import PackedRecord, count_records
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_coverage
-from rokstad.storage.summary import get_horizon
+from rokstad.storage.summary import get_horizon, list_metadata_records
 
 # Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
@@ -136,14 +136,15 @@ class CollectorDriver:
         self._has_pending_tick = True
         collector.process_tick(tick, self._store_result, can_transmit=can_transmit)
 
-    def confirm_merge(self, metadata: list[Record], covered: Coverage) -> None:
+    def confirm_merge(self, added: LinkSummary) -> None:
         """Pass on what the replicas' reports have shown to be durable."""
         collector = self._collector
         if collector is None:
             self.process_ticks()
             return
-        collector.confirm_coverage(covered)
-        collector.confirm_records([r for r in metadata if isinstance(r, SeriesStart | LostRange)])
+        collector.confirm_coverage(added.covered)
+        bounds = LinkSummary(lost=added.lost, series_starts=added.series_starts)
+        collector.confirm_records(list_metadata_records(bounds))
         self._declare_losses(collector)
         self._repairing = find_missing_coverage(self._durable, self._repairing)
         # Its successor knows each address's device, and collects what this one has deferred.

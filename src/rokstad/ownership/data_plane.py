@@ -211,13 +211,15 @@ class DataPlane:
             shard.receive_node_message(node, fingerprint, message)
         elif type(message) is messages.SummaryRequest:
             self._report_absent_link(node, link, fingerprint, message)
+        elif isinstance(message, messages.Probe):
+            self._runtime.receive_probe(node, message)
 
     def _report_absent_link(
         self, node: str, link: str, fingerprint: int, request: messages.SummaryRequest
     ) -> None:
         if link not in self._runtime.store.get_links():
             self._runtime.send_message(
-                node, link, messages.LinkAbsent(request.incarnation), fingerprint
+                node, link, messages.LinkAbsent(request.request_id), fingerprint
             )
 
     def _send_owner_report(self, peer: str, link: str, session: int) -> None:

@@ -11,10 +11,9 @@ from rokstad.ownership.quorum import QuorumWriter
 from rokstad.ownership.reconciliation import Reconciler
 from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Record, StateRecord
+from rokstad.protocol.records import LinkSummary, Record, StateRecord
 from rokstad.replication import messages
 from rokstad.replication.timers import RetryTimer
-from rokstad.storage.coverage import Coverage
 
 REQUEST_TIMEOUT_SECONDS = 5.0
 
@@ -87,8 +86,8 @@ class Owner:
         self.writer.receive_vote(node, vote)
         if self.writer.round_number != round_number:
             self._reconciler.request_reports()
-        elif type(vote) is messages.ClaimVote and vote.round_number == round_number:
-            self._reconciler.receive_report(node, vote)
+        if type(vote) is messages.ClaimVote:
+            self._reconciler.receive_vote(node, vote)
         if self._barriers:
             self._resolve_barriers()
 
@@ -118,13 +117,12 @@ class Owner:
             runtime, event = self._context.runtime, ChangeReady(self._context.link, replica_set)
             self.confirm_ownership(lambda: runtime.events.append(event), needs_newcomer=True)
 
-    def _apply_merge(self, metadata: list[Record], covered: Coverage) -> None:
-        self.publisher.refresh_summary()
+    def _apply_merge(self, added: LinkSummary) -> None:
         self.publisher.set_read_quorum(self.writer.has_read_quorum())
         if not self.publisher.is_started:
             self._context.runtime.counters["epochs"] += 1
             self.publisher.announce_ownership()
-        self.driver.confirm_merge(metadata, covered)
+        self.driver.confirm_merge(added)
 
     def _resolve_barriers(self) -> None:
         barriers, self._barriers = self._barriers, []

@@ -3,15 +3,24 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from rokstad.ownership.events import OwnedLink, OwnershipEnded, OwnershipStarted, RecordsCommitted
 from rokstad.ownership.remote_collector import RemoteCollector
 from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, LogChunk, Record
+from rokstad.replication.coverage import clip_coverage
 from rokstad.replication.timers import RetryTimer
-from rokstad.storage.coverage import subtract_coverage
-from rokstad.storage.summary import copy_summary, find_missing_chunks, merge_records
+from rokstad.storage.coverage import MAX_SECOND, subtract_coverage
+from rokstad.storage.summary import (
+    get_horizon,
+    merge_chunks,
+    merge_coverage,
+    merge_records,
+    merge_summary,
+)
 
 _LOCAL_WRITE_TIMEOUT_SECONDS = 2.0
 
@@ -40,6 +49,8 @@ class Publisher:
         self.is_started = False
         # Whether the local replica lacks durable blocks that only repair can supply.
         self.is_behind = False
+        # Those blocks, and the published chunks that it lacks.
+        self._withheld = LinkSummary()
 
     @property
     def has_read_quorum(self) -> bool:
@@ -94,30 +105,28 @@ class Publisher:
         for sequence, write in list(self._unpublished.items()):
             if self._clock.now >= write.deadline:
                 del self._unpublished[sequence]
-                self.is_behind = True
-                self.set_read_quorum(False)
-        if self.is_behind and self._refresh_timer.poll_expiry():
-            self.refresh_summary()
+                added = LinkSummary()
+                merge_records(added, write.records)
+                self.publish_merge(added, unverified=added)
+        if self.is_behind and self._refresh_timer.poll_expiry() and self._publish_arrivals():
+            self._emit_records([])
 
-    def refresh_summary(self) -> None:
-        """Publish everything in `durable` that the local store holds."""
-        local = self._context.get_local_summary()
-        missing = subtract_coverage(self.durable.covered, local.covered)
-        missing_chunks = find_missing_chunks(local, self.durable.chunks.values())
-        expected = LinkSummary()
-        for write in self._unpublished.values():
-            merge_records(expected, write.records)
-        self.is_behind = bool(
-            subtract_coverage(missing, expected.covered)
-            or find_missing_chunks(expected, missing_chunks)
-        )
-        self.set_read_quorum(self.owned.has_read_quorum)
-        summary = copy_summary(self.durable)
+    def publish_merge(self, added: LinkSummary, *, unverified: LinkSummary) -> None:
+        """Publish the durable `added`. Its part `unverified` waits for the local store."""
+        merge_coverage(self._withheld, unverified.covered)
+        merge_chunks(self._withheld, unverified.chunks.values())
+        verified = replace(added, covered=subtract_coverage(added.covered, unverified.covered))
+        merge_summary(self.owned.summary, verified)
+        if self._publish_arrivals() or verified != LinkSummary():
+            self._emit_records([])
+
+    def withdraw_damaged_records(self) -> None:
+        """Withhold the published blocks that the local store has lost."""
+        summary, local = self.owned.summary, self._context.get_local_summary()
+        missing = subtract_coverage(summary.covered, local.unpack_coverage())
+        summary.covered = subtract_coverage(summary.covered, missing)
+        self.publish_merge(LinkSummary(), unverified=LinkSummary(missing, chunks=summary.chunks))
         if missing:
-            summary.covered = subtract_coverage(summary.covered, missing)
-        if summary != self.owned.summary:
-            for name in summary.__struct_fields__:
-                setattr(self.owned.summary, name, getattr(summary, name))
             self._emit_records([])
 
     def announce_ownership(self) -> None:
@@ -127,6 +136,22 @@ class Publisher:
     def end_ownership(self) -> None:
         self.owned.has_read_quorum = False
         self._context.runtime.events.append(OwnershipEnded(self._context.link))
+
+    def _publish_arrivals(self) -> bool:
+        """Publish the withheld blocks that are now stored, and return whether there are any."""
+        withheld, arrived = self._withheld, {}
+        if withheld.covered or withheld.chunks:
+            local, horizon = self._context.get_local_summary(), get_horizon(self.durable)
+            awaited = clip_coverage(withheld.covered, horizon)
+            start = min((ranges[0][0] for ranges in awaited.values()), default=MAX_SECOND)
+            withheld.covered = subtract_coverage(awaited, local.unpack_coverage(start))
+            arrived = subtract_coverage(awaited, withheld.covered)
+            merge_coverage(self.owned.summary, arrived)
+            chunks = local.find_missing_chunks(withheld.chunks.values())
+            withheld.chunks = {each.key: each for each in chunks if not each.is_expired(horizon)}
+        self.is_behind = bool(withheld.covered or withheld.chunks)
+        self.set_read_quorum(self.owned.has_read_quorum)
+        return bool(arrived)
 
     def _publish_records(self, records: list[Record]) -> None:
         if records:

@@ -95,9 +95,6 @@ class QuorumWriter:
         request = messages.Write(self._epoch, self.round_number, sequence, packed, may_wait)
         self._context.broadcast_message(request, may_wait=may_wait)
 
-    def send_claim(self, node: str) -> None:
-        self._context.send_message(node, messages.Claim(self._epoch, self.round_number, 0))
-
     def send_heartbeat(self, *, may_wait: bool = False) -> int:
         """Ask every replica to confirm the epoch, and return the heartbeat's sequence number."""
         self._heartbeat_sequence += 1

@@ -1,22 +1,28 @@
 """How an owner learns what earlier owners stored.
 
-The replicas' votes for the owner's claim carry their summaries. Metadata that some of them lack
-is written back before it is used. The owner copies no block or chunk: it is durable once a
-quorum reports it, and the replicas that lack it are told where to get it. The cost depends on the
-number of sensors, gaps and chunks, and not on the amount of stored or missing data.
+Each replica reports its summary. Metadata that some of them lack is written back before it is used.
+The owner copies no block or chunk: it is durable once a quorum reports it, and the replicas that
+lack it are told where to get it. Only the periods in which the reports disagree are compared. Any
+other is decoded once per epoch, and is afterwards recognized by its digest.
 """
 
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass
 from functools import partial
+
+from msgspec.structs import replace
 
 from rokstad.ownership.publication import Publisher
 from rokstad.ownership.quorum import QuorumWriter
+from rokstad.ownership.reports import Report, ReportRequester
 from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.records import (
     ALL_BACKLOGS,
     DEFERRED_BACKLOGS_KEY,
     NO_BACKLOGS,
     LinkSummary,
+    LostRange,
     Record,
     StateRecord,
 )
@@ -26,20 +32,32 @@ from rokstad.replication.coverage import (
     find_missing_metadata,
     find_quorum_chunks,
     find_quorum_coverage,
+    list_sensor_ranges,
 )
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import Coverage, subtract_coverage
+from rokstad.storage.packed_summary import Period, list_used_periods, unpack_periods
 from rokstad.storage.summary import (
     find_missing_chunks,
     merge_chunks,
-    merge_coverage,
     merge_records,
     merge_summary,
 )
 
-_Reports = dict[str, messages.ClaimVote]
 # The sequence number of a revision that supersedes those of the same epoch's collector.
 _LAST_SEQUENCE = 1 << 62
+
+
+@dataclass
+class _Comparison:
+    """The parts of `reports` that may add to what is durable."""
+
+    reports: dict[str, Report]
+    # The periods that a quorum reports identically, and to which no other report adds anything.
+    agreed: list[Period]
+    # By node: its metadata, and its content of the other periods. Equal parts are shared.
+    summaries: dict[str, LinkSummary]
+    union: LinkSummary
 
 
 class Reconciler:
@@ -50,19 +68,22 @@ class Reconciler:
         context: ShardContext,
         writer: QuorumWriter,
         publisher: Publisher,
-        on_merge: Callable[[list[Record], Coverage], None],
+        on_merge: Callable[[LinkSummary], None],
     ) -> None:
-        """`on_merge` receives the metadata and the ranges that a merge found to be durable."""
+        """`on_merge` receives what a merge has newly found to be durable."""
         self._context = context
         self._writer = writer
+        self._publisher = publisher
         self._durable = publisher.durable
-        self._epoch_number = publisher.owned.epoch.number
         self._on_merge = on_merge
+        self._requester = ReportRequester(context, writer, publisher.owned.epoch)
         self._claim_timer = RetryTimer(context.runtime.clock, 0.5, 2.0)
-        self._reports: _Reports = {}
+        self._reports: dict[str, Report] = {}
         self._needs_merge = self._is_merging = False
-        self._repairing: Coverage = {}
-        self._has_repairing_chunks = False
+        # The digests of the reported periods and tables of which `_durable` has everything.
+        self._durable_digests: set[int] = set()
+        # The blocks and chunks that a reachable replica holds, but no quorum yet.
+        self._repairing = LinkSummary()
         # The durable blocks and chunks that no majority of a change's new members holds yet.
         self._uncopied = LinkSummary()
         # Whether the metadata that earlier owners committed, such as the rate table, is durable.
@@ -75,7 +96,7 @@ class Reconciler:
 
     def get_repairing_coverage(self) -> Coverage:
         """Return the ranges that a reachable replica holds, but no quorum yet."""
-        return find_missing_coverage(self._durable, self._repairing)
+        return find_missing_coverage(self._durable, self._repairing.covered)
 
     def has_merged_reports(self, nodes: Iterable[str]) -> bool:
         """Return whether a report of each of `nodes` has been merged in the current round."""
@@ -87,15 +108,15 @@ class Reconciler:
         self._reports = {}
         self._needs_merge = True
         self._claim_timer.restart_interval()
-        for node in self._context.replica_set.nodes:
-            self._writer.send_claim(node)
+        self._requester.request_reports(list(self._context.replica_set.nodes))
 
-    def receive_report(self, node: str, report: messages.ClaimVote) -> None:
-        self._reports[node] = report
-        self._needs_merge = True
-        has_all_reports = len(self._reports) == len(self._context.replica_set.nodes)
-        if has_all_reports and not self.has_complete_metadata:
-            self._start_merge()
+    def receive_vote(self, node: str, vote: messages.ClaimVote) -> None:
+        if report := self._requester.receive_vote(node, vote):
+            self._reports[node] = report
+            self._needs_merge = True
+            has_all_reports = len(self._reports) == len(self._context.replica_set.nodes)
+            if has_all_reports and not self.has_complete_metadata:
+                self._start_merge()
 
     def advance_time(self, reachable: dict[str, bool]) -> None:
         """`reachable` tells whether each replica that has voted recently had recovered."""
@@ -107,115 +128,182 @@ class Reconciler:
         outdated = [
             node
             for node, is_recovered in reachable.items()
-            if self._repairing
-            or self._has_repairing_chunks
+            if self._repairing.covered
+            or self._repairing.chunks
             or self.has_uncopied_records
             or node not in self._reports
             or self._reports[node].is_recovered != is_recovered
         ]
-        if outdated and self._claim_timer.poll_expiry():
-            for node in outdated:
-                self._writer.send_claim(node)
+        if (idle := self._requester.list_idle_nodes(outdated)) and self._claim_timer.poll_expiry():
+            self._requester.request_reports(idle)
 
     def _start_merge(self) -> None:
         if self._is_merging or not self._context.replica_set.is_quorum(self._reports):
             return
         self._needs_merge, self._is_merging = False, True
-        reports = self._reports.copy()
-        union = LinkSummary()
-        for report in reports.values():
-            merge_summary(union, report.summary)
-        merge_records(union, self._update_deferral(reports, union))
-        metadata = find_missing_metadata(self._durable, union)
-        added = LinkSummary()
-        merge_records(added, metadata)
+        comparison = self._compare_reports(self._reports.copy())
+        union, summaries = comparison.union, comparison.summaries
+        merge_records(union, self._update_deferral(comparison.reports, union))
+        added = LinkSummary(lost=subtract_coverage(union.lost, self._durable.lost))
+        merge_records(added, find_missing_metadata(self._durable, union))
         lacking = dict.fromkeys(
-            record
-            for report in (reports.values() if metadata else ())
-            for record in find_missing_metadata(report.summary, added)
+            record for each in summaries.values() for record in find_missing_metadata(each, added)
         )
-        self._send_repair_hints(reports, union)
-        self._writer.submit_write(
-            list(lacking),
-            partial(self._finish_merge, reports, metadata, union),
-        )
+        if added.lost:
+            reported = {node: each.lost for node, each in summaries.items()}
+            saved = find_quorum_coverage(reported, self._context.replica_set.is_quorum)
+            unsaved = list_sensor_ranges(subtract_coverage(added.lost, saved))
+            lacking |= dict.fromkeys(LostRange(*each) for each in unsaved)
+        self._send_repair_hints(comparison)
+        self._writer.submit_write(list(lacking), partial(self._finish_merge, comparison, added))
 
-    def _update_deferral(self, reports: _Reports, union: LinkSummary) -> list[Record]:
+    def _compare_reports(self, reports: dict[str, Report]) -> _Comparison:
+        known = self._durable_digests
+        # By period and digest, the nodes that report a content which may not be durable.
+        holders: dict[int, dict[int, list[str]]] = defaultdict(lambda: defaultdict(list))
+        for node, report in reports.items():
+            for period in report.summary.periods.values():
+                if period.digest not in known:
+                    holders[period.start][period.digest].append(node)
+        agreed, disputed = [], []
+        for start, versions in holders.items():
+            nodes, *others = versions.values()
+            if not others and self._context.replica_set.is_quorum(nodes):
+                agreed.append(reports[nodes[0]].summary.periods[start])
+            else:
+                disputed.append(start)
+        has_new_tables = any(each.summary.tables.digest not in known for each in reports.values())
+        comparison = _Comparison(reports, agreed, {}, LinkSummary())
+        decoded: dict[tuple[int, ...], LinkSummary] = {}
+        for node, report in reports.items():
+            periods, tables = list(map(report.summary.get_period, disputed)), report.summary.tables
+            key = has_new_tables * tables.digest, *(period.digest for period in periods)
+            if key not in decoded:
+                decoded[key] = unpack_periods(periods, tables if has_new_tables else None)
+                merge_summary(comparison.union, decoded[key])
+            comparison.summaries[node] = replace(decoded[key], states=dict(report.summary.states))
+            merge_records(comparison.union, report.summary.states.values())
+        return comparison
+
+    def _update_deferral(self, reports: dict[str, Report], union: LinkSummary) -> list[Record]:
         """Return the record that defers backlogs for an empty disk, or that ends a deferral."""
         is_quorum = self._context.replica_set.is_quorum_without_newcomer
+        epoch_number = self._publisher.owned.epoch.number
         saved = union.states.get(DEFERRED_BACKLOGS_KEY)
         recovered = {node for node, report in reports.items() if report.is_recovered}
         nonempty = {node for node, report in reports.items() if not report.has_empty_disk}
         if self.has_complete_metadata or is_quorum(recovered):
             if saved and saved.value != NO_BACKLOGS:
-                revision = self._epoch_number, _LAST_SEQUENCE
+                revision = epoch_number, _LAST_SEQUENCE
                 return [StateRecord(DEFERRED_BACKLOGS_KEY, revision, NO_BACKLOGS)]
         # If all disks are empty, the link is new unless its gateway or its sensors show otherwise.
         elif nonempty and not is_quorum(recovered | nonempty):
             value = saved.value if saved and saved.value.startswith(ALL_BACKLOGS) else ALL_BACKLOGS
-            return [StateRecord(DEFERRED_BACKLOGS_KEY, (self._epoch_number, 0), value)]
+            return [StateRecord(DEFERRED_BACKLOGS_KEY, (epoch_number, 0), value)]
         return []
 
-    def _finish_merge(self, reports: _Reports, metadata: list[Record], stored: LinkSummary) -> None:
+    def _finish_merge(self, comparison: _Comparison, added: LinkSummary) -> None:
+        """`added` has the metadata that is now durable, and receives the blocks and chunks."""
         self._is_merging = False
-        replica_set = self._context.replica_set
+        replica_set, reports = self._context.replica_set, comparison.reports
         is_copying = (
             replica_set.joining in reports and not reports[replica_set.joining].is_recovered
         )
         is_quorum = replica_set.is_quorum_without_newcomer if is_copying else replica_set.is_quorum
-        merge_records(self._durable, metadata)
-        additions = {
-            node: find_missing_coverage(self._durable, report.summary.covered)
-            for node, report in reports.items()
-        }
-        covered = find_quorum_coverage(additions, is_quorum)
-        merge_coverage(self._durable, covered)
-        self._repairing = find_missing_coverage(self._durable, stored.covered)
-        added_chunks = {
-            node: find_missing_chunks(self._durable, report.summary.chunks.values())
-            for node, report in reports.items()
-        }
-        chunks = find_quorum_chunks(added_chunks, is_quorum)
-        merge_chunks(self._durable, chunks)
+        merge_summary(self._durable, added)
+        additions = {node: self._find_additions(s) for node, s in comparison.summaries.items()}
+        confirmed = _find_quorum_records(additions, is_quorum)
+        merge_summary(self._durable, confirmed)
+        self._repairing = self._find_additions(comparison.union)
         if is_copying:
-            merge_coverage(self._uncopied, covered)
-            merge_chunks(self._uncopied, chunks)
+            merge_summary(self._uncopied, confirmed)
         if self.has_uncopied_records:
-            self._remove_copied_records(reports)
-        repairing_nodes = {
-            node for node in reports if find_missing_chunks(self._durable, added_chunks[node])
-        }
-        self._has_repairing_chunks = bool(repairing_nodes)
+            self._remove_copied_records(comparison)
         # Every committed record is on a member of each recovered quorum.
         recovered = [node for node, report in reports.items() if report.is_recovered]
         self.has_complete_metadata |= is_quorum(recovered)
         for node in recovered:
-            if not (node in repairing_nodes or subtract_coverage(additions[node], covered)):
+            if self._find_additions(additions[node]) == LinkSummary():
                 self._writer.mark_reconciled(node, reports[node].token)
-        self._on_merge(metadata, covered)
+        merge_summary(added, confirmed)
+        self._add_agreed_periods(comparison.agreed, added, unverified=confirmed)
+        self._update_durable_digests(reports)
+        self._publisher.publish_merge(added, unverified=confirmed)
+        self._on_merge(added)
 
-    def _remove_copied_records(self, reports: _Reports) -> None:
-        is_quorum = self._context.replica_set.is_quorum
-        coverages = {node: report.summary.covered for node, report in reports.items()}
-        headers = {node: list(report.summary.chunks.values()) for node, report in reports.items()}
-        copied = LinkSummary(
-            find_quorum_coverage(coverages, is_quorum), states=self._durable.states
-        )
-        merge_chunks(copied, find_quorum_chunks(headers, is_quorum))
+    def _find_additions(self, summary: LinkSummary) -> LinkSummary:
+        """Return the blocks and chunks of `summary` that are not known to be durable."""
+        chunks = find_missing_chunks(self._durable, summary.chunks.values())
+        covered = find_missing_coverage(self._durable, summary.covered)
+        return LinkSummary(covered, chunks={header.key: header for header in chunks})
+
+    def _add_agreed_periods(
+        self, periods: list[Period], added: LinkSummary, *, unverified: LinkSummary
+    ) -> None:
+        """Add what is new to `added`, and also to `unverified` unless the local store has it."""
+        local = self._context.get_local_summary()
+        groups: dict[bool, list[Period]] = defaultdict(list)
+        for period in periods:
+            groups[period.digest == local.get_period(period.start).digest].append(period)
+        for is_local, group in groups.items():
+            content = unpack_periods(group)
+            additions = self._find_additions(content)
+            if not is_local:
+                merge_summary(unverified, additions)
+            additions.lost = subtract_coverage(content.lost, self._durable.lost)
+            merge_summary(added, additions)
+            merge_summary(self._durable, additions)
+
+    def _update_durable_digests(self, reports: dict[str, Report]) -> None:
+        pending = list_used_periods(self._repairing) | list_used_periods(self._uncopied)
+        self._durable_digests = {report.summary.tables.digest for report in reports.values()} | {
+            period.digest
+            for report in reports.values()
+            for period in report.summary.periods.values()
+            if period.start not in pending
+        }
+
+    def _remove_copied_records(self, comparison: _Comparison) -> None:
+        copied = _find_quorum_records(comparison.summaries, self._context.replica_set.is_quorum)
+        merge_summary(copied, unpack_periods(comparison.agreed))
+        copied.states = self._durable.states
         chunks = find_missing_chunks(copied, self._uncopied.chunks.values())
         self._uncopied = LinkSummary(find_missing_coverage(copied, self._uncopied.covered))
         merge_chunks(self._uncopied, chunks)
 
-    def _send_repair_hints(self, reports: _Reports, stored: LinkSummary) -> None:
-        for node, report in reports.items():
-            missing = find_missing_coverage(report.summary, stored.covered)
-            chunks = find_missing_chunks(report.summary, stored.chunks.values())
+    def _send_repair_hints(self, comparison: _Comparison) -> None:
+        union, summaries = comparison.union, comparison.summaries
+        for node, summary in summaries.items():
+            missing = LinkSummary(
+                find_missing_coverage(summary, union.covered),
+                subtract_coverage(union.lost, summary.lost),
+                chunks={c.key: c for c in find_missing_chunks(summary, union.chunks.values())},
+            )
+            periods = _list_absent_periods(comparison.reports[node], comparison.agreed)
             sources = []
-            for source, source_report in reports.items():
-                remainder = subtract_coverage(missing, source_report.summary.covered)
-                other_chunks = find_missing_chunks(source_report.summary, chunks)
-                if (remainder, other_chunks) != (missing, chunks):
+            for source, held in summaries.items():
+                remainder = LinkSummary(
+                    subtract_coverage(missing.covered, held.covered),
+                    subtract_coverage(missing.lost, held.lost),
+                    chunks={c.key: c for c in find_missing_chunks(held, missing.chunks.values())},
+                )
+                other_periods = _list_absent_periods(comparison.reports[source], periods)
+                if source != node and (remainder, other_periods) != (missing, periods):
                     sources.append(source)
-                    missing, chunks = remainder, other_chunks
+                    missing, periods = remainder, other_periods
             if sources:
                 self._context.send_message(node, messages.RepairHint(sources))
+
+
+def _list_absent_periods(report: Report, periods: list[Period]) -> list[Period]:
+    return [each for each in periods if report.summary.get_period(each.start).digest != each.digest]
+
+
+def _find_quorum_records(
+    summaries: dict[str, LinkSummary], is_quorum: Callable[[Collection[str]], bool]
+) -> LinkSummary:
+    """Return the blocks and chunks whose holders form a quorum."""
+    coverages = {node: summary.covered for node, summary in summaries.items()}
+    headers = {node: list(summary.chunks.values()) for node, summary in summaries.items()}
+    chunks = {header.key: header for header in find_quorum_chunks(headers, is_quorum)}
+    return LinkSummary(find_quorum_coverage(coverages, is_quorum), chunks=chunks)

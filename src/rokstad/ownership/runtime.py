@@ -18,6 +18,7 @@ class NodeRuntime(Runtime):
     drained_seconds: dict[str, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         self.workers = WorkerPool(self.clock, self.max_worker_count)
 
 

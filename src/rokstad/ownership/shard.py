@@ -84,15 +84,14 @@ class Shard:
         """Stop all work, because the configuration lacks the link or has reassigned an address."""
         self.assign_roles(self._context.replica_set, None)
         self._end_standby()
-        if self.replica:
-            self.replica.repairer.restart_merges()
+        self._close_storage_role()
 
     def report_damage(self) -> None:
         """Account for blocks that the store has lost."""
         if self.replica:
             self.replica.restart_recovery()
         if owner := self.get_owner():
-            owner.publisher.refresh_summary()
+            owner.publisher.withdraw_damaged_records()
 
     def advance_time(self) -> None:
         if self.replica:
@@ -120,8 +119,8 @@ class Shard:
             self._route_member_message(self.replica, node, message)
         elif isinstance(message, messages.SummaryRequest):
             answer_summary_request(context, node, message, None)
-        elif isinstance(message, messages.SummaryReply) and self._removal:
-            self._removal.receive_summary(node, message)
+        elif isinstance(message, messages.RepairReply):
+            context.runtime.repair_requests.receive_reply(node, message)
 
     def receive_gateway_request(self, peer: str, request: messages.GatewayRequest) -> bool:
         """Return whether the request was a batch of ticks for the local owner."""
@@ -142,13 +141,20 @@ class Shard:
         if self._candidacy is None:
             self._side_information.release_predictor(self._context.link)
 
-    def _assign_storage_role(self) -> None:
+    def _close_storage_role(self) -> None:
         if self.replica:
-            self.replica.repairer.restart_merges()
+            self.replica.repairer.close()
+        if self._removal:
+            self._removal.close()
+
+    def _assign_storage_role(self) -> None:
+        self._close_storage_role()
         if self._context.runtime.name not in self._context.replica_set.nodes:
             self.replica, self._removal = None, ReplicaRemoval(self._context)
         elif self.replica is None:
             self.replica, self._removal = Replica(self._context, self._transfers), None
+        else:
+            self.replica.repairer.restart_merges()
 
     def _route_member_message(
         self, replica: Replica, node: str, message: messages.NodeMessage
@@ -169,12 +175,8 @@ class Shard:
                 replica.receive_epoch_query(node, message)
             case messages.SummaryRequest():
                 replica.receive_summary_request(node, message)
-            case messages.SummaryReply():
-                replica.repairer.receive_summary(node, message)
-            case messages.LinkAbsent():
-                replica.repairer.receive_absence(node, message)
-            case messages.BlockReply():
-                replica.repairer.receive_blocks(message)
+            case messages.SummaryReply() | messages.LinkAbsent() | messages.BlockReply():
+                self._context.runtime.repair_requests.receive_reply(node, message)
             case messages.RepairHint():
                 for source in message.sources:
                     replica.repairer.schedule_merge(source)

@@ -14,8 +14,7 @@ class Standby:
     def __init__(self, context: ShardContext, side_information: SideInformation) -> None:
         self._link, self._clock = context.link, context.runtime.clock
         self._request_time = self._clock.now
-        covered = context.get_local_summary().covered
-        second = max((ranges[-1][1] for ranges in covered.values() if ranges), default=0)
+        second = max(context.runtime.store.get_time_bounds(context.link)[1], 0)
         self._predictor = side_information.acquire_predictor(context.link, second, lambda: None)
 
     @property

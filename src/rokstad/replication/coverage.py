@@ -1,7 +1,6 @@
 """Set operations on the seconds that replicas hold. Results share no list with the arguments."""
 
 from collections.abc import Callable, Collection, Mapping
-from itertools import filterfalse
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -17,10 +16,9 @@ from rokstad.storage.coverage import (
     subtract_coverage,
 )
 from rokstad.storage.summary import (
-    find_missing_chunks,
+    copy_summary,
     get_horizon,
     list_metadata_records,
-    merge_records,
     merge_summary,
 )
 
@@ -54,29 +52,14 @@ def find_missing_coverage(summary: LinkSummary, coverage: Coverage) -> Coverage:
     return missing if horizon == MIN_SECOND else clip_coverage(missing, horizon)
 
 
-def lacks_payloads(summary: LinkSummary, other: LinkSummary) -> bool:
-    """Return whether `other` has unexpired blocks or chunks that `summary` lacks."""
-    return bool(
-        find_missing_coverage(summary, other.covered)
-        or find_missing_chunks(summary, other.chunks.values())
-    )
-
-
 def find_missing_metadata(summary: LinkSummary, other: LinkSummary) -> list[Record]:
-    """Return the records, except blocks and chunks, that merging `other` would add to `summary`."""
-    added = LinkSummary(
-        lost=subtract_coverage(other.lost, summary.lost),
-        series_starts=_omit_equal_items(other.series_starts, summary.series_starts),
-        rates=_omit_equal_items(other.rates, summary.rates),
-        states=_omit_equal_items(other.states, summary.states),
-        newest=_omit_equal_items(other.newest, summary.newest),
-    )
+    """Return the states, rates, starts and newest readings that `other` adds to `summary`."""
+    added = _omit_equal_metadata(other, summary)
     if added == LinkSummary():
         return []
-    present, merged = list_metadata_records(replace(summary, lost={})), LinkSummary()
-    merge_records(merged, present)
+    merged = copy_summary(replace(summary, covered={}, lost={}, chunks={}))
     merge_summary(merged, added)
-    return list(filterfalse(set(present).__contains__, list_metadata_records(merged)))
+    return list_metadata_records(_omit_equal_metadata(merged, summary))
 
 
 def find_quorum_coverage(
@@ -103,6 +86,15 @@ def find_quorum_chunks(
         if is_quorum(holders[header.key]):
             result.setdefault(header.key, header)
     return list(result.values())
+
+
+def _omit_equal_metadata(summary: LinkSummary, other: LinkSummary) -> LinkSummary:
+    return LinkSummary(
+        series_starts=_omit_equal_items(summary.series_starts, other.series_starts),
+        rates=_omit_equal_items(summary.rates, other.rates),
+        states=_omit_equal_items(summary.states, other.states),
+        newest=_omit_equal_items(summary.newest, other.newest),
+    )
 
 
 def _omit_equal_items(items: dict[_Key, _Value], other: dict[_Key, _Value]) -> dict[_Key, _Value]:

@@ -4,6 +4,7 @@ from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.protocol.records import Block, LinkSummary
 from rokstad.replication import messages
 from rokstad.replication.coverage import list_sensor_ranges
+from rokstad.replication.probes import OutstandingRequests
 from rokstad.replication.runtime import Runtime
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import Coverage, subtract_coverage
@@ -40,6 +41,7 @@ class HistoryLoad:
         self._source_timer = RetryTimer(
             runtime.clock, _MIN_SOURCE_TIMEOUT_SECONDS, _MAX_SOURCE_TIMEOUT_SECONDS
         )
+        self._requests = OutstandingRequests(runtime.bulk_probes)
         self.blocks: list[Block] = []
         self._request_batch()
 
@@ -53,13 +55,15 @@ class HistoryLoad:
         return not self._remaining or self.idle_seconds >= _IDLE_TIMEOUT_SECONDS
 
     def advance_time(self) -> None:
-        if self._source_timer.poll_expiry():
+        has_idle_source = bool(self._list_idle_sources())
+        if has_idle_source and self._source_timer.poll_expiry():
             self._sources.append(self._sources.pop(0))
             self._request_batch()
 
     def receive_blocks(self, source: str, reply: messages.BlockReply) -> None:
         if reply.request_id != self._request_id or source not in self._sources:
             return
+        self._requests.remove_request(source)
         received = LinkSummary()
         merge_records(received, reply.blocks)
         remaining = subtract_coverage(self._remaining, received.covered)
@@ -76,10 +80,14 @@ class HistoryLoad:
             self._remaining = {}
         self._request_batch()
 
+    def _list_idle_sources(self) -> list[str]:
+        return [each for each in self._sources if not self._requests.is_outstanding(each)]
+
     def _request_batch(self) -> None:
-        if self.is_finished:
+        if self.is_finished or not (sources := self._list_idle_sources()):
             return
+        self._requests.add_request(sources[0])
         self._source_timer.restart_interval()
         ranges = list_sensor_ranges(self._remaining)[: messages.MAX_REQUEST_RANGES]
         request = messages.BlockRequest(self._request_id, ranges, is_history=True)
-        self._runtime.send_message(self._sources[0], self._link, request)
+        self._runtime.send_message(sources[0], self._link, request)

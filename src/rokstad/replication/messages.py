@@ -12,7 +12,8 @@ from rokstad.protocol.link import (
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.radio_limits import validate_budget
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, LinkSummary, LogChunk, Revision
+from rokstad.protocol.records import Block, LogChunk
+from rokstad.replication.comparison import SummaryPage, SummaryQuery
 from rokstad.replication.epochs import EPOCH_FIELD_LIMIT
 from rokstad.storage.batches import PackedRecord
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
@@ -34,6 +35,10 @@ _Second = Annotated[int, msgspec.Meta(ge=MIN_SECOND, le=MAX_SECOND)]
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Whether the message serves repair or a history load, and so yields to all others.
     is_bulk: ClassVar[bool] = False
+
+
+class _BulkMessage(_Message, frozen=True):
+    is_bulk: ClassVar[bool] = True
 
 
 class EpochQuery(_Message, frozen=True, tag=0):
@@ -61,7 +66,9 @@ class OwnerRequest(_Message, frozen=True):
 
 
 class Claim(OwnerRequest, frozen=True, tag=2):
-    """Sync the epoch and answer with a summary. An owner repeats it to refresh the summary."""
+    """Sync the epoch and answer `query`. An owner repeats it to refresh the replica's report."""
+
+    query: SummaryQuery
 
 
 class Write(OwnerRequest, frozen=True, tag=3):
@@ -91,9 +98,9 @@ class Vote(_Message, frozen=True):
 
 
 class ClaimVote(Vote, frozen=True, tag=5):
-    """`summary` includes every write of a lower epoch that the replica will ever confirm."""
+    """`page` reflects every write of a lower epoch that the replica will ever confirm."""
 
-    summary: LinkSummary
+    page: SummaryPage
     # Whether the replica started without the link on its disk, and has synced no write since.
     has_empty_disk: bool = False
 
@@ -112,36 +119,53 @@ class Refusal(_Message, frozen=True, tag=8):
     promised: Epoch
 
 
-class SummaryRequest(_Message, frozen=True, tag=9):
-    """Asks for a summary, without the states whose revisions the sender already has."""
+class SummaryRequest(_BulkMessage, frozen=True, tag=9):
+    """Asks for a page of a summary. A recovering sender names its `incarnation`."""
 
-    incarnation: int
-    is_recovering: bool
-    state_revisions: dict[str, Revision]
+    request_id: int
+    incarnation: int | None
+    query: SummaryQuery
 
 
-class SummaryReply(_Message, frozen=True, tag=10):
-    """What a replica has on disk. `incarnation` is that of the request."""
+class SummaryReply(_BulkMessage, frozen=True, tag=10):
+    """What a replica has on disk."""
 
-    incarnation: int
+    request_id: int
     promised: Epoch
     is_recovered: bool
-    summary: LinkSummary
+    page: SummaryPage
 
 
-class LinkAbsent(_Message, frozen=True, tag=30):
+class LinkAbsent(_BulkMessage, frozen=True, tag=30):
     """Answers a `SummaryRequest` for a link that the node does not store."""
 
-    incarnation: int
+    request_id: int
 
 
-class RepairHint(_Message, frozen=True, tag=11):
+class Probe(_Message, frozen=True, tag=40):
+    """Asks for an echo after the votes for all earlier requests. See `replication.probes`.
+
+    `nonce` is random for each start of the node that probes, and `time` is its clock.
+    """
+
+    nonce: int
+    time: float
+    is_echo: bool = False
+
+
+class BulkProbe(Probe, frozen=True, tag=41):
+    """Asks for an echo after the replies to all earlier bulk requests."""
+
+    is_bulk: ClassVar[bool] = True
+
+
+class RepairHint(_BulkMessage, frozen=True, tag=11):
     """`sources` hold records that the receiver lacks."""
 
     sources: list[str]
 
 
-class BlockRequest(_Message, frozen=True, tag=12):
+class BlockRequest(_BulkMessage, frozen=True, tag=12):
     """Asks for a bounded prefix of the stored (address, start, end) ranges, and for chunks."""
 
     request_id: int
@@ -152,7 +176,7 @@ class BlockRequest(_Message, frozen=True, tag=12):
     chunk_keys: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_REQUEST_CHUNKS)] = ()
 
 
-class BlockReply(_Message, frozen=True, tag=13):
+class BlockReply(_BulkMessage, frozen=True, tag=13):
     """`request_id` and `is_history` are those of the request."""
 
     request_id: int
@@ -260,12 +284,15 @@ NodeMessage = (
     | SummaryRequest
     | SummaryReply
     | LinkAbsent
+    | Probe
+    | BulkProbe
     | RepairHint
     | BlockRequest
     | BlockReply
     | SideBlocks
     | GatewayStalled
 )
+RepairReply = SummaryReply | LinkAbsent | BlockReply
 GatewayRequest = OwnerQuery | TickBatch
 GatewayReply = OwnerReport | TickReply
 Message = NodeMessage | GatewayRequest | GatewayReply

@@ -6,6 +6,7 @@ from functools import partial
 from rokstad.protocol.rates import NO_EPOCH
 from rokstad.protocol.records import Block, LogChunk
 from rokstad.replication import messages
+from rokstad.replication.comparison import answer_query
 from rokstad.replication.disk import ReadOperation
 from rokstad.replication.epochs import admits_epoch
 from rokstad.replication.promise import Promise
@@ -20,16 +21,11 @@ _OWNER_TIMEOUT_SECONDS = 2.5
 def answer_summary_request(
     context: LinkContext, peer: str, request: messages.SummaryRequest, replica: "Replica | None"
 ) -> None:
-    """Send the local summary to `peer`. `replica` is None on a node that has left the set."""
-    summary = context.get_local_summary()
-    summary.states = {
-        key: record
-        for key, record in summary.states.items()
-        if request.state_revisions.get(key) != record.revision
-    }
+    """Send a page of the summary to `peer`. `replica` is None on a node that has left the set."""
+    page = answer_query(context.get_local_summary(), request.query)
     promised = replica.promise.epoch if replica else NO_EPOCH
     is_recovered = replica is not None and replica.is_recovered
-    reply = messages.SummaryReply(request.incarnation, promised, is_recovered, summary)
+    reply = messages.SummaryReply(request.request_id, promised, is_recovered, page)
     context.send_message(peer, reply)
 
 
@@ -57,7 +53,7 @@ class Replica:
         self.promise = Promise(context)
         self._has_empty_disk = self.promise.epoch == NO_EPOCH
         self.repairer = Repairer(context, self.promise, transfers, self._renew_token)
-        self._peer_incarnations: dict[str, int] = {}
+        self._peer_incarnations: dict[str, int | None] = {}
         self._owner: str | None = None
         self._owner_contact_time = -math.inf
         self._owner_epoch = NO_EPOCH
@@ -89,13 +85,13 @@ class Replica:
         self._context.send_message(peer, report)
 
     def receive_summary_request(self, peer: str, request: messages.SummaryRequest) -> None:
-        if request.is_recovering and self._peer_incarnations.get(peer) != request.incarnation:
+        if request.incarnation not in (None, self._peer_incarnations.get(peer)):
             # The peer may have lost a write for which it voted. This summary cannot restore a
             # write that arrives later, so that write's votes must not be counted together.
             self._peer_incarnations[peer] = request.incarnation
             self._renew_token()
             if not self.is_recovered:
-                self.repairer.request_summary(peer)
+                self.repairer.start_merges(peer)
         answer_summary_request(self._context, peer, request, self)
 
     def receive_owner_request(self, owner: str, request: messages.OwnerRequest) -> None:
@@ -144,9 +140,14 @@ class Replica:
             vote = messages.WriteVote(*fields)
         elif isinstance(request, messages.Heartbeat):
             vote = messages.HeartbeatVote(*fields)
+        elif isinstance(request, messages.Claim) and admits_epoch(
+            self.promise.epoch, request.epoch
+        ):
+            page = answer_query(self._context.get_local_summary(), request.query)
+            vote = messages.ClaimVote(*fields, page, self._has_empty_disk)
         else:
-            summary = self._context.get_local_summary()
-            vote = messages.ClaimVote(*fields, summary, self._has_empty_disk)
+            # A higher epoch has superseded the claim while it waited for the disk.
+            vote = messages.Refusal(self.promise.epoch)
         self._context.send_message(owner, vote)
 
     def _renew_token(self) -> None:

@@ -5,17 +5,20 @@ import random
 from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 
 from rokstad.configuration.model import Freshness, NodeInfo
 from rokstad.configuration.replica_set import ReplicaSet
-from rokstad.protocol.records import LinkSummary
-from rokstad.replication.disk import DiskQueue
+from rokstad.replication.disk import DiskQueue, ReadOperation
 from rokstad.replication.frames import Outbox
-from rokstad.replication.messages import NodeMessage
+from rokstad.replication.messages import BulkProbe, NodeMessage, Probe
+from rokstad.replication.probes import PeerProbes
+from rokstad.replication.request_window import RequestWindow
 from rokstad.replication.timers import BATCH_DELAY_SECONDS, Clock
 from rokstad.storage.identities import Identities
+from rokstad.storage.packed_summary import PackedSummary
 from rokstad.storage.store import Store
 
 
@@ -39,11 +42,35 @@ class Runtime:
     loopback: deque[tuple[str, int, NodeMessage]] = field(default_factory=deque)
     counters: Counter[str] = field(default_factory=Counter)
 
+    def __post_init__(self) -> None:
+        self.probe_nonce = self.rng.getrandbits(63)
+        self.probes = PeerProbes(self.clock, partial(self._send_probe, Probe))
+        self.bulk_probes = PeerProbes(self.clock, partial(self._send_probe, BulkProbe))
+        self.repair_requests = RequestWindow(self.bulk_probes, self.rng)
+
+    def receive_probe(self, node: str, probe: Probe) -> None:
+        """Take an echo, or send one once the disk has finished the earlier requests."""
+
+        def send_echo(*_results: object) -> None:
+            self.send_message(node, "", msgspec.structs.replace(probe, is_echo=True))
+
+        if not probe.is_echo:
+            if probe.is_bulk:
+                self.disk.submit_read(ReadOperation("", [], send_echo))
+            else:
+                self.disk.submit_write("", (), None, send_echo)
+        elif probe.nonce == self.probe_nonce:
+            (self.bulk_probes if probe.is_bulk else self.probes).receive_echo(node, probe.time)
+
+    def _send_probe(self, probe_type: type[Probe], node: str, time: float) -> None:
+        self.send_message(node, "", probe_type(self.probe_nonce, time))
+
     def advance_time(self, reading: float) -> None:
         """Advance the clock to `reading`, and release the messages and writes that are due."""
         self.clock.advance_time(reading)
         self.outbox.advance_time(self.clock.now)
         self.disk.advance_time(self.clock.now)
+        self.repair_requests.advance_time()
 
     def send_message(
         self, node: str, link: str, message: NodeMessage, fingerprint: int = 0
@@ -78,9 +105,9 @@ class LinkContext:
         digest = hashlib.blake2s(msgspec.msgpack.encode(identities), digest_size=8).digest()
         self._identities_hash = int.from_bytes(digest, signed=True)
 
-    def get_local_summary(self) -> LinkSummary:
-        """Return a copy of the summary of what is synced on this node's disk."""
-        return self.runtime.store.get_summary(self.link)
+    def get_local_summary(self) -> PackedSummary:
+        """Return the summary of what is synced on this node's disk."""
+        return self.runtime.store.get_packed_summary(self.link)
 
     def list_peers(self) -> list[str]:
         return [node for node in self.replica_set.nodes if node != self.runtime.name]

@@ -2,45 +2,54 @@
 
 from collections.abc import Callable
 
-from rokstad.replication.coverage import clip_coverage, list_sensor_ranges
 from rokstad.replication.disk import MAX_BATCH_READINGS
 from rokstad.replication.messages import MAX_REQUEST_RANGES
-from rokstad.storage.coverage import HOUR_SECONDS, Coverage, SensorRange
+from rokstad.storage.coverage import HOUR_SECONDS, SensorRange
+from rokstad.storage.range_table import RangeTable
 
-_MAX_ACTIVE_TRANSFERS = 2
+# No transfer starts while those of a node have this many readings.
+_MAX_ACTIVE_READINGS = 2 * MAX_BATCH_READINGS
 
 
-def plan_batch(missing: Coverage) -> list[SensorRange]:
-    """Return the newest whole hours of the non-empty `missing`.
+def plan_batch(missing: RangeTable) -> list[SensorRange]:
+    """Return the newest whole hours of `missing`.
 
     Streams and sensors wait for the newest readings, and the archive decodes whole hours.
     """
-    newest_second = max(ranges[-1][1] for ranges in missing.values()) - 1
-    hour_count = max(1, MAX_BATCH_READINGS // (HOUR_SECONDS * len(missing)))
-    start = (newest_second // HOUR_SECONDS - hour_count + 1) * HOUR_SECONDS
-    return list_sensor_ranges(clip_coverage(missing, start))[:MAX_REQUEST_RANGES]
+    if not missing.range_count:
+        return []
+    newest_second = int(missing.ends.max()) - 1
+    hour_count = max(1, MAX_BATCH_READINGS // (HOUR_SECONDS * missing.list_streams().size))
+    if missing.count_seconds() > MAX_BATCH_READINGS:
+        missing = missing.clip_seconds(
+            (newest_second // HOUR_SECONDS - hour_count + 1) * HOUR_SECONDS
+        )
+    return missing.list_ranges(MAX_REQUEST_RANGES)
 
 
 class TransferScheduler:
     """Admits a node's bulk transfers one batch at a time, in round-robin order of links."""
 
     def __init__(self) -> None:
-        self._active: set[str] = set()
-        self._waiting: dict[str, Callable[[], None]] = {}
+        # The reading count of each link's batch.
+        self._active: dict[str, int] = {}
+        self._waiting: dict[str, tuple[int, Callable[[], None]]] = {}
 
-    def acquire_slot(self, link: str, start_transfer: Callable[[], None]) -> None:
-        """Call `start_transfer` once `link` has a slot."""
-        self._waiting[link] = start_transfer
+    def acquire_slot(
+        self, link: str, reading_count: int, start_transfer: Callable[[], None]
+    ) -> None:
+        """Call `start_transfer` once `link`, which lacks `reading_count` readings, has a slot."""
+        self._waiting[link] = min(reading_count, MAX_BATCH_READINGS), start_transfer
         self._start_transfers()
 
     def release_slot(self, link: str) -> None:
         """Free the slot of `link`, or cancel its request for one."""
-        self._active.discard(link)
+        self._active.pop(link, None)
         self._waiting.pop(link, None)
         self._start_transfers()
 
     def _start_transfers(self) -> None:
-        while self._waiting and len(self._active) < _MAX_ACTIVE_TRANSFERS:
+        while self._waiting and sum(self._active.values()) < _MAX_ACTIVE_READINGS:
             link = next(iter(self._waiting))
-            self._active.add(link)
-            self._waiting.pop(link)()
+            self._active[link], start_transfer = self._waiting.pop(link)
+            start_transfer()

@@ -1,14 +1,17 @@
 """Helpers for scripted executions of the simulated cluster."""
 
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from typing import Any
+from unittest.mock import patch
 
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.records import Block, LinkSummary
+from rokstad.replication import comparison
 from rokstad.replication.coverage import count_readings
+from rokstad.storage import packed_summary, stored_link
 from rokstad.storage.summary import copy_summary
 from tests.support.simulated_cluster.cluster import (
     LINK,
@@ -31,6 +34,16 @@ def run_cluster(*, has_gateway: bool = True, **options: Any) -> Iterator[Simulat
         cluster.heal_faults()
         cluster.wait_for_convergence()
         validate_history(cluster.history)
+
+
+@contextmanager
+def shorten_periods() -> Iterator[None]:
+    """Scale the summaries' periods and pages down, so that a minute of readings spans several."""
+    with ExitStack() as stack:
+        for module in (packed_summary, stored_link, comparison):
+            stack.enter_context(patch.object(module, "PERIOD_SECONDS", 8))
+        stack.enter_context(patch.object(comparison, "_PAGE_BYTES", 100))
+        yield
 
 
 def build_block(cluster: SimulatedCluster, address: int, first_row: int, end_row: int) -> Block:

@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 from rokstad.formats.scenario import RadioSettings, SensorReboot
 from tests.support.simulated_cluster.cluster import (
@@ -12,6 +12,7 @@ from tests.support.simulated_cluster.cluster import (
     SimulatedCluster,
 )
 from tests.support.simulated_cluster.faults import FaultInjector
+from tests.support.simulated_cluster.fixtures import shorten_periods
 from tests.support.simulated_cluster.history import Read, SentCommand
 from tests.support.simulated_cluster.validators import validate_history
 
@@ -20,6 +21,11 @@ FAULT_SECONDS = 70
 
 def run_seed(seed: int) -> Counter[str]:
     """Return the counts of what the run exercised. A violation raises `AssertionError`."""
+    with shorten_periods() if seed % 2 else nullcontext():
+        return _run_faults(seed)
+
+
+def _run_faults(seed: int) -> Counter[str]:
     rng = random.Random(seed)
     replica_count = rng.choice((1, 3, 3, 3, 5, 5, 5, 5, 5, 5))
     is_warm = rng.random() < 0.5
