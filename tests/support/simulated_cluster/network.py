@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import product
 
+from rokstad.replication.frames import is_bulk_frame
 from tests.support.simulated_cluster.scheduler import Action, Process, Scheduler
 
 _MAX_DELAY_SECONDS = 15.0
@@ -39,11 +40,15 @@ class Network:
         self.byte_count += len(frame)
         process = self.processes.get(recipient)
         if process and (not self.frame_filter or self.frame_filter(sender, recipient, frame)):
-            self.send_input(sender, recipient, partial(process.receive_frame, sender, frame))
+            action = partial(process.receive_frame, sender, frame)
+            self.send_input(sender, recipient, action, is_bulk=is_bulk_frame(frame))
 
-    def send_input(self, sender: str, recipient: str, action: Action) -> None:
+    def send_input(
+        self, sender: str, recipient: str, action: Action, *, is_bulk: bool = False
+    ) -> None:
         """Have `recipient` run `action`, with the faults of a message from `sender`."""
-        rng, deliver = self._scheduler.rng, partial(self.processes[recipient].apply_input, action)
+        rng = self._scheduler.rng
+        deliver = partial(self.processes[recipient].apply_input, action, is_bulk=is_bulk)
         if sender == recipient:
             self._scheduler.call_later(0.0, deliver)
             return

@@ -180,6 +180,7 @@ class SimulatedNode(Process):
         return status.state if status else None
 
     def receive_frame(self, sender: str, frame: bytes) -> None:
+        self.charge_frame(frame)
         if sender.startswith(GATEWAY_NAME):
             self.plane.receive_gateway_frame(sender, frame)
         else:
@@ -192,6 +193,7 @@ class SimulatedNode(Process):
         output = self.plane.drain_output()
         self.workers.flush_output()
         for peer, frame in output.frames:
+            self.charge_frame(frame)
             self._network.send_frame(self.name, peer, frame)
         for operation in output.disk_operations:
             self._operations.append(operation)

@@ -1,0 +1,164 @@
+"""Overloads that must end with their cause, and the cost of a recovery, in virtual time."""
+
+from collections import Counter
+from contextlib import contextmanager
+
+import pytest
+
+from rokstad.protocol.records import ChunkHeader, LogChunk, LostRange
+from rokstad.replication import frames, messages
+from tests.support.simulated_cluster.cluster import LINK, START_SECOND
+from tests.support.simulated_cluster.fixtures import run_cluster, stop_writes
+from tests.support.simulated_cluster.scheduler import CpuCosts
+
+# 20 links then load a node about as much as 725 links load a real one.
+CPU_COSTS = CpuCosts(input_seconds=0.0005, byte_seconds=15e-6)
+LINK_COUNT = 20
+HISTORY_SECONDS = 3650 * 86_400
+
+
+def list_history_seconds(count):
+    return [START_SECOND - HISTORY_SECONDS * (index + 1) // count for index in range(count)]
+
+
+def create_chunks(count):
+    headers = (
+        ChunkHeader(f"chunk-{second}", 0, 1, (second, second), (second, second))
+        for second in map(float, list_history_seconds(count))
+    )
+    return [LogChunk(header, b"") for header in headers]
+
+
+def write_history(cluster, records):
+    for node in cluster.nodes.values():
+        for link in cluster.links:
+            node.write_records(link, records)
+
+
+@contextmanager
+def limit_cpus(cluster):
+    for node in cluster.nodes.values():
+        node.cpu_costs = CPU_COSTS
+    yield
+    for node in cluster.nodes.values():
+        node.cpu_costs = None
+
+
+def is_healthy(cluster):
+    """Return whether every replica has recovered, and every link is served and current."""
+    second = cluster.site.fields[LINK].second
+    return all(
+        (owned := cluster.get_owned_link(link))
+        and owned.has_read_quorum
+        and (owned.second or 0) >= second - 2
+        and all(node.get_replica_state(link) == "recovered" for node in cluster.nodes.values())
+        for link in cluster.links
+    )
+
+
+def measure_recovery_seconds(cluster, limit_seconds):
+    for second in range(limit_seconds):
+        if is_healthy(cluster):
+            return second
+        cluster.run_for(1)
+    return None
+
+
+def count_messages(cluster, recipient):
+    """Return a counter that receives the number of each type of message to `recipient`."""
+    counts = Counter()
+
+    def count_frame(_sender, name, frame):
+        if name == recipient:
+            counts.update(
+                type(each[2]) for each in frames.decode_frame(frame, frames.NODE_DECODER) or ()
+            )
+        return True
+
+    cluster.network.frame_filter = count_frame
+    return counts
+
+
+@pytest.mark.parametrize("chunk_count", [0, 500])
+def test_busy_cluster_recovers_from_the_return_of_two_nodes(chunk_count):
+    with run_cluster(link_count=LINK_COUNT, sensor_count=3, sample_count=150) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.kill_nodes("DE")
+        write_history(cluster, create_chunks(chunk_count))
+        cluster.run_for(25)
+        with limit_cpus(cluster):
+            cluster.run_for(5)
+            cluster.start_nodes("DE")
+            assert measure_recovery_seconds(cluster, 30) is not None
+
+
+def test_overload_ends_with_the_slowness_that_caused_it():
+    with run_cluster(link_count=LINK_COUNT, sensor_count=3, sample_count=150) as cluster:
+        cluster.clients.is_enabled = False
+        write_history(cluster, create_chunks(200))
+        with limit_cpus(cluster):
+            cluster.run_for(10)
+            for node in cluster.nodes.values():
+                node.cpu_costs = CpuCosts(*(10 * cost for cost in vars(CPU_COSTS).values()))
+            cluster.kill_nodes("E")
+            cluster.start_nodes("E")
+            cluster.run_for(30)
+            assert not is_healthy(cluster)
+            for node in cluster.nodes.values():
+                node.cpu_costs = CPU_COSTS
+            assert measure_recovery_seconds(cluster, 45) is not None
+
+
+def test_no_request_to_a_paused_node_is_repeated():
+    with run_cluster(link_count=40, sensor_count=1, sample_count=5, has_gateway=False) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.coordinator.owners = dict.fromkeys(cluster.links, "A")
+        cluster.run_for(5)
+        cluster.nodes["B"].pause_process()
+        cluster.kill_nodes("ACDE")
+        counts = count_messages(cluster, "B")
+        cluster.start_nodes("ACDE")
+        cluster.run_for(30)
+        assert counts[messages.EpochQuery] == counts[messages.Claim] == 40
+        # Each of the four recovering nodes has one window of requests.
+        assert counts[messages.SummaryRequest] == 4 * 16
+
+
+def test_failover_and_recovery_carry_no_history():
+    def count_bytes(history_count):
+        with run_cluster(sample_count=30) as cluster:
+            cluster.wait_for_convergence()
+            stop_writes(cluster)
+            seconds = list_history_seconds(history_count)
+            lost = [LostRange(address, each, each + 1) for address in range(6) for each in seconds]
+            write_history(cluster, [*lost, *create_chunks(history_count)])
+            start_count = cluster.network.byte_count
+            cluster.kill_nodes("AB")
+            cluster.run_for(10)
+            cluster.start_nodes("AB")
+            cluster.run_for(10)
+            owned = cluster.get_owned_link()
+            assert owned.has_read_quorum and len(owned.summary.chunks) == history_count
+            assert sum(map(len, owned.summary.lost.values())) == len(lost)
+            return cluster.network.byte_count - start_count
+
+    assert count_bytes(1000) < 1.5 * count_bytes(0)
+
+
+def test_empty_replica_copies_the_history_that_its_owner_does_not_write_back():
+    with run_cluster(sample_count=30) as cluster:
+        cluster.wait_for_convergence()
+        stop_writes(cluster)
+        lost = [LostRange(0, second, second + 1) for second in list_history_seconds(1000)]
+        write_history(cluster, [*lost, *create_chunks(1000)])
+        expected = cluster.nodes["A"].store.get_summary(LINK)
+        cluster.nodes["B"].replace_disk()
+        cluster.coordinator.owners[LINK] = "B"
+        counts = count_messages(cluster, "C")
+        cluster.start_nodes("B")
+        cluster.wait_until(lambda: cluster.nodes["B"].get_replica_state(LINK) == "recovered")
+        summary = cluster.nodes["B"].store.get_summary(LINK)
+        assert (summary.lost, summary.chunks) == (expected.lost, expected.chunks)
+        assert counts[messages.SummaryRequest] < 5
+        syncs = [each for each in cluster.history.events if getattr(each, "node", None) == "C"]
+        assert sum(type(r) is LostRange for each in syncs for r in each.records) == len(lost)
