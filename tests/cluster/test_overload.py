@@ -124,6 +124,18 @@ def test_no_request_to_a_paused_node_is_repeated():
         assert counts[messages.SummaryRequest] == 4 * 16
 
 
+def test_write_that_waits_for_slow_disks_is_not_repeated():
+    with run_cluster(has_gateway=False) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.run_for(1)
+        for node in cluster.nodes.values():
+            node.disk_delay_seconds = 3.0
+        counts, commits = count_messages(cluster, "B"), []
+        cluster.nodes["A"].get_owner(LINK).write_state("key", b"", lambda: commits.append(True))
+        cluster.wait_until(lambda: commits)
+        assert counts[messages.Write] == 1 and counts[messages.Probe] > 0
+
+
 def test_failover_and_recovery_carry_no_history():
     def count_bytes(history_count):
         with run_cluster(sample_count=30) as cluster:

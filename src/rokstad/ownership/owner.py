@@ -42,7 +42,6 @@ class Owner:
         self.driver = driver
         self._state_sequence = 0
         self._barriers: list[_ReadBarrier] = []
-        self._barrier_timer = RetryTimer(self._clock, 0.3)
         self._change_timer = RetryTimer(self._clock, 2.0)
         driver.begin_epoch(self.writer, self.publisher, self._reconciler)
         self._reconciler.request_reports()
@@ -70,7 +69,6 @@ class Owner:
         """
         deadline = self._clock.now + REQUEST_TIMEOUT_SECONDS
         heartbeat_sequence = self.writer.send_heartbeat()
-        self._barrier_timer.restart_interval()
         self._barriers.append(
             _ReadBarrier(
                 heartbeat_sequence,
@@ -102,8 +100,7 @@ class Owner:
         self.driver.process_ticks()
         if self._barriers:
             self._resolve_barriers()
-            if self._barrier_timer.poll_expiry():
-                self.writer.send_heartbeat()
+            self.writer.resend_lost_heartbeats()
         if (
             replica_set.is_settled
             # A leaving owner collects until its successor is warm, and so must remain a member.

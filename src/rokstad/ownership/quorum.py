@@ -21,6 +21,8 @@ from rokstad.storage.batches import PackedRecord, pack_records, unpack_records
 _HEARTBEAT_INTERVAL_SECONDS = 1.2
 _PEER_TIMEOUT_SECONDS = 4.0
 _MAX_PENDING_WRITES = 64
+# A younger write causes no probe, since it may be waiting for a shared frame or fsync.
+_MIN_PROBE_AGE_SECONDS = 3 * BATCH_DELAY_SECONDS
 
 
 @dataclass(slots=True)
@@ -37,6 +39,9 @@ class _Peer:
 class _PendingWrite:
     records: list[PackedRecord]
     on_commit: Callable[[], None]
+    sent_time: float
+    # By node, the time of the last repetition.
+    resent_times: dict[str, float] = field(default_factory=dict)
     voters: set[str] = field(default_factory=set)
 
 
@@ -57,6 +62,8 @@ class QuorumWriter:
         self._resend_timer = RetryTimer(clock, 0.5, 2.0)
         self._heartbeat_timer = RetryTimer(clock, _HEARTBEAT_INTERVAL_SECONDS)
         self._heartbeat_sequence = 0
+        # By node, when the newest heartbeat was last sent.
+        self._heartbeat_times: dict[str, float] = {}
         self.committed_sequence = 0
         self.round_number = 0
 
@@ -91,18 +98,24 @@ class QuorumWriter:
         may_wait &= len(self._pending) < _MAX_PENDING_WRITES // 2
         self._context.runtime.counters["batched_writes" if may_wait else "immediate_writes"] += 1
         sequence, packed = self.committed_sequence + len(self._pending) + 1, pack_records(records)
-        self._pending[sequence] = _PendingWrite(packed, on_commit)
+        self._pending[sequence] = _PendingWrite(packed, on_commit, self._clock.now)
         request = messages.Write(self._epoch, self.round_number, sequence, packed, may_wait)
         self._context.broadcast_message(request, may_wait=may_wait)
 
     def send_heartbeat(self, *, may_wait: bool = False) -> int:
         """Ask every replica to confirm the epoch, and return the heartbeat's sequence number."""
         self._heartbeat_sequence += 1
-        heartbeat = messages.Heartbeat(
-            self._epoch, self.round_number, self._heartbeat_sequence, self.committed_sequence
-        )
-        self._context.broadcast_message(heartbeat, may_wait=may_wait)
+        self._heartbeat_times = dict.fromkeys(self._peers, self._clock.now)
+        self._context.broadcast_message(self._create_heartbeat(), may_wait=may_wait)
         return self._heartbeat_sequence
+
+    def resend_lost_heartbeats(self) -> None:
+        """Repeat the newest heartbeat to each replica whose vote for it will not arrive."""
+        for node, sent_time in self._heartbeat_times.items():
+            is_answered = self._peers[node].heartbeat_sequence >= self._heartbeat_sequence
+            if not is_answered and self._context.runtime.probes.has_processed(node, sent_time):
+                self._heartbeat_times[node] = self._clock.now
+                self._context.send_message(node, self._create_heartbeat())
 
     def mark_reconciled(self, node: str, token: int) -> None:
         """Record that everything in a recovered replica's report is durable."""
@@ -147,8 +160,12 @@ class QuorumWriter:
             peer.heartbeat_sequence = max(peer.heartbeat_sequence, vote.sequence)
 
     def advance_time(self) -> None:
-        if self._pending and self._resend_timer.poll_expiry():
-            self._resend_writes()
+        if (
+            self._pending
+            and (lost := self._list_lost_writes())
+            and self._resend_timer.poll_expiry()
+        ):
+            self._resend_writes(lost)
         if self._heartbeat_timer.poll_expiry():
             self.send_heartbeat(may_wait=True)
 
@@ -156,15 +173,32 @@ class QuorumWriter:
         self.round_number += 1
         for write in self._pending.values():
             write.voters.clear()
-        self._resend_writes()
+        self._resend_writes([(each, node) for each in self._pending for node in self._peers])
 
-    def _resend_writes(self) -> None:
-        for sequence, write in self._pending.items():
+    def _create_heartbeat(self) -> messages.Heartbeat:
+        return messages.Heartbeat(
+            self._epoch, self.round_number, self._heartbeat_sequence, self.committed_sequence
+        )
+
+    def _list_lost_writes(self) -> list[tuple[int, str]]:
+        """Return the (sequence number, node) pairs whose votes will not arrive."""
+        has_processed = self._context.runtime.probes.has_processed
+        return [
+            (sequence, node)
+            for sequence, write in self._pending.items()
+            if self._clock.now - write.sent_time > _MIN_PROBE_AGE_SECONDS
+            for node in self._peers
+            if node not in write.voters
+            and has_processed(node, write.resent_times.get(node, write.sent_time))
+        ]
+
+    def _resend_writes(self, pairs: list[tuple[int, str]]) -> None:
+        for sequence, node in pairs:
             self._context.runtime.counters["resent_writes"] += 1
+            write = self._pending[sequence]
+            write.resent_times[node] = self._clock.now
             request = messages.Write(self._epoch, self.round_number, sequence, write.records)
-            for node in self._peers:
-                if node not in write.voters:
-                    self._context.send_message(node, request)
+            self._context.send_message(node, request)
 
     def _commit_writes(self) -> None:
         is_quorum = self._context.replica_set.is_quorum
