@@ -24,7 +24,7 @@ _OPTIONS = {
 
 
 def _create_cached_kernel(function: _Function, **options: bool) -> _Function:
-    dispatcher = numba.njit(**options, **_OPTIONS)(function)
+    dispatcher = numba.njit(**(_OPTIONS | options))(function)
     # `cache=True` sets this attribute to Numba's own cache, and takes no other class.
     dispatcher._cache = KernelCache(function)
     return cast(_Function, dispatcher)
@@ -43,6 +43,11 @@ def kernel(function: _Function) -> _Function:
 def allocation_free_kernel(function: _Function) -> _Function:
     """Like `kernel`, for a `function` that allocates nothing. Its array views cost nothing."""
     return _create_cached_kernel(function, _nrt=False)
+
+
+def threaded_kernel(function: _Function) -> _Function:
+    """Like `allocation_free_kernel`, with exact arithmetic. Other threads run during a call."""
+    return _create_cached_kernel(function, _nrt=False, nogil=True, fastmath=False)
 
 
 def inline_kernel(function: _Function) -> _Function:

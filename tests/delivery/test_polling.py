@@ -32,6 +32,7 @@ class Node:
             documents={},
         )
         context = SimpleNamespace(
+            name="live",
             transport=self,
             configuration=self.configuration,
             owners=owners,

@@ -35,7 +35,7 @@ def test_any_sequence_of_pages_decodes_to_their_values(row_count, indices):
     pages = [chunk[start:end] for start, end in pairwise(list_page_offsets(chunk, PAGE_ROWS))]
     expected = np.concatenate([values[index * PAGE_ROWS :][:PAGE_ROWS] for index in indices])
     actual = decode_pages([pages[index] for index in indices], expected.size)
-    assert actual.to_pylist() == expected.tolist()
+    assert actual.tolist() == expected.tolist()
 
 
 @pytest.mark.parametrize(("row_count", "page_rows"), [(150, 99), (150, 101), (100, 99)])

@@ -185,8 +185,8 @@ def test_dropped_link_stays_dropped(store):
     store.drop_link("../other")
     assert store.get_links() == [LINK]
     Archiver(store).run_pass({}, now=0)
-    directories = {path.parent for path in store.directory.rglob("*.parquet")}
-    assert directories == {store.archive.get_catalog(LINK).directory}
+    directories = {path.parent.name for path in store.directory.rglob("*.parquet")}
+    assert directories == {store.archive.get_catalog(LINK).directory.name}
     store.close()
     with closing(Store(store.directory)) as reopened:
         assert (reopened.get_links(), reopened.get_epoch("../other")) == ([LINK], Epoch(0, 0))

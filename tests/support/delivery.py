@@ -22,6 +22,7 @@ from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 from rokstad.protocol.records import Block, LinkSummary
+from rokstad.steps import run_all_steps
 from rokstad.storage.store import Store
 from rokstad.storage.summary import merge_records
 
@@ -68,9 +69,9 @@ def parse_document(data, result_format):
 class DeliveryHarness:
     """One owner of all links."""
 
-    def __init__(self, sensors):
+    def __init__(self, sensors, store=None):
         self.catalog = Catalog(group_by_link(sensors), generation=1)
-        self.store = Store(None)
+        self.store = store or Store(None)
         self.summaries = {link: LinkSummary() for link in self.catalog.links}
         self.replace_owner()
 
@@ -138,6 +139,7 @@ class DeliveryHarness:
             replies = {}
             for request in page.build_requests():
                 plans = [self.sources[request.link].plan_span(span) for span in request.spans]
-                replies[request.link] = reader.read_page(self.store, request, plans)
+                read = reader.PlannedRead(request.link, plans, request.grid, request.flagged)
+                replies[request.link] = run_all_steps(reader.read_page(self.store, read))
             batches.append(page.build_batch(replies))
         return batches

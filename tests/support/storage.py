@@ -10,8 +10,11 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block
+from rokstad.storage import aggregation
 from rokstad.storage.archiver import Archiver
-from rokstad.storage.coverage import DAY_SECONDS
+from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
+from rokstad.storage.files import create_staging_directory
+from rokstad.storage.segment_writer import SegmentPlan, write_segment
 from rokstad.storage.store import Store
 
 LINK = "dam/1 '007'"
@@ -74,4 +77,19 @@ def check_covered_symbols(store: Store, symbols: IntArray) -> int:
 def read_rollups(store, addresses, start, end, step):
     """Return the rollups of `LINK` with no value taken as invalid."""
     sensors = [replace(SENSORS[each], address=each, valid_min=-np.inf) for each in addresses]
-    return store.read_rollups(LINK, sensors, np.append(np.arange(start, end, step), end))
+    edges = np.append(np.arange(start, end, step), end)
+    return aggregation.read_rollups(store, LINK, sensors, edges, [[(start, end)]] * len(sensors))
+
+
+def install_segment(store, link, sensors, period, covered, get_symbols):
+    """Seal the part of `covered` within `period`, from `get_symbols(address, start, end)`."""
+    clipped = {address: clip_ranges(ranges, *period) for address, ranges in covered.items()}
+    if coverage := {address: ranges for address, ranges in clipped.items() if ranges}:
+        with create_staging_directory(store.directory) as directory:
+            segment = write_segment(
+                directory,
+                SegmentPlan(link, sensors, period, coverage),
+                lambda _, runs: np.concatenate([get_symbols(*run) for run in runs]),
+                now=0,
+            )
+            store.archive.get_catalog(link).install_segment(segment, directory)

@@ -7,11 +7,11 @@ from itertools import pairwise
 import numpy as np
 import pyarrow as pa
 
-from rokstad.arrays import BoolArray, FloatArray, IntArray
+from rokstad.arrays import BoolArray, IntArray
 from rokstad.codec.quantizer import MISSING, reconstruct_runs
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.grids import SECONDS, Grid
-from rokstad.delivery.intervals import INVALID_COUNT, VALID_COUNT
+from rokstad.delivery.intervals import Intervals
 from rokstad.delivery.schemas import INTERVAL_SCHEMA, READING_SCHEMA, STATES, TIMESTAMP_TYPE, State
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
@@ -73,14 +73,15 @@ def build_reading_batch(
     return batch
 
 
-def build_interval_batch(runs: Sequence[Run], intervals: FloatArray, grid: Grid) -> pa.RecordBatch:
-    """Return a row per row of `intervals`, which has the layout of `delivery.intervals`."""
+def build_interval_batch(runs: Sequence[Run], intervals: Intervals, grid: Grid) -> pa.RecordBatch:
+    """Return a row per row of `intervals`."""
     columns = _build_key_columns(runs, grid)
-    statistics = intervals.T.copy()
-    statistics[VALID_COUNT] += statistics[INVALID_COUNT]  # An invalid reading has the state `ok`.
-    for column, column_type in zip(statistics, INTERVAL_SCHEMA.types[len(columns) :], strict=True):
-        columns.append(pa.array(column, mask=np.isnan(column)).cast(column_type))
-    return pa.RecordBatch.from_arrays(columns, schema=INTERVAL_SCHEMA)
+    for column in intervals[:3]:
+        is_null = np.isnan(column)
+        columns.append(pa.array(column, mask=is_null if is_null.any() else None))
+    return pa.RecordBatch.from_arrays(
+        [*columns, *map(pa.array, intervals[3:])], schema=INTERVAL_SCHEMA
+    )
 
 
 def _build_key_columns(runs: Sequence[Run], grid: Grid) -> list[pa.Array]:

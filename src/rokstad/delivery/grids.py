@@ -1,6 +1,8 @@
 """Divisions of time into numbered intervals: of a fixed length, or days and months of a zone."""
 
+import math
 from datetime import datetime
+from functools import lru_cache
 from typing import Annotated, Literal
 from zoneinfo import ZoneInfo
 
@@ -13,8 +15,11 @@ from rokstad.storage.coverage import DAY_SECONDS, expand_runs
 
 CalendarUnit = Literal["day", "month"]
 
-# `datetime` cannot represent a query's window around the first or the last second.
+# `datetime` cannot represent the intervals around the first or the last second.
 _CALENDAR_MARGIN_SECONDS = 1000 * DAY_SECONDS
+# All the sensors of a query have the same edges, and a conversion takes several microseconds.
+_CACHED_EDGE_COUNT = 1 << 13
+_RECENT_MONTHS = range(12 * 2025, 12 * 2026)
 
 
 class FixedGrid(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -22,6 +27,11 @@ class FixedGrid(msgspec.Struct, frozen=True, array_like=True, tag=0):
 
     step: Annotated[int, msgspec.Meta(ge=1)]
     origin: int = 0
+
+    @property
+    def alignment(self) -> int:
+        """A number of seconds of which every edge is a multiple."""
+        return math.gcd(self.step, self.origin)
 
     def find_index(self, second: int) -> int:
         """Return the interval that contains `second`."""
@@ -50,6 +60,13 @@ class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
         """The typical length of an interval in seconds."""
         return DAY_SECONDS if self.unit == "day" else 30 * DAY_SECONDS
 
+    @property
+    @lru_cache(maxsize=_CACHED_EDGE_COUNT)  # noqa: B019
+    def alignment(self) -> int:
+        """A number of seconds of which the edges of a recent year are multiples."""
+        return math.gcd(*map(CalendarGrid("month", self.zone).get_start, _RECENT_MONTHS))
+
+    @lru_cache(maxsize=_CACHED_EDGE_COUNT)  # noqa: B019
     def find_index(self, second: int) -> int:
         """Return the interval that contains `second`."""
         second = max(second, MIN_SECOND + _CALENDAR_MARGIN_SECONDS)
@@ -59,18 +76,26 @@ class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
         # A clock that is set back across midnight shows the previous date again.
         return index + (second >= self.get_start(index + 1))
 
+    @lru_cache(maxsize=_CACHED_EDGE_COUNT)  # noqa: B019
     def get_start(self, index: int) -> int:
-        """Return the first second of an interval."""
-        if self.unit == "day":
-            midnight = datetime.fromordinal(index)
-        else:
-            midnight = datetime(index // 12, index % 12 + 1, 1)
+        """Return the first second of an interval, or the limit of time that it is beyond."""
+        try:
+            if self.unit == "day":
+                midnight = datetime.fromordinal(index)
+            else:
+                midnight = datetime(index // 12, index % 12 + 1, 1)
+        except ValueError:
+            return MIN_SECOND if index < self.find_index(0) else MAX_SECOND
         return int(midnight.replace(tzinfo=ZoneInfo(self.zone)).timestamp())
 
     def list_starts(self, first_indices: IntArray, counts: IntArray) -> IntArray:
         """Return the concatenated first seconds of runs of consecutive intervals."""
-        indices, inverse = np.unique(expand_runs(first_indices, counts, 1), return_inverse=True)
-        return np.array([self.get_start(index) for index in indices.tolist()], np.int64)[inverse]
+        first, end = int(first_indices.min()), int((first_indices + counts).max())
+        indices = expand_runs(first_indices - first, counts, 1)
+        is_used, starts = np.zeros(end - first, np.bool_), np.empty(end - first, np.int64)
+        is_used[indices] = True
+        starts[is_used] = list(map(self.get_start, (np.flatnonzero(is_used) + first).tolist()))
+        return starts[indices]
 
 
 Grid = FixedGrid | CalendarGrid

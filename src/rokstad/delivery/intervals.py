@@ -1,51 +1,81 @@
-"""Aggregates per interval, as a float64 matrix with a row per interval.
+"""Aggregates per interval.
 
-The columns are those of `INTERVAL_SCHEMA` after the keys, except that the count of `ok` readings
-is divided into valid and invalid ones. The statistics are NaN where no reading is valid.
+An owner's reply has the packed int64 columns of `storage.statistics`, and then three counts.
 """
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
-from rokstad.arrays import FloatArray
+from rokstad.arrays import FloatArray, IntArray
+from rokstad.codec.packing import unpack_symbols
+from rokstad.storage.statistics import (
+    INVALID_COUNT,
+    STATISTIC_COUNT,
+    VALID_COUNT,
+    reconstruct_statistics,
+)
 
-# The column of an interval's least valid value.
-MINIMUM = 0
-# The column of the mean of its valid values.
-MEAN = 1
-# The column of its greatest valid value.
-MAXIMUM = 2
-# The column that counts its valid values.
-VALID_COUNT = 3
-# The column that counts its seconds without a sample.
-NO_READING_COUNT = 4
-# The column that counts its undecoded seconds.
-UNDECODED_COUNT = 5
-# The column that counts its lost seconds.
-LOST_COUNT = 6
-# The column that counts its invalid values.
-INVALID_COUNT = 7
-# The number of columns.
-COLUMN_COUNT = 8
+# The columns of a reply that count an interval's seconds without a sample, undecoded and lost.
+NO_READING_COUNT, UNDECODED_COUNT, LOST_COUNT = range(STATISTIC_COUNT, STATISTIC_COUNT + 3)
+REPLY_COLUMN_COUNT = STATISTIC_COUNT + 3
 
 
-def create_intervals(row_count: int) -> FloatArray:
-    """Return the aggregates of no readings."""
-    intervals = np.zeros((row_count, COLUMN_COUNT))
-    intervals[:, :VALID_COUNT] = np.nan
-    return intervals
+class Intervals(NamedTuple):
+    """The columns of `INTERVAL_SCHEMA` after the keys. `ok_count` includes `invalid_count`.
+
+    The statistics are NaN where no reading is valid.
+    """
+
+    minimum: FloatArray
+    mean: FloatArray
+    maximum: FloatArray
+    ok_count: IntArray
+    no_reading_count: IntArray
+    undecoded_count: IntArray
+    lost_count: IntArray
+    invalid_count: IntArray
+
+    def select_rows(self, indices: IntArray) -> "Intervals":
+        """Return a copy of the rows at `indices`."""
+        return Intervals(*(np.take(column, indices) for column in cast(tuple[Any, ...], self)))
+
+    def count_valid(self, index: int) -> int:
+        """Return the number of readings in the statistics of a row."""
+        return int(self.ok_count[index] - self.invalid_count[index])
+
+    def clear_statistics(self, index: int) -> None:
+        """Make the statistics of a row null."""
+        self.minimum[index] = self.mean[index] = self.maximum[index] = np.nan
+
+    def merge_rows(self, target: int, added: int) -> None:
+        """Add the aggregates of other readings of the same interval to the row `target`."""
+        target_count, added_count = self.count_valid(target), self.count_valid(added)
+        self.minimum[target] = minimum = np.fmin(self.minimum[target], self.minimum[added])
+        self.maximum[target] = maximum = np.fmax(self.maximum[target], self.maximum[added])
+        if target_count and added_count:
+            # Weights instead of sums, which would overflow for huge values.
+            weight = added_count / (target_count + added_count)
+            mean = float(self.mean[target]) * (1 - weight) + float(self.mean[added]) * weight
+            self.mean[target] = np.clip(mean, minimum, maximum)
+        elif added_count:
+            self.mean[target] = self.mean[added]
+        for counts in self[3:]:
+            counts[target] += counts[added]
 
 
-def merge_intervals(target: FloatArray, added: FloatArray) -> None:
-    """Add the aggregates of other readings of the same intervals to `target` in place."""
-    target_counts, added_counts = target[:, VALID_COUNT], added[:, VALID_COUNT]
-    target[:, MINIMUM] = np.fmin(target[:, MINIMUM], added[:, MINIMUM])
-    target[:, MAXIMUM] = np.fmax(target[:, MAXIMUM], added[:, MAXIMUM])
-    with np.errstate(invalid="ignore", over="ignore"):
-        # Weights instead of sums, which would overflow for huge values.
-        weights = added_counts / (target_counts + added_counts)
-        means = target[:, MEAN] * (1 - weights) + added[:, MEAN] * weights
-    means = np.clip(means, target[:, MINIMUM], target[:, MAXIMUM])
-    target[:, MEAN] = np.where(
-        target_counts == 0, added[:, MEAN], np.where(added_counts == 0, target[:, MEAN], means)
+def decode_intervals(
+    replies: Sequence[bytes], error_bounds: Sequence[float], row_counts: Sequence[int]
+) -> Intervals:
+    """Return the concatenated rows of `replies`, given the bound and length of each span."""
+    parts = [unpack_symbols([reply]).reshape(REPLY_COLUMN_COUNT, -1) for reply in replies]
+    columns = parts[0] if len(parts) == 1 else np.concatenate(parts, axis=1)
+    return Intervals(
+        *reconstruct_statistics(columns, error_bounds, row_counts),
+        columns[VALID_COUNT] + columns[INVALID_COUNT],
+        columns[NO_READING_COUNT],
+        columns[UNDECODED_COUNT],
+        columns[LOST_COUNT],
+        columns[INVALID_COUNT],
     )
-    target[:, VALID_COUNT:] += added[:, VALID_COUNT:]

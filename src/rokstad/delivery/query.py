@@ -8,7 +8,7 @@ The order depends only on `step`, so another node can continue a result after an
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import compress, groupby
+from itertools import accumulate, chain, compress, groupby
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -16,7 +16,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from rokstad.arrays import FloatArray, IntArray
+from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.batches import (
     DEFAULT_ROW_OPTIONS,
@@ -26,23 +26,27 @@ from rokstad.delivery.batches import (
     build_reading_batch,
 )
 from rokstad.delivery.grids import SECONDS, Grid, find_indices
-from rokstad.delivery.intervals import COLUMN_COUNT, VALID_COUNT, merge_intervals
+from rokstad.delivery.intervals import decode_intervals
 from rokstad.delivery.messages import ReadRequest
+from rokstad.delivery.schemas import INTERVAL_SCHEMA
 from rokstad.delivery.selection import Catalog, SelectedDevice, get_installed_range
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, get_preempted_start
 from rokstad.protocol.ranges import Range, add_range
-from rokstad.storage.rollups import ROLLUP_SECONDS
+from rokstad.storage.aggregation import estimate_row_count
+from rokstad.storage.coverage import expand_runs
 
 _WINDOW_ROWS = 3600
 _ADDRESS_GROUP_SIZE = 32
-# A page ends at the first change of address group after this many rows.
+# A page ends at the first change of address group after the work of this many rows.
 _PAGE_ROWS = 100_000
-# The work of a span, and that of scanning stored values, in rows of a page.
+# A query with more work than this many rows is large.
+_SMALL_QUERY_ROWS = 2 * _PAGE_ROWS
+# The work of a span, and that of reading the rows of tiers, in rows of a page.
 _SPAN_OVERHEAD_ROWS = 25
-_SCANNED_VALUES_PER_ROW = 20
+_TIER_ROWS_PER_ROW = 8
 
 
 class Segment(NamedTuple):
@@ -60,13 +64,16 @@ class Page:
     segments: list[Segment]
     grid: Grid | None
     options: RowOptions
+    is_large: bool
 
     def build_requests(self) -> list[ReadRequest]:
         """Return a request per link, with the installations from which the spans were planned."""
         requests: dict[str, ReadRequest] = {}
         for sensor, start, end in self.segments:
             if sensor.link not in requests:
-                requests[sensor.link] = ReadRequest(sensor.link, [], self.grid)
+                requests[sensor.link] = ReadRequest(
+                    sensor.link, [], self.grid, is_large=self.is_large
+                )
             request = requests[sensor.link]
             request.spans.append((sensor.address, start, end))
             if sensor.address not in request.sensors:
@@ -90,30 +97,43 @@ class Page:
         return build_reading_batch(runs, np.frombuffer(b"".join(parts), np.int64), self.options)
 
     def _build_interval_batch(self, replies: Mapping[str, bytes], grid: Grid) -> pa.RecordBatch:
-        intervals = {
-            link: np.frombuffer(reply, "<f8").reshape(-1, COLUMN_COUNT).copy()
-            for link, reply in replies.items()
-        }
+        located = list(self._locate_runs(grid))
+        spans_by_link: dict[str, list[Run]] = defaultdict(list)
+        for run, _ in located:
+            spans_by_link[run[0].link].append(run)
+        sensors, _, counts = zip(*chain.from_iterable(spans_by_link.values()), strict=True)
+        intervals = decode_intervals(
+            [replies[link] for link in spans_by_link],
+            [each.error_bound for each in sensors],
+            counts,
+        )
+        link_counts = (sum(run[2] for run in spans) for spans in spans_by_link.values())
+        link_offsets = dict(zip(spans_by_link, accumulate(link_counts, initial=0), strict=False))
         runs: list[Run] = []
-        parts: list[FloatArray] = []
-        last_row_key = None
-        # The units of the valid values in the last row.
-        units: set[str] = set()
-        for (sensor, first_index, _), rows in self._locate_runs(grid):
-            part = intervals[sensor.link][rows]
+        first_rows = []
+        last_row_key, last_row = None, 0
+        # The last row's first installation, and the units of its valid values once it is merged.
+        last_sensor, units = sensors[0], None
+        for (sensor, first_index, count), rows in located:
+            row = link_offsets[sensor.link] + rows.start
             if (sensor.sensor_id, first_index) == last_row_key:  # It changed within the interval.
-                merge_intervals(parts[-1][-1:], part[:1])
-                if part[0, VALID_COUNT]:
+                if units is None:
+                    units = {last_sensor.unit} if intervals.count_valid(last_row) else set()
+                if intervals.count_valid(row):
                     units.add(sensor.unit)
+                intervals.merge_rows(last_row, row)
                 if len(units) > 1:
-                    parts[-1][-1, :VALID_COUNT] = np.nan
-                part, first_index = part[1:], first_index + 1
-            if len(part):
-                runs.append((sensor, first_index, len(part)))
-                parts.append(part)
-                last_row_key = sensor.sensor_id, first_index + len(part) - 1
-                units = {sensor.unit} if part[-1, VALID_COUNT] else set()
-        return build_interval_batch(runs, np.concatenate(parts), grid)
+                    intervals.clear_statistics(last_row)
+                row, first_index, count = row + 1, first_index + 1, count - 1
+            if count:
+                runs.append((sensor, first_index, count))
+                first_rows.append(row)
+                last_row_key = sensor.sensor_id, first_index + count - 1
+                last_row, last_sensor, units = row + count - 1, sensor, None
+        if len(spans_by_link) > 1 or sum(run[2] for run in runs) < intervals.mean.size:
+            order = expand_runs(np.array(first_rows), np.array([run[2] for run in runs]), 1)
+            intervals = intervals.select_rows(order)
+        return build_interval_batch(runs, intervals, grid)
 
     def _locate_runs(self, grid: Grid) -> Iterator[tuple[Run, slice]]:
         offsets: dict[str, int] = defaultdict(int)
@@ -138,11 +158,17 @@ class QueryPlan:
         self._sensors = sensors
         self._grid, self._row_grid = grid, grid or SECONDS
         self._options = options
-        self._row_weight = _estimate_row_weight(self._row_grid.step)
-        self._window_rows = max(1, _WINDOW_ROWS // self._row_weight)
+        self.schema = options.schema if grid is None else INTERVAL_SCHEMA
         bounds = np.array(_join_extents(sensors, extents), np.int64).reshape(-1, 2)
         self._starts = np.maximum(bounds[:, 0], requested[0])
         self._ends = np.minimum(bounds[:, 1], requested[1])
+        lengths = (self._ends - self._starts)[self._starts < self._ends]
+        interval_seconds = min(self._row_grid.step, int(lengths.max(initial=1)))
+        tier_rows = estimate_row_count(interval_seconds, self._row_grid.alignment)
+        self._row_weight = 1 + tier_rows // _TIER_ROWS_PER_ROW
+        row_count = int((-(-lengths // self._row_grid.step)).sum())
+        weight = row_count * self._row_weight + lengths.size * _SPAN_OVERHEAD_ROWS
+        self.is_large = weight > _SMALL_QUERY_ROWS
 
     def encode_snapshot(self) -> str:
         """Return the text with which `continue_result` restores these rows."""
@@ -191,13 +217,13 @@ class QueryPlan:
         weight = 0
         for segment in self._iterate_segments():
             if weight >= _PAGE_ROWS and not self._share_read(segments[-1], segment):
-                yield Page(segments, self._grid, self._options)
+                yield Page(segments, self._grid, self._options, self.is_large)
                 segments, weight = [], 0
             segments.append(segment)
             row_count = len(find_indices(self._row_grid, segment.start, segment.end))
             weight += row_count * self._row_weight + _SPAN_OVERHEAD_ROWS
         if segments:
-            yield Page(segments, self._grid, self._options)
+            yield Page(segments, self._grid, self._options, self.is_large)
 
     def _refuse_unknown_positions(self, series_starts: IntArray, last_sensor_id: str) -> None:
         """A series may have ended anywhere in its skipped rows, and have grown since."""
@@ -213,8 +239,8 @@ class QueryPlan:
 
     def _find_window(self, second: int) -> Range:
         grid = self._row_grid
-        first_index = grid.find_index(second) // self._window_rows * self._window_rows
-        return grid.get_start(first_index), grid.get_start(first_index + self._window_rows)
+        first_index = grid.find_index(second) // _WINDOW_ROWS * _WINDOW_ROWS
+        return grid.get_start(first_index), grid.get_start(first_index + _WINDOW_ROWS)
 
     def _iterate_segments(self) -> Iterator[Segment]:
         starts = self._starts.copy()
@@ -222,9 +248,9 @@ class QueryPlan:
         while indices.size:
             _, window_end = self._find_window(int(starts[indices].min()))
             active = indices[starts[indices] < window_end]
-            for index in active:
-                end = min(int(self._ends[index]), window_end)
-                yield Segment(self._sensors[index], int(starts[index]), end)
+            ends = np.minimum(self._ends[active], window_end).tolist()
+            sensors = map(self._sensors.__getitem__, active.tolist())
+            yield from map(Segment, sensors, starts[active].tolist(), ends)
             starts[active] = window_end
             indices = indices[self._ends[indices] > window_end]
 
@@ -245,15 +271,15 @@ def _join_extents(
     """Return the seconds of each installation, so that those of one sensor are contiguous."""
     joined: list[Range] = []
     for _, group in groupby(sensors, key=attrgetter("sensor_id")):
-        chain = []
+        bounds = []
         for sensor in group:
             start, end = extents[sensor.link][sensor.address]
-            chain.append((sensor, max(start, get_installed_range(sensor)[0]), end))
+            bounds.append((sensor, max(start, get_installed_range(sensor)[0]), end))
         newest = max(
-            (index for index, (_, start, end) in enumerate(chain) if start < end), default=0
+            (index for index, (_, start, end) in enumerate(bounds) if start < end), default=0
         )
         position = MIN_SECOND
-        for index, (sensor, start, end) in enumerate(chain):
+        for index, (sensor, start, end) in enumerate(bounds):
             has_begun = end > (get_preempted_start(sensor) or end)
             if sensor.is_end_redated and not (has_begun or isinstance(sensor, SelectedDevice)):
                 end = min(end, get_installed_range(sensor)[1])
@@ -262,9 +288,3 @@ def _join_extents(
             joined.append((max(start, position), end))
             position = max(position, end)
     return joined
-
-
-def _estimate_row_weight(step: int) -> int:
-    # An interval that is not aligned to the rollups needs the readings around its edges.
-    edge_seconds = min(step, _WINDOW_ROWS) // 4 if step % ROLLUP_SECONDS else 0
-    return max(1, (step // ROLLUP_SECONDS + edge_seconds) // _SCANNED_VALUES_PER_ROW)

@@ -1,36 +1,58 @@
-"""Execution of read plans on the owner's store.
+"""Execution of read plans on a replica's store.
 
 The store can hold blocks that no majority has yet. Only the covered part of a plan is returned.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
 
+import msgspec
 import numpy as np
 
-from rokstad.arrays import FloatArray, IntArray
+from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING
 from rokstad.delivery import intervals
 from rokstad.delivery.batches import LOST, UNDECODED
 from rokstad.delivery.grids import Grid, find_indices, list_edges
-from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.series import SpanPlan
 from rokstad.errors import UnavailableError
-from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
+from rokstad.protocol.ranges import subtract_ranges
 from rokstad.protocol.records import Block
+from rokstad.steps import Steps
+from rokstad.storage.aggregation import read_statistics
 from rokstad.storage.coverage import Coverage
-from rokstad.storage.rollups import Rollups
+from rokstad.storage.range_arrays import count_seconds
+from rokstad.storage.statistics import INVALID_COUNT, STATISTIC_COUNT, VALID_COUNT
 from rokstad.storage.store import Store
 
 
-def read_page(store: Store, request: ReadRequest, plans: Sequence[SpanPlan]) -> bytes:
-    """Return the reply to `request`, given the plans of its spans."""
-    if request.grid is None:
-        return pack_symbols(read_symbols(store, request.link, plans))
-    rows = read_intervals(store, request.link, plans, request.grid, request.flagged)
-    return rows.astype("<f8").tobytes()
+class PlannedRead(msgspec.Struct, array_like=True):
+    """A `ReadRequest` with the owner's plan of each span. Every replica gives the same answer."""
+
+    link: str
+    plans: list[SpanPlan]
+    grid: Grid | None
+    flagged: Coverage
+    read_id: int = 0
+
+
+def read_page(store: Store, read: PlannedRead) -> Steps[bytes]:
+    """Return the packed symbols of `read`, or with a grid the columns of `delivery.intervals`."""
+    if read.grid is None:
+        return pack_symbols(read_symbols(store, read.link, read.plans))
+    row_indices = [find_indices(read.grid, plan.start, plan.end) for plan in read.plans]
+    offsets = np.cumsum([0, *map(len, row_indices)])
+    result = np.empty((intervals.REPLY_COLUMN_COUNT, offsets[-1]), np.int64)
+    for indices, members in _group_plans(row_indices):
+        plans, edges = [read.plans[each] for each in members], list_edges(read.grid, indices)
+        columns = yield from _read_intervals(store, read, plans, edges)
+        if columns.size == result.size and len(members) == len(read.plans):
+            return pack_symbols(columns.ravel())  # All the plans have the same intervals.
+        for member, row_columns in zip(members, columns.swapaxes(0, 1), strict=True):
+            first, end = row_indices[member].start - indices.start, offsets[member + 1]
+            result[:, offsets[member] : end] = row_columns[:, first:][:, : len(row_indices[member])]
+    return pack_symbols(result.ravel())
 
 
 def read_symbols(store: Store, link: str, plans: Sequence[SpanPlan]) -> IntArray:
@@ -60,71 +82,56 @@ def read_blocks(store: Store, link: str, plans: Sequence[SpanPlan]) -> list[Bloc
     ]
 
 
-def read_intervals(
-    store: Store, link: str, plans: Sequence[SpanPlan], grid: Grid, flagged: Coverage
-) -> FloatArray:
-    """Return the concatenated aggregates of `plans`. The readings of `flagged` are invalid."""
-    row_indices = [find_indices(grid, plan.start, plan.end) for plan in plans]
-    offsets = list(accumulate(map(len, row_indices), initial=0))
-    result = intervals.create_intervals(offsets.pop())
-    # The plans that span the same intervals share a read, however many gaps they have.
-    reads: dict[range, list[tuple[SpanPlan, FloatArray]]] = defaultdict(list)
-    for plan, indices, offset in zip(plans, row_indices, offsets, strict=True):
-        reads[indices].append((plan, result[offset : offset + len(indices)]))
-    for indices, members in reads.items():
-        _fill_intervals(store, link, members, list_edges(grid, indices), flagged)
-    # Rollups do not distinguish a second that the store lacks from one with no sample.
-    stored = store.get_summary(link).covered
-    if any(subtract_ranges(plan.list_covered(), stored.get(plan.address, ())) for plan in plans):
-        raise _create_missing_error(link)
-    return result
+def _group_plans(row_indices: Sequence[range]) -> list[tuple[range, list[int]]]:
+    """Return the indices of the plans that share a read, with the intervals that enclose them.
+
+    Series that begin or end at different times share one, unless most of its cells would be empty.
+    """
+    groups: list[tuple[range, list[int]]] = []
+    row_count = 0
+    for member, indices in enumerate(row_indices):
+        enclosing, members = groups[-1] if groups else (indices, [])
+        enclosing = range(min(enclosing.start, indices.start), max(enclosing.stop, indices.stop))
+        row_count += len(indices)
+        if members and len(enclosing) * (len(members) + 1) <= 2 * row_count:
+            members.append(member)
+            groups[-1] = enclosing, members
+        else:
+            groups.append((indices, [member]))
+            row_count = len(indices)
+    return groups
 
 
-def _fill_intervals(
-    store: Store,
-    link: str,
-    members: Sequence[tuple[SpanPlan, FloatArray]],
-    edges: IntArray,
-    flagged: Coverage,
-) -> None:
-    """Fill the rows of each plan of `members`, all of which span the intervals of `edges`."""
-
-    def read_rollups(included: Coverage) -> Rollups:
-        start, end = int(edges[0]), int(edges[-1])
-        excluded = {address: find_gaps(ranges, start, end) for address, ranges in included.items()}
-        return store.read_rollups(link, [plan.sensor for plan, _ in members], edges, excluded)
-
-    covered = {plan.address: plan.list_covered() for plan, _ in members}
-    unflagged = {key: subtract_ranges(covered[key], flagged.get(key, ())) for key in covered}
-    rollups = read_rollups(unflagged)
-    invalid_counts = rollups.invalid_count
-    if unflagged != covered:
-        others = read_rollups(
-            {key: subtract_ranges(covered[key], unflagged[key]) for key in covered}
+def _read_intervals(
+    store: Store, read: PlannedRead, plans: Sequence[SpanPlan], edges: IntArray
+) -> Steps[IntArray]:
+    """Return the columns of a reply, with shape [columns, plans, intervals]."""
+    sensors, included = [plan.sensor for plan in plans], [plan.list_covered() for plan in plans]
+    flagged = {}
+    for row, plan in enumerate(plans):
+        if flags := read.flagged.get(plan.address):
+            covered, included[row] = included[row], subtract_ranges(included[row], flags)
+            flagged[row] = subtract_ranges(covered, included[row])
+    statistics = yield from read_statistics(store, read.link, sensors, edges, included)
+    columns = np.zeros((intervals.REPLY_COLUMN_COUNT, *statistics.shape[1:]), np.int64)
+    columns[:STATISTIC_COUNT] = statistics
+    if rows := list(flagged):
+        others = yield from read_statistics(
+            store, read.link, [sensors[row] for row in rows], edges, list(flagged.values())
         )
-        invalid_counts = invalid_counts + others.count + others.invalid_count
-    for index, (plan, rows) in enumerate(members):
-        rows[:, intervals.MINIMUM] = rollups.minimum[index]
-        rows[:, intervals.MEAN] = rollups.mean[index]
-        rows[:, intervals.MAXIMUM] = rollups.maximum[index]
-        rows[:, intervals.VALID_COUNT] = rollups.count[index]
-        rows[:, intervals.INVALID_COUNT] = invalid_counts[index]
-        rows[:, intervals.UNDECODED_COUNT] = _count_seconds(plan.undecoded, edges)
-        rows[:, intervals.LOST_COUNT] = _count_seconds(plan.lost, edges)
-        seconds = _count_seconds([(plan.start, plan.end)], edges)
-        rows[:, intervals.NO_READING_COUNT] = seconds - rows[:, intervals.VALID_COUNT :].sum(axis=1)
-
-
-def _count_seconds(ranges: Sequence[Range], edges: IntArray) -> FloatArray:
-    """Return how many seconds of the sorted, disjoint `ranges` are in each interval."""
-    if not ranges:
-        return np.zeros(edges.size - 1)
-    bounds = np.array(ranges, np.float64)
-    # The number of seconds before a time is linear between the bounds of the ranges.
-    totals = np.repeat(np.cumsum([0, *(bounds[:, 1] - bounds[:, 0])]), 2)[1:-1]
-    counts: FloatArray = np.diff(np.interp(edges, bounds.ravel(), totals))
-    return counts
+        columns[INVALID_COUNT, rows] += others[VALID_COUNT] + others[INVALID_COUNT]
+    for row, plan in enumerate(plans):
+        if plan.undecoded:
+            columns[intervals.UNDECODED_COUNT, row] = count_seconds(plan.undecoded, edges)
+        if plan.lost:
+            columns[intervals.LOST_COUNT, row] = count_seconds(plan.lost, edges)
+    spans = np.array([(plan.start, plan.end) for plan in plans])
+    seconds = np.diff(edges.clip(spans[:, :1], spans[:, 1:]))
+    for column in (VALID_COUNT, INVALID_COUNT, intervals.UNDECODED_COUNT, intervals.LOST_COUNT):
+        seconds -= columns[column]
+    columns[intervals.NO_READING_COUNT] = seconds
+    return columns
 
 
 def _create_missing_error(link: str) -> UnavailableError:
-    return UnavailableError(f"the owner of link {link!r} is repairing its copy of the range")
+    return UnavailableError(f"a replica of link {link!r} is repairing its copy of the range")

@@ -15,7 +15,8 @@ from rokstad.drift.means import MeanTable
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Record
 from rokstad.protocol.validity import Validity, get_validity
-from rokstad.storage.coverage import Coverage, SensorRange, clip_ranges, subtract_coverage
+from rokstad.storage.aggregation import read_rollups
+from rokstad.storage.coverage import Coverage, SensorRange, clip_ranges
 from rokstad.storage.store import Store
 
 # Backfill does not advance the link's newest second, so the queue is also flushed at this size.
@@ -169,13 +170,8 @@ def _load_table(
     rows = (end - 1) // table.row_seconds + np.arange(1 - table.capacity, 2)
     edges, sensors = rows * table.row_seconds, group.installations.sensors
     # The store may have blocks that are not yet committed, and would then count twice.
-    requested = {sensor.address: [(int(edges[0]), int(edges[-1]))] for sensor in sensors}
-    included = {
-        sensor.address: clip_ranges(covered.get(sensor.address, ()), *get_period(sensor))
-        for sensor in sensors
-    }
-    excluded = subtract_coverage(requested, included)
-    rollups = store.read_rollups(sensors[0].link, sensors, edges, excluded)
+    included = [clip_ranges(covered.get(each.address, ()), *get_period(each)) for each in sensors]
+    rollups = read_rollups(store, sensors[0].link, sensors, edges, included)
     columns = [group.columns[sensor.address] for sensor in sensors]
     means, counts = np.zeros(table.shape), np.zeros(table.shape, np.int64)
     np.add.at(counts.T, columns, rollups.count)

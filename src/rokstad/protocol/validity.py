@@ -31,21 +31,10 @@ class Validity(NamedTuple):
 
     def find_invalid(self, values: FloatArray) -> BoolArray:
         """Return whether each reconstructed value is invalid. NaN, for no sample, is not."""
-        return self.may_contain_invalid(values, values)
-
-    def may_contain_invalid(self, minima: FloatArray, maxima: FloatArray) -> BoolArray:
-        """Return whether each interval `[minimum, maximum]` includes an invalid value."""
-        result = (minima < self.minimum) | (maxima > self.maximum)
-        if self.error_codes and np.any(minima <= max(self.error_codes)):
-            for code in self.error_codes:
-                result |= (minima <= code) & (maxima >= code)
-        return result
-
-    def is_wholly_invalid(self, minima: FloatArray, maxima: FloatArray) -> BoolArray:
-        """Return whether every value of each interval `[minimum, maximum]` is invalid."""
-        is_constant: BoolArray = minima == maxima
-        is_outside = (maxima < self.minimum) | (minima > self.maximum)
-        return is_outside | (is_constant & self.find_invalid(minima))
+        is_invalid = (values < self.minimum) | (values > self.maximum)
+        if self.error_codes and np.any(values <= max(self.error_codes)):
+            is_invalid |= np.isin(values, self.error_codes)
+        return is_invalid
 
 
 def find_invalid_values(

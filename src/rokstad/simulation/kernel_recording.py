@@ -18,6 +18,7 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MASTER_KEY_BYTES, LinkConfig
 from rokstad.simulation.field import LinkField
 from rokstad.simulation.runner import create_local_links
+from rokstad.storage.tier_builder import call_reduction_kernels
 
 # Sensors on the link that is simulated to call the kernels.
 _SENSOR_COUNT = 12
@@ -30,6 +31,7 @@ def call_kernels() -> None:
     """Simulate a small link until its model has settled, which calls every kernel of a link."""
     _simulate_link()
     call_drift_kernels()
+    call_reduction_kernels()
 
 
 def record_signatures() -> str:

@@ -2,7 +2,7 @@
 
 import functools
 import shutil
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -13,7 +13,6 @@ from rokstad.storage.catalog import Catalog, derive_directory_name
 from rokstad.storage.coverage import HOUR_SECONDS, Coverage, pack_coverage, unpack_coverage
 from rokstad.storage.errors import DamagedDataError, translate_os_errors
 from rokstad.storage.files import ARCHIVE_DIRECTORY, STAGING_DIRECTORY, create_directory
-from rokstad.storage.rollups import RollupQuery
 from rokstad.storage.segment import (
     Segment,
     Tile,
@@ -21,10 +20,11 @@ from rokstad.storage.segment import (
     list_tile_runs,
     list_tiles,
 )
-from rokstad.storage.segment_reader import SegmentReader
+from rokstad.storage.segment_reader import SegmentReader, SegmentRollups
+from rokstad.storage.tier_catalog import TierCatalog
 
 # The parsed index of ten days of 300 sensors takes under 1 MB.
-_CACHED_READER_COUNT = 8
+_CACHED_READER_COUNT = 16
 
 
 class Archive:
@@ -37,6 +37,7 @@ class Archive:
         self._open_reader = functools.lru_cache(_CACHED_READER_COUNT)(SegmentReader)
         if store_directory is None:
             return
+        self.tiers = TierCatalog(store_directory)
         shutil.rmtree(store_directory / STAGING_DIRECTORY, ignore_errors=True)
         create_directory(store_directory / STAGING_DIRECTORY)
         for directory in filter(Path.is_dir, (store_directory / ARCHIVE_DIRECTORY).glob("*")):
@@ -48,6 +49,10 @@ class Archive:
     def get_links(self) -> list[str]:
         """Return the links that have a catalog."""
         return list(self._catalogs)
+
+    def find_catalog(self, link: str) -> Catalog | None:
+        """Return the link's catalog, if it has one."""
+        return self._catalogs.get(link)
 
     def get_catalog(self, link: str) -> Catalog:
         """Return the link's catalog, which is created empty on first use."""
@@ -92,21 +97,18 @@ class Archive:
                 # Compaction replaced the segment during the read.
                 pending = catalog.find_segments(*period)
 
-    def fill_rollups(self, link: str, query: RollupQuery) -> None:
-        """Add stored rollups to `query`. The seconds of unreadable rollups stay remaining."""
-        catalog = self._catalogs.get(link)
-        if catalog is None or not query.can_use_rollups:
-            return
-        for segment in catalog.find_segments(query.start, query.end):
-            if segment.is_damaged:
-                continue
-            try:
-                reader = self._open_reader(catalog.directory, segment.name)
-                for address, starts, rollups in reader.read_rollups(query.remaining):
-                    query.add_rollups(address, starts, rollups)
-            except DamagedDataError:
-                if self.record_damage(catalog, segment):
-                    raise
+    def read_rollups(
+        self, catalog: Catalog, segment: Segment, addresses: Collection[int]
+    ) -> Iterator[SegmentRollups]:
+        """Like `SegmentReader.read_rollups`. It ends early if compaction replaces the segment."""
+        try:
+            if addresses:
+                yield from self._open_reader(catalog.directory, segment.name).read_rollups(
+                    addresses
+                )
+        except DamagedDataError:
+            if self.record_damage(catalog, segment):
+                raise
 
     def verify_segment(self, segment: Segment, now: float) -> None:
         """Read every byte of `segment` from the disk. Damage is recorded, then raised."""

@@ -1,4 +1,4 @@
-"""Background work on a store: sealing, compaction, scrubbing and deletion of expired segments.
+"""Background work on a store: sealing, compaction, tiers, scrubbing and expiry.
 
 Each step installs its synced and verified output before it removes its input, so a crash at any
 point leaves at worst a duplicate, which a later step removes.
@@ -8,12 +8,14 @@ import shutil
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from operator import attrgetter
 
 import structlog
 
 from rokstad.arrays import IntArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import LinkSummary
+from rokstad.steps import run_all_steps
 from rokstad.storage import policy
 from rokstad.storage.batches import BlockTable
 from rokstad.storage.buffer import ReadBuffer, require_complete
@@ -41,11 +43,15 @@ from rokstad.storage.segment import Tile
 from rokstad.storage.segment_writer import SegmentPlan, TileSource, write_segment
 from rokstad.storage.store import Store
 from rokstad.storage.summary import merge_coverage, merge_hour
+from rokstad.storage.tier_builder import TierPlan, TierPlanner, write_tier_set
+from rokstad.storage.tier_set import MAX_PERIOD_SECONDS
 
 # Metadata entries lie between block entries, so deleting them alone rewrites most pages of the log.
 _MAX_METADATA_BYTES = 1 << 20
 # Compaction leaves this much space to the log, so that it cannot cause a write to fail.
 RESERVED_BYTES = 64 << 20
+# A tier set usually has a fiftieth of the size of its sources.
+_MIN_SEGMENT_BYTES_PER_TIER_BYTE = 10
 
 _logger = structlog.get_logger()
 
@@ -64,6 +70,7 @@ class Archiver:
         self._store = store
         self._directory = store.directory
         self._stop_event = threading.Event()
+        self._tier_planner = TierPlanner(store)
         # When each (hour, id of its newest entry) was first seen, by link.
         self._first_seen: dict[str, dict[tuple[int, int], float]] = {}
 
@@ -72,10 +79,11 @@ class Archiver:
         self._stop_event.set()
 
     def run_pass(self, inventory: Mapping[str, Sequence[SensorInfo]], now: float) -> bool:
-        """Seal every due hour, then do one compaction or scrub. Return whether it did either.
+        """Seal every due hour, then do one compaction and some tiers, or else one scrub.
 
-        `inventory` lists each link's sensors by address; other links are not changed. A failure
-        is logged and counted, and does not keep the other links from being maintained.
+        Returns whether it did more than seal. `inventory` lists each link's sensors by address;
+        other links are not changed. A failure is logged and counted, and does not keep the other
+        links from being maintained.
         """
         with self.isolate_failure(None):
             self._delete_dropped_directories()
@@ -89,10 +97,12 @@ class Archiver:
                 # The wait lets a blocked write take the lock between two transactions.
                 while self._store.delete_released_entries() and not self._stop_event.wait(0.001):
                     pass
+            has_compacted = False
             for link in links:
                 with self.isolate_failure(link):
-                    if self._compact_link(link, inventory[link], now):
-                        return True
+                    has_compacted = has_compacted or self._compact_link(link, inventory[link], now)
+            if self._update_tiers({link: inventory[link] for link in links}, now) or has_compacted:
+                return True
             if segment := policy.select_scrub_target(self._store.archive.list_segments(), now):
                 with self.isolate_failure(segment.link), self._store.handle_damage(segment.link):
                     self._store.archive.verify_segment(segment, now)
@@ -104,6 +114,10 @@ class Archiver:
             # A power loss must not return a half-deleted directory to the archive.
             sync_path(self._directory / ARCHIVE_DIRECTORY)
             shutil.rmtree(directory, ignore_errors=True)
+        archive = self._store.archive
+        archive.tiers.remove_other_links(
+            filter(None, map(archive.find_catalog, archive.get_links()))
+        )
 
     def _seal_link(self, link: str, sensors: Sequence[SensorInfo], now: float) -> None:
         # The catalog is taken first: if the link is dropped after this, it refuses the segment.
@@ -164,9 +178,7 @@ class Archiver:
         if compaction is None:
             return False
         period, sources = compaction
-        required_bytes = RESERVED_BYTES + sum(source.byte_count for source in sources)
-        if (free_bytes := shutil.disk_usage(self._directory).free) < required_bytes:
-            raise DiskFullError(f"compaction is postponed: {required_bytes=}, {free_bytes=}")
+        self._require_space("compaction", sum(source.byte_count for source in sources))
         merged = LinkSummary(states=self._store.get_states(link))
         merge_coverage(merged, unpack_coverage(*(source.coverage for source in sources)))
 
@@ -182,14 +194,46 @@ class Archiver:
             catalog.remove_segments([source.name for source in sources])
         return True
 
+    def _update_tiers(self, inventory: Mapping[str, Sequence[SensorInfo]], now: float) -> bool:
+        """Write the newest due tier sets, for about one longest period. Return whether any was."""
+        plans: list[TierPlan] = []
+        for link, sensors in inventory.items():
+            with self.isolate_failure(link):
+                plans += self._tier_planner.list_plans(link, sensors, now)
+        written_seconds = 0
+        for plan in sorted(plans, key=attrgetter("period"), reverse=True):
+            if written_seconds < MAX_PERIOD_SECONDS:
+                with self.isolate_failure(plan.link):
+                    self._add_tier_set(plan, now)
+                    written_seconds += plan.period[1] - plan.period[0]
+        return written_seconds > 0
+
+    def _add_tier_set(self, plan: TierPlan, now: float) -> None:
+        source_bytes = sum(source.byte_count for source in plan.sources)
+        self._require_space("a tier set", source_bytes // _MIN_SEGMENT_BYTES_PER_TIER_BYTE)
+        archive = self._store.archive
+        if catalog := archive.find_catalog(plan.link):
+            with create_staging_directory(self._directory) as directory:
+                steps = write_tier_set(self._store, directory, plan, now)
+                tier_set = run_all_steps(steps, self._raise_if_stopped)
+                archive.tiers.install_tier_set(catalog, tier_set, directory)
+
+    def _require_space(self, purpose: str, byte_count: int) -> None:
+        required_bytes = RESERVED_BYTES + byte_count
+        if (free_bytes := shutil.disk_usage(self._directory).free) < required_bytes:
+            raise DiskFullError(f"{purpose} is postponed: {required_bytes=}, {free_bytes=}")
+
+    def _raise_if_stopped(self) -> None:
+        if self._stop_event.is_set():
+            raise _StoppedError
+
     def _add_segment(
         self, catalog: Catalog, plan: SegmentPlan, read_tile: TileSource, now: float
     ) -> bool:
         """Archive `plan.coverage`. Return False if the link has been dropped."""
 
         def read_complete_tile(tile: Tile, runs: Sequence[SensorRange]) -> IntArray:
-            if self._stop_event.is_set():
-                raise _StoppedError
+            self._raise_if_stopped()
             return require_complete(read_tile(tile, runs), plan.link)
 
         if not plan.coverage:

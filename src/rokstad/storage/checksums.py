@@ -3,7 +3,7 @@
 import errno
 import io
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -135,16 +135,27 @@ def compute_file_checksums(path: Path) -> FileChecksums:
         return FileChecksums(file.tell(), extents)
 
 
-def read_verified_bytes(file: BinaryIO, checksums: FileChecksums, start: int, end: int) -> bytes:
-    """Return the bytes `[start, end)` of `file`, or raise `DamagedDataError`."""
-    aligned_start = start - start % EXTENT_BYTES
-    file.seek(aligned_start)
-    data = memoryview(file.read(min(end + -end % EXTENT_BYTES, checksums.size) - aligned_start))
-    for offset in range(aligned_start, end, EXTENT_BYTES):
-        extent = data[offset - aligned_start :][:EXTENT_BYTES]
-        if zlib.crc32(extent) != checksums.extents[offset // EXTENT_BYTES]:
-            raise DamagedDataError(f"{file.name}: checksum mismatch at {offset=}")
-    return bytes(data[start - aligned_start : end - aligned_start])
+def read_verified_ranges(
+    file: BinaryIO, checksums: FileChecksums, ranges: Sequence[Sequence[int]]
+) -> list[memoryview]:
+    """Return the bytes of each sorted `(start, end)` of `file`, or raise `DamagedDataError`.
+
+    Ranges in the same or adjacent extents share a read.
+    """
+    parts: list[memoryview] = []
+    while len(parts) < len(ranges):
+        first = last = len(parts)
+        while last + 1 < len(ranges) and ranges[last + 1][0] - ranges[last][1] < EXTENT_BYTES:
+            last += 1
+        start, end = ranges[first][0] - ranges[first][0] % EXTENT_BYTES, ranges[last][1]
+        file.seek(start)
+        data = memoryview(file.read(min(end + -end % EXTENT_BYTES, checksums.size) - start))
+        for offset in range(start, end, EXTENT_BYTES):
+            extent = data[offset - start :][:EXTENT_BYTES]
+            if zlib.crc32(extent) != checksums.extents[offset // EXTENT_BYTES]:
+                raise DamagedDataError(f"{file.name}: checksum mismatch at {offset=}")
+        parts += [data[each[0] - start : each[1] - start] for each in ranges[first : last + 1]]
+    return parts
 
 
 class VerifiedFile(io.RawIOBase):
@@ -176,6 +187,6 @@ class VerifiedFile(io.RawIOBase):
         """Return up to `size` bytes, or raise `DamagedDataError`."""
         start, file_size = self._position, self._checksums.size
         end = file_size if size < 0 else min(start + size, file_size)
-        data = read_verified_bytes(self._file, self._checksums, start, end)
+        [data] = read_verified_ranges(self._file, self._checksums, [(start, end)])
         self._position = end
-        return data
+        return bytes(data)

@@ -15,6 +15,7 @@ ARCHIVE_DIRECTORY = "archive"
 DROPPED_DIRECTORY = "dropped"
 QUARANTINE_DIRECTORY = "quarantine"
 STAGING_DIRECTORY = "staging"
+TIERS_DIRECTORY = "tiers"
 # A store's directory, within a backup or a node's data directory.
 STORE_DIRECTORY = "store"
 # Beside it: backups of the records whose addresses were reassigned after a restore.

@@ -5,20 +5,24 @@ is a Parquet file that PyArrow decodes. The structures here are the necessary fi
 `parquet.thrift` in the Apache Parquet format specification.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, TypeVar
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 from thrift.protocol.TBase import TBase
 from thrift.protocol.TCompactProtocol import TCompactProtocolAcceleratedFactory
 from thrift.Thrift import TType
 from thrift.transport.TTransport import TMemoryBuffer
 from thrift.TSerialization import serialize
 
+from rokstad.arrays import IntArray
 from rokstad.storage.errors import StorageError
 
+_Scalar = TypeVar("_Scalar", np.int64, np.float64)
 # A Thrift type code and its parameters.
 _FieldType = tuple[int, object]
 
@@ -29,8 +33,8 @@ _INT64 = 2
 _REQUIRED = 0
 # A value of Parquet's enumeration `Encoding`.
 _DELTA_BINARY_PACKED = 5
-# A value of Parquet's enumeration `CompressionCodec`.
-_ZSTD = 6
+# Values of Parquet's enumeration `CompressionCodec`.
+UNCOMPRESSED, ZSTD = 0, 6
 # Thrift's 32-bit integer.
 _I32 = (TType.I32, None)
 # Thrift's 64-bit integer.
@@ -104,16 +108,20 @@ def list_page_offsets(column_chunk: bytes, page_rows: int) -> list[int]:
     return offsets
 
 
-def decode_pages(pages: Iterable[bytes], row_count: int) -> pa.Array:
-    """Return the values in Zstandard pages of a required, delta-encoded int64 column."""
-    column_chunk = b"".join(pages)
-    size = len(column_chunk)
+def view_array(array: pa.Array, dtype: type[_Scalar]) -> NDArray[_Scalar]:
+    """Like `array.to_numpy()`, which imports pandas where that is installed."""
+    return np.frombuffer(array.buffers()[1], dtype, array.offset + len(array))[array.offset :]
+
+
+def decode_pages(pages: Sequence[memoryview], row_count: int, codec: int = ZSTD) -> IntArray:
+    """Return the values in pages of required, delta-encoded int64 columns."""
+    size = sum(map(len, pages))
     # Decoding takes the uncompressed sizes from the page headers, and not from the footer.
     column = _ColumnMetaData(
         type=_INT64,
         encodings=[_DELTA_BINARY_PACKED],
         path_in_schema=["value"],
-        codec=_ZSTD,
+        codec=codec,
         num_values=row_count,
         total_uncompressed_size=size,
         total_compressed_size=size,
@@ -130,7 +138,8 @@ def decode_pages(pages: Iterable[bytes], row_count: int) -> pa.Array:
         row_groups=[_RowGroup(columns=columns, total_byte_size=size, num_rows=row_count)],
     )
     footer = serialize(metadata, _PROTOCOL)
-    file = b"".join([_MAGIC, column_chunk, footer, len(footer).to_bytes(4, "little"), _MAGIC])
+    file = b"".join([_MAGIC, *pages, footer, len(footer).to_bytes(4, "little"), _MAGIC])
     reader = pq.ParquetFile(pa.BufferReader(file), pre_buffer=False)
     [values] = reader.read_row_group(0, use_threads=False)[0].chunks
-    return values
+    # Kernels index the result without bounds checks.
+    return view_array(values, np.int64).reshape(row_count)

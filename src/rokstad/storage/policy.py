@@ -4,6 +4,7 @@
 `now` changes only when work is done, and can delay an expiry but not advance it beyond link time.
 """
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
@@ -13,6 +14,7 @@ from rokstad.protocol.records import LinkSummary
 from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS, unpack_coverage
 from rokstad.storage.segment import Segment
 from rokstad.storage.summary import get_newest_second
+from rokstad.storage.tier_set import MAX_PERIOD_SECONDS, TierSet
 
 SEGMENT_PERIODS = (HOUR_SECONDS, DAY_SECONDS, 10 * DAY_SECONDS)
 SCRUB_INTERVAL_SECONDS = 14 * DAY_SECONDS
@@ -24,6 +26,8 @@ _OPEN_HOUR_IDLE_SECONDS = 120
 # backfill in progress does not cause a rewrite per block.
 _MERGE_IDLE_FRACTION = 1 / 60
 _MAX_SEGMENTS_PER_HOUR = 16
+# A backfill causes at most one rewrite of a tier set in this fraction of its period.
+_TIER_AGE_FRACTION = 1 / 2000
 
 
 class Compaction(NamedTuple):
@@ -57,6 +61,38 @@ def plan_compaction(
                 if _is_merge_due(compaction, newest_second, now):
                     return compaction
     return None
+
+
+def group_tier_sources(
+    segments: Collection[Segment], newest_second: int
+) -> dict[Range, list[Segment]]:
+    """Return the period of each tier set that a link should have, newest first, with its segments.
+
+    Besides the closed periods of `MAX_PERIOD_SECONDS`, one set has the later merged 10 days, one
+    the later merged days, and one each day that is still being sealed.
+    """
+    merged_end = newest_second - HOUR_SECONDS
+    ends = [
+        merged_end - merged_end % length for length in (MAX_PERIOD_SECONDS, *SEGMENT_PERIODS[:0:-1])
+    ]
+    groups: dict[Range, list[Segment]] = defaultdict(list)
+    for segment in segments:
+        second = segment.start
+        while second < segment.end and not segment.is_damaged:
+            if ends[0] <= second < ends[-1]:
+                index = bisect_right(ends, second)
+                period = ends[index - 1], ends[index]
+            else:
+                length = MAX_PERIOD_SECONDS if second < ends[0] else DAY_SECONDS
+                period = second - second % length, second - second % length + length
+            groups[period].append(segment)
+            second = period[1]
+    return dict(sorted(groups.items(), reverse=True))
+
+
+def is_tier_update_due(tier_set: TierSet, now: float) -> bool:
+    """Return whether a tier set that lacks new segments is old enough to be written again."""
+    return abs(now - tier_set.written_at) >= (tier_set.end - tier_set.start) * _TIER_AGE_FRACTION
 
 
 def select_scrub_target(segments: Collection[Segment], now: float) -> Segment | None:

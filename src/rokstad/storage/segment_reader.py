@@ -1,32 +1,34 @@
 """Verified reads of a segment's files."""
 
-import math
-from bisect import bisect_left
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager
 from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
-from typing import BinaryIO, NamedTuple, TypeVar
+from typing import BinaryIO, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from numpy.typing import NDArray
 
-from rokstad.arrays import IntArray
+from rokstad.arrays import FloatArray, IntArray
 from rokstad.protocol.ranges import Range
 from rokstad.storage.checksums import (
     VerifiedFile,
     compute_file_checksums,
     open_stored_file,
     read_document,
-    read_verified_bytes,
+    read_verified_ranges,
 )
-from rokstad.storage.coverage import Coverage, SensorRange, unpack_coverage
+from rokstad.storage.coverage import (
+    HOUR_SECONDS,
+    Coverage,
+    SensorRange,
+    clip_ranges,
+    unpack_coverage,
+)
 from rokstad.storage.errors import DamagedDataError
-from rokstad.storage.pages import decode_pages
-from rokstad.storage.rollups import Rollups
+from rokstad.storage.pages import decode_pages, view_array
+from rokstad.storage.range_arrays import count_seconds
 from rokstad.storage.segment import (
     ARCHIVE_VERSION,
     INDEX_SUFFIX,
@@ -39,23 +41,35 @@ from rokstad.storage.segment import (
     TILE_ADDRESSES,
     SegmentIndex,
     Tile,
-    list_tile_runs,
 )
 
 # The pages of several tiles are decoded together up to this size, to share the cost of a call.
 _DECODED_ROWS = 200_000
 
-_Scalar = TypeVar("_Scalar", np.int64, np.float64)
+# The row groups of rollups that are read together, which have at most 12,000 rows each.
+_ROLLUP_GROUP_COUNT = 4
+
 # An hour, runs within it, and their concatenated symbols.
 TilePart = tuple[int, list[SensorRange], IntArray]
+
+
+class SegmentRollups(NamedTuple):
+    """Columns of a segment's rollups, sorted by `address`. `start` is in seconds."""
+
+    start: IntArray
+    address: IntArray
+    sample_count: IntArray
+    minimum: FloatArray
+    mean: FloatArray
+    maximum: FloatArray
 
 
 class _TilePages(NamedTuple):
     """Consecutive pages of a tile. Of their `row_count` symbols, `rows` are those of `runs`."""
 
+    offsets: Range
     hour: int
     runs: list[SensorRange]
-    data: bytes
     row_count: int
     rows: slice
 
@@ -69,6 +83,8 @@ class SegmentReader:
     def __init__(self, directory: Path, name: str) -> None:
         self._directory, self._name = directory, name
         self._rollups_footer: pq.FileMetaData | None = None
+        # By a tile's first address: the first row of each of its addresses, for each hour.
+        self._first_rows: dict[int, IntArray] = {}
         path = self._get_path(INDEX_SUFFIX)
         self.index = read_document(path, ARCHIVE_VERSION, SegmentIndex)
         if self.index.segment.name != name:
@@ -82,35 +98,34 @@ class SegmentReader:
     def read_tiles(self, address_ranges: Mapping[Tile, Range]) -> Iterator[TilePart]:
         """Yield the part of each tile within a range of addresses, unless it is empty."""
         pending: list[_TilePages] = []
+        row_count = 0
         with open_stored_file(self._get_path(READINGS_SUFFIX)) as file:
-            for tile, addresses in address_ranges.items():
-                if pages := self._read_pages(file, tile, addresses):
+            for tile, addresses in sorted(address_ranges.items()):
+                if pages := self._locate_pages(tile, addresses):
                     pending.append(pages)
-                if sum(item.row_count for item in pending) >= _DECODED_ROWS:
-                    yield from _decode_tiles(pending)
-                    pending = []
-        if pending:
-            yield from _decode_tiles(pending)
+                    row_count += pages.row_count
+                if row_count >= _DECODED_ROWS:
+                    yield from self._decode_tiles(file, pending)
+                    pending, row_count = [], 0
+            if pending:
+                yield from self._decode_tiles(file, pending)
 
-    def read_rollups(self, addresses: Collection[int]) -> Iterator[tuple[int, IntArray, Rollups]]:
-        """Yield the address, interval starts and rollups of each of `addresses` that has any."""
-        for row_group, address_range in enumerate(self.index.rollup_addresses):
-            selected = [address for address in range(*address_range) if address in addresses]
-            if not selected:
-                continue
-            with self._open_rollups() as file:
-                table = file.read_row_group(row_group, ROLLUPS_SCHEMA.names[1:], use_threads=False)
+    def read_rollups(self, addresses: Collection[int]) -> Iterator[SegmentRollups]:
+        """Yield the rollups of a superset of `addresses`. No address is in two parts."""
+        groups = [
+            group
+            for group, address_range in enumerate(self.index.rollup_addresses)
+            if any(address in addresses for address in range(*address_range))
+        ]
+        for offset in range(0, len(groups), _ROLLUP_GROUP_COUNT):
+            table = self._read_rollup_groups(groups[offset : offset + _ROLLUP_GROUP_COUNT])
             [batch] = table.combine_chunks().to_batches()
-            starts = _view_array(batch["timestamp"], np.int64) // MILLISECONDS
-            row_addresses = _view_array(batch["address"], np.int64)
-            counts = _view_array(batch["count"], np.int64)
-            minimum, mean, maximum = (
-                _view_array(batch[name], np.float64) for name in ("minimum", "mean", "maximum")
+            yield SegmentRollups(
+                view_array(batch["timestamp"], np.int64) // MILLISECONDS,
+                view_array(batch["address"], np.int64),
+                view_array(batch["count"], np.int64),
+                *(view_array(batch[name], np.float64) for name in ("minimum", "mean", "maximum")),
             )
-            rollups = Rollups(counts, minimum, mean, maximum, np.zeros_like(counts))
-            for address in selected:
-                rows = slice(*row_addresses.searchsorted([address, address + 1]))
-                yield address, starts[rows], rollups[rows]
 
     def verify_files(self) -> None:
         """Check every byte of both Parquet files."""
@@ -125,27 +140,52 @@ class SegmentReader:
     def _get_path(self, suffix: str) -> Path:
         return self._directory / f"{self._name}{suffix}"
 
-    def _read_pages(self, file: BinaryIO, tile: Tile, addresses: Range) -> _TilePages | None:
-        runs = list_tile_runs(self._coverage, tile)
-        first_run, end_run = (bisect_left(runs, (address,)) for address in addresses)
-        if first_run == end_run:
+    def _get_first_rows(self, tile: Tile) -> IntArray:
+        """Return the first row of each address of `tile`, and then its number of rows."""
+        (first_address, hour), segment = tile, self.index.segment
+        if (first_rows := self._first_rows.get(first_address)) is None:
+            edges = np.arange(segment.start, segment.end + 1, HOUR_SECONDS)
+            counts = np.zeros((edges.size - 1, TILE_ADDRESSES + 1), np.int64)
+            previous = None
+            for index in range(TILE_ADDRESSES):
+                ranges = self._coverage.get(first_address + index, [])
+                is_same = ranges == previous
+                counts[:, index + 1] = counts[:, index] if is_same else count_seconds(ranges, edges)
+                previous = ranges
+            first_rows = self._first_rows[first_address] = counts.cumsum(axis=1)
+        hour_rows: IntArray = first_rows[(hour - segment.start) // HOUR_SECONDS]
+        return hour_rows
+
+    def _locate_pages(self, tile: Tile, addresses: Range) -> _TilePages | None:
+        (first_address, hour), first_rows = tile, self._get_first_rows(tile).data
+        first_row, end_row = (first_rows[address - first_address] for address in addresses)
+        if first_row == end_row:
             return None
-        run_rows = list(accumulate((end - start for _, start, end in runs), initial=0))
-        first_row, end_row = run_rows[first_run], run_rows[end_run]
-        first_page, end_page = first_row // PAGE_ROWS, math.ceil(end_row / PAGE_ROWS)
-        offsets = np.frombuffer(self.index.page_offsets[tile[0]][tile[1]], OFFSET_TYPE).tolist()
-        checksums = self.index.checksums[READINGS_SUFFIX]
+        runs = [
+            (address, *run)
+            for address in range(*addresses)
+            for run in clip_ranges(self._coverage.get(address, ()), hour, hour + HOUR_SECONDS)
+        ]
+        first_page, end_page = first_row // PAGE_ROWS, -(-end_row // PAGE_ROWS)
+        offsets = np.frombuffer(self.index.page_offsets[first_address][hour], OFFSET_TYPE).tolist()
         skipped_count = first_page * PAGE_ROWS
         return _TilePages(
-            tile[1],
-            runs[first_run:end_run],
-            read_verified_bytes(file, checksums, offsets[first_page], offsets[end_page]),
-            min(end_page * PAGE_ROWS, run_rows[-1]) - skipped_count,
+            (offsets[first_page], offsets[end_page]),
+            hour,
+            runs,
+            min(end_page * PAGE_ROWS, first_rows[-1]) - skipped_count,
             slice(first_row - skipped_count, end_row - skipped_count),
         )
 
-    @contextmanager
-    def _open_rollups(self) -> Iterator[pq.ParquetFile]:
+    def _decode_tiles(self, file: BinaryIO, tiles: Sequence[_TilePages]) -> Iterator[TilePart]:
+        checksums = self.index.checksums[READINGS_SUFFIX]
+        data = read_verified_ranges(file, checksums, [pages.offsets for pages in tiles])
+        offsets = list(accumulate((pages.row_count for pages in tiles), initial=0))
+        symbols = decode_pages(data, offsets.pop())
+        for pages, offset in zip(tiles, offsets, strict=True):
+            yield pages.hour, pages.runs, symbols[offset:][pages.rows]
+
+    def _read_rollup_groups(self, groups: Sequence[int]) -> pa.Table:
         with open_stored_file(self._get_path(ROLLUPS_SUFFIX)) as file:
             reader = pq.ParquetFile(
                 pa.PythonFile(VerifiedFile(file, self.index.checksums[ROLLUPS_SUFFIX]), "r"),
@@ -153,18 +193,4 @@ class SegmentReader:
                 pre_buffer=False,
             )
             self._rollups_footer = reader.metadata
-            yield reader
-
-
-def _decode_tiles(tiles: Sequence[_TilePages]) -> Iterator[TilePart]:
-    offsets = list(accumulate((pages.row_count for pages in tiles), initial=0))
-    row_count = offsets.pop()
-    values = decode_pages((pages.data for pages in tiles), row_count)
-    symbols = _view_array(values, np.int64).reshape(row_count)
-    for pages, offset in zip(tiles, offsets, strict=True):
-        yield pages.hour, pages.runs, symbols[offset:][pages.rows]
-
-
-def _view_array(array: pa.Array, dtype: type[_Scalar]) -> NDArray[_Scalar]:
-    # Unlike to_numpy(), this does not import pandas where that is installed.
-    return np.frombuffer(array.buffers()[1], dtype, array.offset + len(array))[array.offset :]
+            return reader.read_row_groups(groups, ROLLUPS_SCHEMA.names[1:], use_threads=False)

@@ -11,7 +11,6 @@ import structlog
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
-from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import Block, ChunkHeader, LinkSummary, LogChunk, Record, StateRecord
@@ -36,7 +35,6 @@ from rokstad.storage.identities import IdentityTable
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
 from rokstad.storage.packed_summary import PackedSummary
 from rokstad.storage.private_files import write_private_file
-from rokstad.storage.rollups import RollupQuery, Rollups
 from rokstad.storage.salvage import salvage_entries
 from rokstad.storage.stored_link import StoredLink
 from rokstad.storage.summary import (
@@ -257,27 +255,6 @@ class Store:
             _logger.error("stored_data_damaged", link=link, error=str(error))
             self._report_loss(link)
             raise
-
-    def read_rollups(
-        self,
-        link: str,
-        sensors: Sequence[SensorInfo],
-        edges: IntArray,
-        excluded: Coverage | None = None,
-    ) -> Rollups:
-        """Return statistics of the stored, valid readings between adjacent seconds of `edges`.
-
-        The seconds of `excluded` are not counted.
-        """
-        period = int(edges[0]), int(edges[-1])
-        requested = subtract_coverage({each.address: [period] for each in sensors}, excluded or {})
-        missing = subtract_coverage(requested, self.get_coverage(link, *period))
-        query = RollupQuery(sensors, edges, subtract_coverage(requested, missing))
-        with self.handle_damage(link):
-            self.archive.fill_rollups(link, query)
-        for batch in query.iterate_remaining_spans():
-            query.add_symbols(batch, self.read_ranges(link, list(batch)))
-        return query.compute_result()
 
     def merge_summaries(self) -> None:
         """Merge the summaries that have many new entries, so that no write has to."""

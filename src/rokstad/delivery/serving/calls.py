@@ -1,6 +1,7 @@
 """Typed requests to the owners of links."""
 
 import asyncio
+import math
 import time
 import zlib
 from collections import defaultdict
@@ -13,6 +14,7 @@ import msgspec
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import messages
 from rokstad.delivery.health import NodeHealth
+from rokstad.delivery.reader import PlannedRead
 from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.ownership.side_information import remove_editable_fields
@@ -31,6 +33,10 @@ _RETRY_DELAY_SECONDS = 0.25
 NODE_HEALTH = Call("node.health", type(None), NodeHealth)
 POLL = Call("delivery/2/poll", messages.PollRequest, dict[str, messages.LinkDelta])
 READ = Call("delivery/2/read", messages.ReadRequest, bytes)
+# An owner sends it to another replica of the link.
+PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes)
+# The reply is a number that changes while a `read_id` advances. It fails for an unknown one.
+READ_PROGRESS = Call("delivery/1/read-progress", int, int)
 EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])
 GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, messages.LinkGaps])
 LATEST = Call(
@@ -73,11 +79,13 @@ async def request_from_owners(
     send_request: Callable[[str, list[str]], Coroutine[Any, Any, Iterable[str]]],
     *,
     is_partial: bool = False,
+    get_progress_time: Callable[[], float] = lambda: -math.inf,
 ) -> list[str]:
     """Call `send_request` with each owner and its `links`. It returns those that were answered.
 
     With `is_partial` there is one attempt, and the unanswered links are returned. Otherwise they
-    are retried for `FAILOVER_TIMEOUT_SECONDS`, and then raise UnavailableError.
+    are retried until `FAILOVER_TIMEOUT_SECONDS` after the call or after the monotonic time of
+    `get_progress_time`, and then raise UnavailableError.
     """
     missing = set(links)
     errors: dict[str, str] = {}
@@ -94,14 +102,14 @@ async def request_from_owners(
         finally:
             discard_tasks([task])
 
-    deadline = time.monotonic() + FAILOVER_TIMEOUT_SECONDS
+    start_time = time.monotonic()
     while True:
         errors.clear()
         groups = group_by_owner(sorted(missing), context.owners)
         await asyncio.gather(*starmap(request_from_node, groups.items()))
         if not missing or is_partial:
             return sorted(missing)
-        if time.monotonic() >= deadline:
+        if time.monotonic() >= max(start_time, get_progress_time()) + FAILOVER_TIMEOUT_SECONDS:
             reason = errors.get(
                 min(missing),
                 "no owner with a recovered majority of replicas and the same inventory",

@@ -9,6 +9,7 @@ from rokstad.delivery.messages import LinkDelta, PollRequest, ReadRequest
 from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.delivery.serving.read_scheduler import ReadScheduler
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
 
@@ -21,13 +22,13 @@ class ReadHandlers:
         context: NodeContext,
         served: ServedLinks,
         stream_workers: WorkerPool,
-        query_workers: WorkerPool,
+        scheduler: ReadScheduler,
     ) -> None:
         self._context = context
         self._store = context.store
         self._served = served
         self._stream_workers = stream_workers
-        self._query_workers = query_workers
+        self._scheduler = scheduler
         calls.POLL.register_handler(context.transport, self._answer_poll)
         calls.READ.register_handler(context.transport, self._answer_read)
         calls.STORED_ENDS.register_handler(context.transport, self._answer_stored_ends)
@@ -93,4 +94,7 @@ class ReadHandlers:
             plans.append(StoredSeries(sensor, served.owned.summary).plan_span(start, end))
         if not served.owned.has_read_quorum and any(plan.uncovered for plan in plans):
             raise UnavailableError("a majority of its replicas has not recovered")
-        return await self._query_workers.run_function(reader.read_page, self._store, request, plans)
+        read = reader.PlannedRead(
+            request.link, plans, request.grid, request.flagged, request.read_id
+        )
+        return await self._scheduler.execute_read(read, is_large=request.is_large)

@@ -27,6 +27,8 @@ from rokstad.delivery.serving.gather_handlers import GatherHandlers
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.delivery.serving.polling import OwnerPoller, resolve_latest_positions
 from rokstad.delivery.serving.read_handlers import ReadHandlers
+from rokstad.delivery.serving.read_scheduler import ReadScheduler
+from rokstad.delivery.serving.remote_reads import read_from_owner
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
@@ -36,7 +38,12 @@ from rokstad.protocol.inventory import SensorInfo
 
 # Slightly longer than the tick of a link, so that a live stream needs no empty batches.
 _HEARTBEAT_SECONDS = 1.1
-_PREFETCHED_PAGE_COUNT = 3
+# Each has up to a megabyte, and can be read by another owner or replica.
+_PREFETCHED_PAGE_COUNT = 6
+# More would mostly wait for the GIL.
+_LARGE_QUERY_THREAD_COUNT = 3
+# A consumer takes a long silence for a failure, so a slow query has empty batches in between.
+_QUERY_HEARTBEAT_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -65,9 +72,10 @@ class DeliveryService:
     """Answers other nodes for the links owned here, and local consumers for all links."""
 
     def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
-        # Separate pools, so that no number of queries delays a stream.
+        # Separate pools, so that no number of queries delays a stream, and no large one another.
         self.stream_workers = WorkerPool("stream", 1)
         self.query_workers = WorkerPool("query", 2)
+        self.large_query_workers = WorkerPool("large-query", _LARGE_QUERY_THREAD_COUNT)
         self._context = context
         self.served = ServedLinks(context, data_plane)
         self._catalog = Catalog({}, 0)
@@ -76,13 +84,18 @@ class DeliveryService:
         self._indexed_catalog = self._catalog
         self._stream_count = 0
         self._catalog_lock = asyncio.Lock()
-        ReadHandlers(context, self.served, self.stream_workers, self.query_workers)
+        scheduler = ReadScheduler(context, data_plane, self.query_workers, self.large_query_workers)
+        ReadHandlers(context, self.served, self.stream_workers, scheduler)
         self._finalizer = EndFinalizer(data_plane, self.served, self.get_catalog)
         GatherHandlers(context, data_plane, self.served, self.stream_workers, self._finalizer)
 
     async def run(self) -> None:
         """Sample the state of the served links and record their final ends, until cancelled."""
-        with closing(self.stream_workers), closing(self.query_workers):
+        with (
+            closing(self.stream_workers),
+            closing(self.query_workers),
+            closing(self.large_query_workers),
+        ):
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._finalizer.run())
                 while True:
@@ -192,6 +205,10 @@ class DeliveryService:
             QueryPlan, sensors, extents, (start, end), grid, options, sensor_count=count
         )
 
+    def select_workers(self, plan: QueryPlan) -> WorkerPool:
+        """Return the threads that build and encode the rows of `plan`."""
+        return self.large_query_workers if plan.is_large else self.query_workers
+
     async def execute_query(self, plan: QueryPlan) -> AsyncGenerator[pa.RecordBatch, None]:
         """Yield the rows of `plan`, or raise UnavailableError at the first unreadable page."""
         pages = plan.iterate_pages()
@@ -203,10 +220,15 @@ class DeliveryService:
                 if not pending:
                     return
                 page, tasks = pending[0]
-                replies = {link: await task for link, task in tasks.items()}
+                replies = {}
+                for link, task in tasks.items():
+                    while not task.done():
+                        if not (await asyncio.wait([task], timeout=_QUERY_HEARTBEAT_SECONDS))[0]:
+                            yield pa.RecordBatch.from_pylist([], plan.schema)
+                    replies[link] = task.result()
                 pending.popleft()
                 # A row takes at least one byte of a reply.
-                yield await self.query_workers.run_sized(
+                yield await self.select_workers(plan).run_sized(
                     page.build_batch, replies, row_count=sum(map(len, replies.values()))
                 )
         finally:
@@ -222,8 +244,6 @@ class DeliveryService:
 
     def _request_page(self, page: Page) -> dict[str, asyncio.Task[bytes]]:
         return {
-            request.link: asyncio.create_task(
-                calls.call_owner(self._context, request.link, calls.READ, request)
-            )
+            request.link: asyncio.create_task(read_from_owner(self._context, request))
             for request in page.build_requests()
         }

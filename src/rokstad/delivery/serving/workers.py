@@ -1,11 +1,13 @@
 """Threads for consumers' disk reads and encoding, so that neither runs on the event loop."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from rokstad.errors import UnavailableError
+from rokstad.steps import Steps
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
@@ -14,12 +16,15 @@ _Result = TypeVar("_Result")
 # back takes longer on a busy node, since it waits for the GIL and then for a round of replication.
 _MAX_INLINE_SENSORS = 32
 _MAX_INLINE_ROWS = 4000
+# The time after which a long computation returns to the end of the queue.
+_SLICE_SECONDS = 0.025
 
 
 class WorkerPool:
     """A fixed number of threads that replication never waits for."""
 
     def __init__(self, name: str, thread_count: int) -> None:
+        self.thread_count = thread_count
         self._executor = ThreadPoolExecutor(thread_count, thread_name_prefix=name)
         self._is_closed = False
 
@@ -46,6 +51,23 @@ class WorkerPool:
         if sensor_count <= _MAX_INLINE_SENSORS and row_count <= _MAX_INLINE_ROWS:
             return function(*arguments)
         return await self.run_function(function, *arguments)
+
+    async def run_steps(self, steps: Steps[_Result], note_progress: Callable[[], None]) -> _Result:
+        """Return the result of `steps`, which take turns with other work until cancelled."""
+        results: list[_Result] = []
+
+        def run_slice() -> None:
+            deadline = time.monotonic() + _SLICE_SECONDS
+            try:
+                while time.monotonic() < deadline:
+                    next(steps)
+            except StopIteration as stop:
+                results.append(stop.value)
+
+        while not results:
+            await self.run_function(run_slice)
+            note_progress()
+        return results[0]
 
     def close(self) -> None:
         """Fail queued work, and wait for running work so that the store can be closed."""

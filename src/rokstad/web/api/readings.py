@@ -176,13 +176,14 @@ async def _answer_stream(
 async def _encode_result(
     delivery: DeliveryService, plan: QueryPlan, encoder: formats.ResultEncoder, row_count: int
 ) -> AsyncGenerator[formats.Chunk, None]:
+    workers = delivery.select_workers(plan)
     async with aclosing(delivery.execute_query(plan)) as batches:
         async for batch in batches:
             chunks = encoder.encode_batch(batch)
             del batch  # A stalled consumer must not pin both a batch and its encoding.
-            async for chunk in _iterate_in_worker(delivery.query_workers, chunks, row_count):
+            async for chunk in _iterate_in_worker(workers, chunks, row_count):
                 yield chunk
-    yield await delivery.query_workers.run_sized(encoder.encode_end, row_count=row_count)
+    yield await workers.run_sized(encoder.encode_end, row_count=row_count)
 
 
 async def _encode_stream(

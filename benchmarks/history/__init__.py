@@ -1,0 +1,1 @@
+"""Years of archive on real nodes."""
