@@ -56,7 +56,7 @@ class SlowNode(Node):
         ReadScheduler(context, None, WorkerPool("small", 1), WorkerPool("large", 1))
         self.reachable.add("replica")
 
-    async def send_request(self, peer, channel, payload, *, timeout_seconds):
+    async def send_request(self, peer, channel, payload, **_options):
         handlers = self.replica_handlers if peer == "replica" else self.handlers
         return await handlers[channel](peer, payload)
 
