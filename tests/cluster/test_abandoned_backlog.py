@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from rokstad.delivery.series import StoredSeries
+from rokstad.series.stored import StoredSeries
 from tests.support.simulated_cluster.cluster import (
     LINK,
     START_SECOND,

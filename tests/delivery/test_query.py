@@ -13,11 +13,11 @@ from rokstad.delivery.overview import build_gap_list
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.schemas import STATES
 from rokstad.delivery.selection import Catalog, Selection
-from rokstad.delivery.series import report_gaps
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time, parse_time_range
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.records import LostRange, SeriesStart
+from rokstad.series.stored import report_gaps
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 # The first second of the series.

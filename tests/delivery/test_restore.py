@@ -10,10 +10,11 @@ from rokstad.configuration.register import Author, SensorFields
 from rokstad.configuration.sensor_commands import AddSensors, EndInstallations
 from rokstad.delivery import selection
 from rokstad.delivery.cursor import Cursor, decode_cursor, encode_cursor
-from rokstad.delivery.selection import Selection, get_installed_range
+from rokstad.delivery.selection import Selection
 from rokstad.delivery.stream import OrderedStream
 from rokstad.errors import UnavailableError
 from rokstad.protocol.records import SeriesStart
+from rokstad.series.register import get_installed_range
 from tests.support.configurations import build_configuration
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 

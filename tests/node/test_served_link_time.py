@@ -7,10 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from rokstad.delivery.latest import LatestSamples
-from rokstad.delivery.series import report_gaps
 from rokstad.delivery.serving.owned import ServedLink
 from rokstad.node.installations import InstallationService
 from rokstad.protocol.records import SeriesStart
+from rokstad.series.stored import report_gaps
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 
 

@@ -16,12 +16,13 @@ from rokstad.delivery import reader
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.query import QueryPlan
-from rokstad.delivery.selection import Catalog, SelectedDevice, Selection, get_installed_range
+from rokstad.delivery.selection import Catalog, SelectedDevice, Selection
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 from rokstad.protocol.records import Block, LinkSummary
+from rokstad.series.register import get_installed_range
 from rokstad.steps import run_all_steps
 from rokstad.storage.store import Store
 from rokstad.storage.summary import merge_records

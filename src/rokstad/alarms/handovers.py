@@ -22,10 +22,10 @@ from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.arrays import FloatArray
-from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
+from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import MIN_SECOND, SensorRange, clip_ranges
 
 _CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")

@@ -12,8 +12,8 @@ from rokstad.alarms.series import find_installation, has_ended
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import list_triggers, select_triggers
 from rokstad.arrays import FloatArray
-from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.ranges import find_gaps
+from rokstad.series.register import get_installed_range
 
 # Takes the role of the dead-link rule on a link that still delivers older readings.
 _LATE_LINK_TRIGGER = Trigger("late_link", "warning", BUILT_IN_RULE)

@@ -18,11 +18,11 @@ from rokstad.alarms.series import has_ended, is_successor
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.sensor_changes import index_installations, is_scheduled
-from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import MAX_SECOND
 from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, add_ranges
 from rokstad.protocol.records import Block
+from rokstad.series.register import get_installed_range
 
 
 class LinkMoves(NamedTuple):

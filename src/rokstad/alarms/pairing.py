@@ -14,10 +14,10 @@ from rokstad.alarms.history import BlockHistory, compute_changes, get_pairing_to
 from rokstad.alarms.series import Series, StoredRanges, has_same_offset
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.arrays import FloatArray
-from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
+from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, SensorRange, clip_ranges
 
 _Coverage = Mapping[int, list[Range]]

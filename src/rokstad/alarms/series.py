@@ -3,9 +3,9 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.ranges import Range, add_range, find_gaps
+from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import clip_ranges
 
 # Installations in time order.

@@ -6,11 +6,11 @@ from typing import Literal
 
 import msgspec
 
-from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import format_time
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, validate_text
 from rokstad.protocol.ranges import Range, add_range
+from rokstad.series.register import get_installed_range
 
 # The limit of an annotation's text, in characters.
 MAX_TEXT_LENGTH = 1000

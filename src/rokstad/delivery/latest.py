@@ -13,12 +13,12 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import MISSING, reconstruct_runs
 from rokstad.delivery.batches import LOST
 from rokstad.delivery.messages import LatestReport
-from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo, get_preempted_start
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
+from rokstad.series.stored import SpanPlan, StoredSeries
 from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
 
 # A slow sensor's sample is reported until it is overdue by this long.

@@ -114,22 +114,6 @@ class LatestReport(_Message):
     age: int
 
 
-class GapReport(_Message):
-    """An undecoded or lost range of one installation."""
-
-    address: int
-    start: int
-    end: int
-    is_lost: bool
-
-
-class LinkGaps(_Message):
-    """The gaps of a link's installations, and by address the end of each one that has ended."""
-
-    gaps: list[GapReport]
-    ends: dict[int, int] = {}
-
-
 class LinkReport(_Message):
     """The state of a link whose owner has just heard from a majority of its replicas."""
 

@@ -14,12 +14,14 @@ from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.latest import compute_search_seconds
-from rokstad.delivery.messages import LatestReport, LinkGaps, NodeReport, SensorReport
-from rokstad.delivery.selection import Catalog, Selection, get_installed_range
+from rokstad.delivery.messages import LatestReport, NodeReport, SensorReport
+from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.validity import find_invalid_values
+from rokstad.series.register import get_installed_range
+from rokstad.series.stored import LinkGaps
 
 # More than the gaps that `a51c5a4` left in the longest backlog of a link.
 MAX_GAPS = 1_000_000

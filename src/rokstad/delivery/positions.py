@@ -7,10 +7,11 @@ from itertools import accumulate
 import numpy as np
 
 from rokstad.delivery.cursor import LATEST, Cursor, LinkPositions, SensorPosition
-from rokstad.delivery.selection import Catalog, get_installed_range, group_addresses
+from rokstad.delivery.selection import Catalog, group_addresses
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo, is_collectable
+from rokstad.series.register import get_installed_range
 
 
 class StreamPositions:

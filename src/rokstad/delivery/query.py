@@ -29,12 +29,13 @@ from rokstad.delivery.grids import SECONDS, Grid, find_indices
 from rokstad.delivery.intervals import decode_intervals
 from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
-from rokstad.delivery.selection import Catalog, SelectedDevice, get_installed_range
+from rokstad.delivery.selection import Catalog, SelectedDevice
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, get_preempted_start
 from rokstad.protocol.ranges import Range, add_range
+from rokstad.series.register import get_installed_range
 from rokstad.storage.aggregation import estimate_row_count
 from rokstad.storage.coverage import expand_runs
 

@@ -15,10 +15,10 @@ from rokstad.codec.quantizer import ABSENT, MISSING
 from rokstad.delivery import intervals
 from rokstad.delivery.batches import LOST, UNDECODED
 from rokstad.delivery.grids import Grid, find_indices, list_edges
-from rokstad.delivery.series import SpanPlan
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import subtract_ranges
 from rokstad.protocol.records import Block
+from rokstad.series.stored import SpanPlan
 from rokstad.steps import Steps
 from rokstad.storage.aggregation import read_statistics
 from rokstad.storage.coverage import Coverage

@@ -10,8 +10,6 @@ from rokstad.arrays import BoolArray, IntArray
 from rokstad.codec.quantizer import MISSING
 from rokstad.configuration.sensor_changes import is_scheduled_addition
 from rokstad.delivery.batches import LOST, UNDECODED
-from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.series import StoredSeries
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.inventory import (
@@ -21,6 +19,8 @@ from rokstad.protocol.inventory import (
     is_new_instrument,
 )
 from rokstad.protocol.ranges import Range
+from rokstad.series.register import get_installed_range
+from rokstad.series.stored import StoredSeries
 
 # One read compares this many seconds.
 _PAGE_SECONDS = 6 * 3600

@@ -13,10 +13,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
+from rokstad.series.register import get_installed_range
 
 # A longer selection builds its sensors on each access, so that it takes little memory.
 _MAX_LISTED_INSTALLATIONS = 4096
@@ -48,14 +47,6 @@ class Selection(msgspec.Struct, frozen=True, array_like=True):
             and (not self.dams or sensor.dam in self.dams)
             and (not self.kinds or sensor.kind in self.kinds)
         )
-
-
-def get_installed_range(sensor: SensorInfo) -> Range:
-    """Return the seconds that an installation covers."""
-    return (
-        MIN_SECOND if sensor.valid_from is None else sensor.valid_from,
-        MAX_SECOND if sensor.valid_until is None else sensor.valid_until,
-    )
 
 
 def group_addresses(sensors: Iterable[SensorInfo]) -> dict[str, list[int]]:

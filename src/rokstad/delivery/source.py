@@ -10,8 +10,6 @@ from rokstad.collector.backlog_guard import decode_unverified_starts
 from rokstad.collector.inventory_guard import collect_ends, decode_ends, get_saved_ends
 from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import LinkDelta, LinkPoll, Span
-from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
@@ -23,6 +21,8 @@ from rokstad.protocol.records import (
     NewestReading,
     Record,
 )
+from rokstad.series.register import get_installed_range
+from rokstad.series.stored import SpanPlan, StoredSeries
 from rokstad.storage.summary import get_horizon
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.

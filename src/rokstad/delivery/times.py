@@ -6,13 +6,12 @@ from datetime import UTC, datetime, timedelta, tzinfo
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from rokstad.errors import InvalidInputError
+from rokstad.protocol.seconds import MAX_SECOND as MAX_SECOND
+from rokstad.protocol.seconds import MIN_SECOND as MIN_SECOND
+from rokstad.protocol.seconds import UNIX_EPOCH as UNIX_EPOCH
+from rokstad.protocol.seconds import convert_to_datetime as convert_to_datetime
+from rokstad.protocol.seconds import format_time as format_time
 
-# The start of an open-ended range: the first second of the year 1.
-MIN_SECOND = -62_135_596_800
-# The end of an open-ended range: the last second of the year 9999.
-MAX_SECOND = 253_402_300_799
-
-UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _SECOND = timedelta(seconds=1)
 # `datetime.fromisoformat` takes any character after a date for the separator, even a sign or digit.
 _TIME_PATTERN = re.compile(
@@ -20,19 +19,9 @@ _TIME_PATTERN = re.compile(
 )
 
 
-def convert_to_datetime(second: int) -> datetime:
-    """Return the UTC datetime of a Unix second."""
-    return UNIX_EPOCH + second * _SECOND
-
-
 def convert_optional_second(second: int | None) -> datetime | None:
     """Return the UTC datetime of a Unix second, or None for None."""
     return None if second is None else convert_to_datetime(second)
-
-
-def format_time(second: int) -> str:
-    """Return a Unix second as RFC 3339 text in UTC."""
-    return convert_to_datetime(second).isoformat().replace("+00:00", "Z")
 
 
 def format_duration(seconds: int) -> str:

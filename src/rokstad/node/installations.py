@@ -25,7 +25,7 @@ from rokstad.delivery.redating import (
     choose_start,
     report_installation,
 )
-from rokstad.delivery.selection import get_installed_range, group_addresses
+from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.owned import ServedLink
 from rokstad.delivery.serving.service import DeliveryService
@@ -37,6 +37,7 @@ from rokstad.node.clocks import vote_link_time
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range
+from rokstad.series.register import get_installed_range
 
 # The time between two checks of the provisional starts of the owned links.
 _CHECK_INTERVAL_SECONDS = 2.0

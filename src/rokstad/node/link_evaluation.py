@@ -12,7 +12,6 @@ from typing import Generic, TypeVar
 import structlog
 
 from rokstad.context.node_context import NodeContext
-from rokstad.delivery.series import StoredSeries
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -26,6 +25,7 @@ from rokstad.ownership.link_tasks import (
 from rokstad.processes import wait_for_event
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, NewestReading, Record, SymbolRecord
+from rokstad.series.stored import StoredSeries
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange, clip_ranges
 
 # The period of a worker's steps, unless its queue or a request asks for one earlier.

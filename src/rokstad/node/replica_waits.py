@@ -5,11 +5,12 @@ import time
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
-from rokstad.delivery.selection import Catalog, get_installed_range
+from rokstad.delivery.selection import Catalog
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.ownership.events import OwnedLink
+from rokstad.series.register import get_installed_range
 
 # A shorter wait is part of an ordinary recovery.
 _MIN_WAIT_SECONDS = 30

@@ -20,6 +20,7 @@ from rokstad.net.calls import Call
 from rokstad.ownership.side_information import remove_editable_fields
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
+from rokstad.series.stored import LinkGaps
 
 _Request = TypeVar("_Request")
 _Reply = TypeVar("_Reply")
@@ -38,7 +39,7 @@ PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes)
 # The reply is a number that changes while a `read_id` advances. It fails for an unknown one.
 READ_PROGRESS = Call("delivery/1/read-progress", int, int)
 EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])
-GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, messages.LinkGaps])
+GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, LinkGaps])
 LATEST = Call(
     "delivery/2/latest", messages.GatherRequest, dict[str, dict[int, messages.LatestReport]]
 )

@@ -9,15 +9,12 @@ from rokstad.delivery import reader
 from rokstad.delivery.messages import (
     GatherRequest,
     LatestReport,
-    LinkGaps,
     LinkReport,
     NodeReport,
     SensorReport,
 )
 from rokstad.delivery.overview import compute_delay
 from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
-from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.series import report_gaps
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.final_ends import EndFinalizer
 from rokstad.delivery.serving.owned import ServedLink, ServedLinks
@@ -27,6 +24,8 @@ from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import is_in_service
 from rokstad.protocol.ranges import Range
+from rokstad.series.register import get_installed_range
+from rokstad.series.stored import LinkGaps, report_gaps
 from rokstad.storage.summary import get_horizon
 
 _BARRIER_TIMEOUT_SECONDS = calls.GATHER_TIMEOUT_SECONDS / 2

@@ -6,12 +6,12 @@ import time
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import reader
 from rokstad.delivery.messages import LinkDelta, PollRequest, ReadRequest
-from rokstad.delivery.series import SpanPlan, StoredSeries
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.delivery.serving.read_scheduler import ReadScheduler
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
+from rokstad.series.stored import SpanPlan, StoredSeries
 
 
 class ReadHandlers:

@@ -13,7 +13,6 @@ from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import LinkAlarmState
-from rokstad.delivery.selection import get_installed_range
 from rokstad.errors import UnavailableError
 from rokstad.node.alarms.log_reader import LogReader
 from rokstad.node.link_evaluation import ReadingFeed
@@ -21,6 +20,7 @@ from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.records import ChunkHeader, NewestReading
+from rokstad.series.register import get_installed_range
 from rokstad.storage.store import Store
 
 # Evaluation waits this long for a branch's chunks and readings, and its merge for its rules.

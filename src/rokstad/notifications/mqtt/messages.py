@@ -12,11 +12,11 @@ import numpy as np
 import pyarrow as pa
 
 from rokstad.delivery.schemas import get_stream_schema
-from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import MAX_SECOND, convert_to_datetime
 from rokstad.delivery.views import convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
+from rokstad.series.register import get_installed_range
 
 PAYLOAD_VERSION = 1
 MAX_MESSAGE_READINGS = 600

@@ -15,12 +15,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rokstad.client import Client
-from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import SensorList
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
+from rokstad.series.register import get_installed_range
 from rokstad.simulation.live.verification import count_wrong_values
 from rokstad.storage.coverage import DAY_SECONDS
 

@@ -12,10 +12,11 @@ from msgspec.structs import replace
 
 from rokstad.alarms.rules import Rule, Scope, find_matched_scopes
 from rokstad.configuration.model import Token
-from rokstad.delivery.selection import Catalog, Selection, get_installed_range, group_addresses
+from rokstad.delivery.selection import Catalog, Selection, group_addresses
 from rokstad.delivery.times import MAX_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.register import get_installed_range
 from rokstad.web.auth.authentication import PUBLIC_PATHS
 
 

@@ -9,8 +9,8 @@ from itertools import chain
 from typing import Literal
 
 from rokstad.configuration.model import Inventory
-from rokstad.delivery.selection import get_installed_range
 from rokstad.protocol.inventory import SensorInfo, group_by_link
+from rokstad.series.register import get_installed_range
 
 # The number of matches that a search returns by default.
 DEFAULT_MATCH_COUNT = 20

@@ -14,10 +14,10 @@ from rokstad.alarms.model import Trigger
 from rokstad.alarms.rules import LIMIT_LABELS, LimitName, LimitRule, Rule
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.alarms.views import ActionView
-from rokstad.delivery.selection import get_installed_range
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
+from rokstad.series.register import get_installed_range
 
 _RULE_ACTIONS = ("rule_created", "rule_changed", "rule_deleted")
 

@@ -10,16 +10,17 @@ those seconds, and only a query of this installation alone returns them, as it d
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from rokstad.collector.coverage import resolve_preemption
 from rokstad.collector.identity import get_inheritance_key
 from rokstad.collector.undone_starts import get_undone_start
-from rokstad.delivery.messages import GapReport, LinkGaps
-from rokstad.delivery.selection import get_installed_range
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo, get_preempted_start, is_collectable, is_retired
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary, StateRecord
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
+from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import clip_ranges
 from rokstad.storage.summary import (
     RESTORE_KEY,
@@ -55,6 +56,22 @@ class SpanPlan:
     def list_covered(self) -> list[Range]:
         """Return the seconds of the span that have a majority-durable block."""
         return find_gaps(self.uncovered, self.start, self.end)
+
+
+class GapReport(msgspec.Struct, array_like=True):
+    """An undecoded or lost range of one installation."""
+
+    address: int
+    start: int
+    end: int
+    is_lost: bool
+
+
+class LinkGaps(msgspec.Struct, array_like=True):
+    """The gaps of a link's installations, and by address the end of each one that has ended."""
+
+    gaps: list[GapReport]
+    ends: dict[int, int] = {}
 
 
 class StoredSeries:
