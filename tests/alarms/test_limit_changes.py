@@ -24,36 +24,54 @@ def describe_alarms(harness):
     )
 
 
-def evaluate_random_series(seed, limit, interval_seconds, has_replacement):
+def evaluate_random_series(
+    seed, limit, interval_seconds, persistence_seconds, has_replacement, has_newest_readings
+):
     """Deliver 12 blocks in random order, and set `limit` before one of them."""
     generator = np.random.default_rng(seed)
     values = np.repeat(generator.choice([-20.0, 0, 20, 20], 8), 9)
+    if seed % 4 > 1:
+        values = np.repeat(generator.choice([-20.0, 0, 20, 20, math.nan], 18), 4)
     values[np.arange(values.size) % interval_seconds > 0] = math.nan
-    harness = MonitorHarness(create_rules(10), interval_seconds=interval_seconds)
+    rules = create_rules(limit, persistence_seconds)
+    harness = MonitorHarness(
+        create_rules(10, persistence_seconds), interval_seconds=interval_seconds
+    )
     harness.series_starts = {0: 0}
     if has_replacement:
         harness.series_starts[1] = 36
         harness.reinstall_sensor(0, 36)
-    change_index = generator.integers(2, 12)
+    change_index, newest_second = generator.integers(1, 12), 0
     for index, start in enumerate(generator.permutation(range(0, values.size, 6)).tolist()):
         if index == change_index and seed % 2:
-            harness.set_rules(create_rules(limit))
+            harness.set_rules(rules)
         elif index == change_index:
             harness.commit_state()
-            harness.rules = create_rules(limit)
+            harness.rules = rules
             harness.fail_over()
         harness.add_values(start, values[start : start + 6], int(has_replacement and start >= 36))
-    return [each for each in describe_alarms(harness) if each[0] != "rate_of_change"]
+        newest_second = max(newest_second, start + 5)
+        second = newest_second + int(generator.integers(1, 10))
+        if has_newest_readings and second < values.size and not math.isnan(values[second]):
+            harness.add_newest_reading(
+                second, values[second], int(has_replacement and second >= 36)
+            )
+            newest_second = second
+    return describe_alarms(harness)
 
 
+@pytest.mark.parametrize("has_newest_readings", [False, True])
 @pytest.mark.parametrize("has_replacement", [False, True])
+@pytest.mark.parametrize("persistence_seconds", [0, 5])
 @pytest.mark.parametrize("interval_seconds", [1, 3])
-@pytest.mark.parametrize("limit", [8, 12])
-def test_equivalent_limit_changes_no_occurrence(limit, interval_seconds, has_replacement):
+def test_equivalent_limit_changes_no_occurrence(
+    interval_seconds, persistence_seconds, has_replacement, has_newest_readings
+):
+    options = interval_seconds, persistence_seconds, has_replacement, has_newest_readings
     for seed in range(40):
-        expected = evaluate_random_series(seed, 10, interval_seconds, has_replacement)
-        actual = evaluate_random_series(seed, limit, interval_seconds, has_replacement)
-        assert actual == expected, seed
+        expected = evaluate_random_series(seed, 10, *options)
+        for limit in (8, 12):
+            assert evaluate_random_series(seed, limit, *options) == expected, (seed, limit)
 
 
 @pytest.mark.parametrize("limit", [8, 12])
@@ -66,15 +84,7 @@ def test_changed_maximum_change_continues_its_occurrence(limit):
     assert [(each[1], each[3]) for each in describe_alarms(harness)] == [(4, 1)]
 
 
-@pytest.mark.parametrize(
-    "persistence_seconds",
-    [
-        0,
-        pytest.param(
-            3, marks=pytest.mark.xfail(strict=True, reason="N220: a changed limit drops the runs")
-        ),
-    ],
-)
+@pytest.mark.parametrize("persistence_seconds", [0, 3])
 def test_backlog_continues_an_excursion_that_a_newest_reading_cleared(persistence_seconds):
     harness = MonitorHarness(create_rules(10, persistence_seconds)[:1])
     harness.add_values(0, [0, 20, 20, 20, 20])
@@ -127,7 +137,6 @@ def test_superseded_newest_readings_beyond_a_tighter_limit_do_not_split_the_alar
     assert [(each[2], each[3]) for each in describe_alarms(harness)] == [(None, 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="N251: the value of a superseded newest reading is unknown")
 def test_tighter_limit_retains_the_end_at_a_superseded_newest_reading():
     harness = MonitorHarness(create_rules(10)[:1])
     harness.add_values(0, [0, 20, 20])
@@ -137,3 +146,30 @@ def test_tighter_limit_retains_the_end_at_a_superseded_newest_reading():
     harness.add_values(3, [20, 20, 20])
     harness.add_values(6, [0] * 6)
     assert describe_alarms(harness) == [("high", 1, None, 2)]
+
+
+@pytest.mark.parametrize("has_newest_readings", [False, True])
+@pytest.mark.parametrize("persistence_seconds", [0, 5])
+@pytest.mark.parametrize(("old_limit", "new_limit"), [(5, 10), (10, 5)])
+def test_one_excursion_beyond_two_limits_is_one_occurrence(
+    old_limit, new_limit, persistence_seconds, has_newest_readings
+):
+    """It passes 5 and then 10, and returns. A change on its slope can itself end or begin one."""
+    for seed in range(150):
+        generator, values = np.random.default_rng(seed), np.zeros(72)
+        start, peak_start, peak_end, end = sorted(generator.integers(0, 72, 4))
+        values[start:end], values[peak_start:peak_end] = 7, 20
+        harness = MonitorHarness(create_rules(old_limit, persistence_seconds)[:1])
+        harness.series_starts = {0: 0}
+        change_index, newest_second = generator.integers(1, 12), 0
+        for index, first in enumerate(generator.permutation(range(0, 72, 6)).tolist()):
+            if index == change_index:
+                harness.set_rules(create_rules(new_limit, persistence_seconds)[:1])
+                slope = range(start, peak_start) if old_limit < new_limit else range(peak_end, end)
+                max_count = 1 + (newest_second in slope)
+            harness.add_values(first, values[first : first + 6])
+            newest_second = max(newest_second, first + 5)
+            second = newest_second + int(generator.integers(1, 10))
+            if has_newest_readings and second < values.size:
+                harness.add_newest_reading(newest_second := second, values[second])
+        assert sum(each[3] for each in describe_alarms(harness)) <= max_count, seed

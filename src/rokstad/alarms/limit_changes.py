@@ -1,22 +1,29 @@
-"""The boundaries of evaluated ranges that remain valid after a change of their limit."""
+"""What remains valid of the evaluated ranges' state after a change of their limit."""
 
 from collections.abc import Iterator, Sequence
 
+import numpy as np
+
 from rokstad.alarms.boundaries import Boundary, RangeBoundaries
-from rokstad.alarms.excursions import classify_values, find_boundary
+from rokstad.alarms.excursions import classify_values
 from rokstad.alarms.history import BlockHistory, list_input_ranges
-from rokstad.alarms.model import Trigger
+from rokstad.alarms.model import Alarm, Sample, Trigger
+from rokstad.alarms.persistence import Run
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.storage.coverage import SensorRange
+
+# The seconds at the ends of one installation's ranges that are compared with a tighter limit.
+_MAX_SCANNED_SECONDS = 3600
 
 
 class LimitChange:
     """The change to `trigger` of an installation whose `ranges` have `former` boundaries.
 
-    The alarms were derived under `former_limit`, and late blocks are compared with `trigger`.
-    A boundary therefore remains only if its first reading has the same state under both,
-    and its last samples do not have another one.
+    The alarms were derived under `former_limit`, and late blocks are compared with `trigger`. The
+    boundaries and `runs` remain, so a change that gives every reading the same state has no effect.
+    No reading between the two limits may separate occurrences. Under a tighter limit, a boundary
+    that rests on one is found again. Under a looser one, a late reading must clear both limits.
     """
 
     def __init__(
@@ -26,60 +33,97 @@ class LimitChange:
         former_limit: float,
         ranges: Sequence[Range],
         former: RangeBoundaries,
+        runs: Sequence[Run],
     ) -> None:
         assert trigger.limit is not None
         self._sensor, self._trigger = sensor, trigger
-        self._is_tighter = trigger.compute_level(trigger.limit) < trigger.compute_level(
-            former_limit
-        )
-        self._boundaries = {
-            each: boundary for each in ranges if (boundary := former.find_boundary([each]))
-        }
+        # How far the limit has moved in the direction in which it raises.
+        self.level_change = trigger.compute_level(trigger.limit - former_limit)
+        self._boundaries = {each: former.find_boundary([each]) for each in ranges}
+        self._runs = runs
+        self._scan_seconds = max(2 * sensor.interval_seconds, _MAX_SCANNED_SECONDS // len(ranges))
 
-    def find_input_ranges(self) -> Iterator[SensorRange]:
-        """Yield the ranges of the readings that `select_boundaries` compares."""
+    def find_input_ranges(self, series_start: float) -> Iterator[SensorRange]:
+        """Yield the ranges of the readings that `find_boundaries` compares."""
         window = self._trigger.window_seconds
-        for evaluated, boundary in self._boundaries.items():
-            if boundary.first.value is None and self._is_tighter:
-                yield from list_input_ranges(self._sensor, boundary.first.second, window)
-            if boundary.is_raised_at_end != self._is_tighter:
-                start, end = self._get_tail_range(evaluated)
+        for evaluated in self._boundaries:
+            for start, end in filter(None, self._get_scanned_ranges(evaluated, series_start)):
                 yield from list_input_ranges(self._sensor, start, window, end - start)
 
-    def select_boundaries(self, history: BlockHistory, series_start: float) -> dict[int, Boundary]:
-        """Return the remaining boundaries, by start. No block can precede `series_start`."""
+    def find_boundaries(
+        self, history: BlockHistory, series_start: float, alarms: Sequence[Alarm]
+    ) -> dict[int, Boundary | None]:
+        """Return the boundaries by start. No block can precede `series_start`."""
         return {
-            start: boundary
-            for (start, end), boundary in self._boundaries.items()
-            if (start <= series_start or self._has_same_start(history, boundary))
-            and self._has_same_end(history, boundary, (start, end))
+            evaluated[0]: boundary
+            and self._find_boundary(history, evaluated, boundary, series_start, alarms)
+            for evaluated, boundary in self._boundaries.items()
         }
 
-    def _has_same_start(self, history: BlockHistory, boundary: Boundary) -> bool:
-        second, value = boundary.first.second, boundary.first.value
-        if value is not None:
-            return self._trigger.compute_level(value) >= self._trigger.raise_level
-        if not self._is_tighter:
-            return True
-        value = history.compute_value(self._sensor.address, second, self._trigger.window_seconds)
-        return self._trigger.compute_level(value) < self._trigger.clear_level
+    def is_run_valid(self, run: Run) -> bool:
+        """Return whether `run` is raised already, or its raising readings still raise."""
+        levels = (self._trigger.compute_level(each.value or 0.0) for each in run.samples or ())
+        return run.is_raised or all(level >= self._trigger.raise_level for level in levels)
 
-    def _has_same_end(self, history: BlockHistory, boundary: Boundary, evaluated: Range) -> bool:
-        # A tighter limit clears no raised end, and a looser one raises no cleared end.
-        if boundary.is_raised_at_end == self._is_tighter:
-            return True
-        start, end = self._get_tail_range(evaluated)
-        values = history.compute_values(
-            self._sensor.address, start, end, self._trigger.window_seconds
+    def _find_boundary(
+        self,
+        history: BlockHistory,
+        evaluated: Range,
+        former: Boundary,
+        series_start: float,
+        alarms: Sequence[Alarm],
+    ) -> Boundary | None:
+        """A reading is decisive if it clears the new limit, or has raised one of `alarms`."""
+        (start, end), (head, tail) = evaluated, self._get_scanned_ranges(evaluated, series_start)
+        candidates, is_raised = [former.first], former.is_raised_at_end
+        has_decisive_end = is_raised or tail is not None
+        if head and (clearing := self._scan_readings(history, head, 1)) is not None:
+            candidates = [Sample(second) for second in clearing]
+            candidates += [
+                Sample(second, alarm.last_raise.value)
+                for alarm in alarms
+                for second in (alarm.started_at, alarm.last_raise.second)
+                if head[0] <= second < end
+            ]
+        if tail and (clearing := self._scan_readings(history, tail, -1)) is not None:
+            last_second = clearing[0] if clearing else start
+            is_raised = any(last_second < (each.cleared_at or last_second) < end for each in alarms)
+            has_decisive_end = is_raised or bool(clearing)
+        if not candidates and has_decisive_end:
+            candidates = [Sample(end - 1, alarms[-1].peak.value if is_raised and alarms else None)]
+        first = min(candidates, key=lambda each: each.second, default=None)
+        return Boundary(first, is_raised) if first else None
+
+    def _get_scanned_ranges(
+        self, evaluated: Range, series_start: float
+    ) -> tuple[Range | None, Range | None]:
+        """Return the seconds at each end of `evaluated`, if a reading cleared the limit there."""
+        (start, end), boundary = evaluated, self._boundaries[evaluated]
+        if boundary is None or self.level_change >= 0:
+            return None, None
+        first, is_pending = (
+            boundary.first,
+            any(run.samples and run.start < end <= run.end for run in self._runs),
         )
-        # A newest reading is evaluated before a block stores it.
-        if boundary.first.value is not None and start <= boundary.first.second < end:
-            values[boundary.first.second - start] = boundary.first.value
-        last = find_boundary(classify_values(self._trigger, start, values))
-        # A sample that is missing or within the hysteresis does not change the state.
-        return last is None or last.is_raised_at_end == boundary.is_raised_at_end
+        head = first.second, min(first.second + self._scan_seconds, end)
+        tail = max(start, end - self._scan_seconds), end
+        return (
+            head if first.value is None and series_start < start <= first.second < end else None,
+            None if boundary.is_raised_at_end or is_pending else tail,
+        )
 
-    def _get_tail_range(self, evaluated: Range) -> Range:
-        """Return the end of `evaluated` that has its last sample, even if that is due again."""
-        start, end = evaluated
-        return max(start, end - 2 * self._sensor.interval_seconds), end
+    def _scan_readings(self, history: BlockHistory, seconds: Range, step: int) -> list[int] | None:
+        """Return the `seconds` that clear the limit, from the start, or the end if `step` is -1.
+
+        Return None if no reading before the first of them contradicts the former boundary.
+        """
+        trigger, (start, end) = self._trigger, seconds
+        values = history.compute_values(self._sensor.address, start, end, trigger.window_seconds)
+        signal = classify_values(trigger, start, values)
+        is_clearing = signal.is_decisive & ~signal.is_raising
+        # At the end, readings within the hysteresis do not change the state.
+        is_relevant = signal.is_decisive if step < 0 else np.arange(values.size) == 0
+        indices = np.flatnonzero(is_relevant & ~np.isnan(values))[::step]
+        if not indices.size or is_clearing[indices[0]]:
+            return None
+        return [start + int(index) for index in np.flatnonzero(is_clearing)[::step][:1]]

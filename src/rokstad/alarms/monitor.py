@@ -179,6 +179,7 @@ class LinkMonitor:
                 self._values.evaluate_changes(address, history, now=now)
         self._attach_readings(blocks, sequence)
         self._replace_newest_readings(newest_readings, blocks)
+        self._retain_newest_readings(newest_readings, blocks)
         self._update_service(max(blocks[-1].end, self._update.second), now)
 
     def apply_findings(
@@ -267,6 +268,24 @@ class LinkMonitor:
             is_stored = (each.address, each.second) in stored
             if not is_stored and self._values.is_independent(each.address):
                 self._progress.replace_newest_reading(each.address, each.second)
+
+    def _retain_newest_readings(
+        self, readings: Sequence[NewestReading], records: Sequence[SymbolRecord]
+    ) -> None:
+        """Keep each of `readings` for as long as it is at an end of an evaluated range."""
+        retained = self._progress.newest_readings
+        for each in readings if self.has_value_rules else ():
+            retained.setdefault(each.address, []).append(each)
+        for record in records if retained else ():
+            ranges = self._progress.evaluated[record.address]
+            remaining = [
+                each
+                for each in retained.pop(record.address, ())
+                if find_gaps(ranges, each.start - 1, each.end + 1)
+                and not find_gaps(ranges, each.start, each.end)
+            ]
+            if remaining:
+                retained[record.address] = remaining
 
     def _find_recovery_starts(self) -> dict[int, int]:
         """Return from when readings can separate each new crossing from an active occurrence."""

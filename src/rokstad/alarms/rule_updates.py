@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -147,8 +148,8 @@ class RuleUpdate:
             trigger = self._new_triggers.get((address, "rate_of_change"))
             window = trigger.window_seconds if trigger else 0
             inputs += list_input_ranges(self.sensors[address], second, window)
-        for change in self._index_limit_changes().values():
-            inputs += change.find_input_ranges()
+        for (address, _), change in self._index_limit_changes().items():
+            inputs += change.find_input_ranges(self._get_series_start(address))
         by_address: dict[int, list[Range]] = {}
         for address, start, end in inputs:
             add_range(by_address.setdefault(address, []), start, end)
@@ -157,7 +158,8 @@ class RuleUpdate:
 
     def set_newest_blocks(self, blocks: Iterable[SymbolRecord]) -> None:
         """Supply the stored part of `find_newest_ranges`, and the newest readings."""
-        self._history = BlockHistory(blocks, self.sensors)
+        readings = chain.from_iterable(self._progress.newest_readings.values())
+        self._history = BlockHistory([*readings, *blocks], self.sensors)
 
     def find_ending_alarms(self, alarms: Iterable[Alarm]) -> list[Alarm]:
         """Return those of `alarms` that are active, and that the update cancels."""
@@ -174,32 +176,40 @@ class RuleUpdate:
             end = max(alarm.last_raise.second + 1, self._find_cancellation_second(alarm, second))
             table.clear_alarm(*_get_key(alarm), end, now=now, is_cancelled=True)
         changes = self._index_limit_changes()
-        self._reset_progress()
+        self._reset_progress(changes)
+        self._update_clear_levels(changes)
         self._update_move_thresholds(second)
-        for alarm in table.get_alarms():
-            if alarm.is_active and alarm.peak.value is not None:
-                self._continue_alarm(alarm, now)
+        continued = [e for e in table.get_alarms() if e.is_active and e.peak.value is not None]
+        for alarm in continued:
+            address, condition = self.find_reporting_address(alarm.address), alarm.trigger.condition
+            if trigger := self._value_triggers.get((address, condition)):
+                table.change_trigger(alarm, trigger, now=now)
         for key, trigger in self._new_triggers.items():
-            series_start = series_starts.get(key[0], -math.inf)
-            self._start_threshold(key[0], trigger, changes.get(key), series_start, now)
+            self._start_threshold(key[0], trigger, changes.get(key), now)
+        for alarm in continued:
+            self._continue_run(alarm)
 
     def _index_limit_changes(self) -> dict[_Key, LimitChange]:
-        """Return the changed limits of the series that have a gap and no persistence time."""
+        """Return the changed limits of the installations that have evaluated readings."""
         changes, progress = {}, self._progress
         for key, limit in self._former_limits.items():
             address, condition = key
-            series = self.series[address]
-            if self.has_persistence(*key) or any(
-                condition in progress.runs.get(each.address, ()) for each in series
-            ):
-                continue
-            ranges = progress.get_ranges(*key)
-            if len(ranges) > 1 or len(series) > 1:
+            if ranges := progress.get_ranges(*key):
                 former = progress.boundaries.get(address, {}).get(condition) or RangeBoundaries()
+                runs = [
+                    run
+                    for each in self.series[address]
+                    for run in progress.runs.get(each.address, {}).get(condition, ())
+                ]
                 changes[key] = LimitChange(
-                    self.sensors[address], self._new_triggers[key], limit, ranges, former
+                    self.sensors[address], self._new_triggers[key], limit, ranges, former, runs
                 )
         return changes
+
+    def _get_series_start(self, address: int) -> float:
+        """Return a second before which no block of the series of `address` can arrive."""
+        is_single = len(self.series[address]) == 1
+        return self.state.series_starts.get(address, -math.inf) if is_single else -math.inf
 
     def _is_compared(self, address: int, condition: Condition) -> bool:
         return condition == "invalid_value" or (address, condition) in self._value_triggers
@@ -209,11 +219,9 @@ class RuleUpdate:
         end = None if alarm.address == LINK_ADDRESS else self.series[alarm.address][-1].valid_until
         return second if end is None else min(second, end)
 
-    def _continue_alarm(self, alarm: Alarm, now: float) -> None:
-        """Give an active alarm its new trigger. Its persistence time does not start again."""
+    def _continue_run(self, alarm: Alarm) -> None:
+        """Keep the persistence time of an active alarm from starting again."""
         address, condition = self.find_reporting_address(alarm.address), alarm.trigger.condition
-        if trigger := self._value_triggers.get((address, condition)):
-            self._table.change_trigger(alarm, trigger, now=now)
         ranges = self.merge_ranges(address, condition)
         if ranges and self.has_persistence(address, condition):
             runs = self._progress.runs[self.series[address][-1].address][condition]
@@ -243,12 +251,18 @@ class RuleUpdate:
         """Return the boundary of the newest reading, if that is known and decisive."""
         if (second := self._newest_seconds.get(address)) is None:
             return None
-        window = trigger.window_seconds
+        key, window = (address, trigger.condition), trigger.window_seconds
+        if (
+            key in self._former_limits
+            and not self.get_moved_samples(address)
+            and find_gaps(self._progress.get_ranges(*key), second, second + 1)
+        ):
+            return None  # Its pair of readings has yet to be compared, which the new limit will do.
         own_sample = Sample(second, self._history.compute_value(address, second, window))
         sample = self.get_moved_samples(address).get(window, own_sample)
         return find_boundary(classify_values(trigger, sample.second, np.array([sample.value])))
 
-    def _reset_progress(self) -> None:
+    def _reset_progress(self, changes: Mapping[_Key, LimitChange]) -> None:
         """Drop what belongs to former thresholds. A new window skips the evaluated seconds."""
         progress = self._progress
         unchanged = self._value_triggers.keys() - self._new_triggers.keys()
@@ -263,11 +277,13 @@ class RuleUpdate:
             progress.threshold_addresses.setdefault(trigger.threshold, []).append(address)
             if self.has_persistence(address, condition):
                 series = self.series[address]
-                is_kept = any((each.address, condition) in unchanged for each in series)
+                keys = [(each.address, condition) for each in series]
+                is_kept = any(key in unchanged or key in changes for key in keys)
                 progress.runs.setdefault(series[-1].address, {})[condition] = [
                     run
                     for each in (series if is_kept else ())
                     for run in previous_runs.get(each.address, {}).get(condition, ())
+                    if all(changes[key].is_run_valid(run) for key in keys if key in changes)
                 ]
         starts = progress.threshold_starts | {
             trigger.threshold: progress.newest_end or MIN_SECOND
@@ -284,6 +300,29 @@ class RuleUpdate:
                 evaluated = list(progress.evaluated.get(address, ()))
                 compared = ComparedRanges(trigger.window_seconds, evaluated)
             progress.compared[address] = compared
+
+    def _update_clear_levels(self, changes: Mapping[_Key, LimitChange]) -> None:
+        """Record the former level of each loosened limit, and forget those without a backlog."""
+        progress = self._progress
+        levels = {
+            (address, condition): each
+            for address, by_condition in progress.former_clear_levels.items()
+            for condition, each in by_condition.items()
+            if (address, condition) in changes or (address, condition) not in self._new_triggers
+        }
+        for address, condition in (key for key, each in changes.items() if each.level_change > 0):
+            level = self._new_triggers[address, condition].clear_level
+            level -= changes[address, condition].level_change
+            ranges = self.merge_ranges(address, condition)
+            for key in ((each.address, condition) for each in self.series[address]):
+                levels[key] = ranges[-1][1], min(level, levels.get(key, (0, level))[1])
+        progress.former_clear_levels = {}
+        for (address, condition), (end, level) in levels.items():
+            start = self.state.series_starts.get(address, MIN_SECOND)
+            if self._is_compared(address, condition) and find_gaps(
+                self.get_ranges(address, condition), start, end
+            ):
+                progress.former_clear_levels.setdefault(address, {})[condition] = end, level
 
     def _update_move_thresholds(self, second: int) -> None:
         """Record the thresholds that have been in force since before each series' start."""
@@ -303,37 +342,27 @@ class RuleUpdate:
                 self._progress.move_thresholds[address] = thresholds
 
     def _start_threshold(
-        self,
-        address: int,
-        trigger: Trigger,
-        change: LimitChange | None,
-        series_start: float,
-        now: float,
+        self, address: int, trigger: Trigger, change: LimitChange | None, now: float
     ) -> None:
         """Apply the newest reading. Other readings are decisive only if `change` retains them."""
-        ranges = self._progress.get_ranges(address, trigger.condition)
-        if len(self.series[address]) > 1:
-            series_start = -math.inf
-        by_start: dict[int, Boundary | None] = {
-            start: None
-            for start, _ in ranges
-            # No backfill can precede the series' first range, so that one needs no entry.
-            if start > series_start
-        }
-        retained = change.select_boundaries(self._history, series_start) if change else {}
+        key, series_start = (address, trigger.condition), self._get_series_start(address)
+        ranges = self._progress.get_ranges(*key)
+        # No backfill can precede the series' first range, so that one needs no entry.
+        by_start: dict[int, Boundary | None] = {s: None for s, _ in ranges if s > series_start}
+        if change:
+            alarms = self._table.list_alarms(*key)
+            by_start = change.find_boundaries(self._history, series_start, alarms)
         second = self._newest_seconds.get(address, -math.inf)
-        for start, end in ranges:
-            if start <= second < end:
-                boundary = self._apply_newest_reading(address, trigger, start, now)
-                if boundary and (boundary.is_raised_at_end or start in by_start):
+        for start, end in ranges if not (change and self._table.is_active(*key)) else ():
+            if start <= second < end and (
+                boundary := self._apply_newest_reading(address, trigger, start, now)
+            ):
+                former = by_start.get(start)
+                if former and former.first.second < boundary.first.second:
+                    by_start[start] = Boundary(former.first, boundary.is_raised_at_end)
+                elif boundary.is_raised_at_end or start in by_start:
                     by_start[start] = boundary
-                is_raised = bool(boundary and boundary.is_raised_at_end)
-                if start in retained and retained[start].is_raised_at_end != is_raised:
-                    del retained[start]
-        for start, boundary in retained.items():
-            by_start[start] = boundary
-            if boundary == create_clear_boundary(start):
-                del by_start[start]
+        by_start = {s: each for s, each in by_start.items() if each != create_clear_boundary(s)}
         if by_start:
             by_condition = self._progress.boundaries.setdefault(address, {})
             by_condition[trigger.condition] = RangeBoundaries(by_start=by_start)

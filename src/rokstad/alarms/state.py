@@ -21,7 +21,7 @@ from rokstad.alarms.persistence import Run
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.table import AlarmTable
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.records import Revision
+from rokstad.protocol.records import NewestReading, Revision
 from rokstad.storage.coverage import MIN_SECOND
 
 CHECKPOINT_KEY = "alarms/checkpoint"
@@ -81,6 +81,11 @@ class Progress(msgspec.Struct, array_like=True):
     # For a series without a value yet: the thresholds that have been in force since before its
     # start. They do not apply to `moved_samples`.
     move_thresholds: dict[int, list[Threshold]] = {}
+    # Evaluated readings that no block may have stored yet, with which a new limit is compared.
+    newest_readings: dict[int, list[NewestReading]] = {}
+    # For a limit that was loosened: the end of the seconds before that, and the level below which
+    # a reading of those seconds clears.
+    former_clear_levels: dict[int, dict[Condition, tuple[int, float]]] = {}
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""

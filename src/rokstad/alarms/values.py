@@ -105,13 +105,15 @@ class ValueEvaluator:
             self._evaluate_validity(address, start, values, is_invalid, now)
             values = np.where(is_invalid, np.nan, values)
         for trigger in self.limits.get(address, ()):
-            self._apply_signal(address, trigger, classify_values(trigger, start, values), now)
+            signal = self._classify_values(address, trigger, start, values)
+            self._apply_signal(address, trigger, signal, now)
 
     def evaluate_changes(self, address: int, history: BlockHistory, *, now: float) -> None:
         """Evaluate the new pairs of `history`. A change has the time of its later reading."""
         trigger = self.rate_triggers[address]
         for start, changes in self.pairings[address].compare_readings(history):
-            self._apply_signal(address, trigger, classify_values(trigger, start, changes), now)
+            signal = self._classify_values(address, trigger, start, changes)
+            self._apply_signal(address, trigger, signal, now)
 
     def continue_runs(
         self,
@@ -159,6 +161,17 @@ class ValueEvaluator:
                         self._progress.evaluated.get(sensor.address, ()), second, second + 1
                     ):
                         self.continue_runs(sensor.address, second, (), now=now)
+
+    def _classify_values(
+        self, address: int, trigger: Trigger, start: int, values: FloatArray
+    ) -> Signal:
+        """A reading from before its limit was loosened clears only if it clears the former too."""
+        signal = classify_values(trigger, start, values)
+        if former := self._progress.former_clear_levels.get(address, {}).get(trigger.condition):
+            part = slice(max(former[0] - start, 0))
+            is_clearing = trigger.compute_level(values[part]) < former[1]
+            signal.is_decisive[part] &= signal.is_raising[part] | is_clearing
+        return signal
 
     def _find_empty_ranges(self, address: int) -> list[Range]:
         ranges: list[Range] = []
