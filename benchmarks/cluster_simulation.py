@@ -14,6 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from threadpoolctl import threadpool_limits
 
+from tests.support.simulated_cluster.edge import run_edge_seed
 from tests.support.simulated_cluster.random_run import run_seed
 
 
@@ -22,13 +23,15 @@ def main() -> int:
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--count", type=int, default=2000, help="the number of seeds")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--edge", action="store_true", help="add an edge collector and its faults")
     arguments = parser.parse_args()
+    run = run_edge_seed if arguments.edge else run_seed
     seeds = range(arguments.first, arguments.first + arguments.count)
     totals: Counter[str] = Counter()
     failed_seeds = []
     start_time = time.monotonic()
     with ProcessPoolExecutor(arguments.processes, None, threadpool_limits, (1,)) as pool:
-        for seed, future in [(seed, pool.submit(run_seed, seed)) for seed in seeds]:
+        for seed, future in [(seed, pool.submit(run, seed)) for seed in seeds]:
             if error := future.exception():
                 failed_seeds.append(seed)
                 print(f"seed {seed}: {error!r:.400}", flush=True)

@@ -198,6 +198,19 @@ class ClusterDirectory:
             write_private_file(path, issue_identity(authority, kind.value))
         self._write_trust(nodes)
 
+    def write_edge_credentials(self, directory: Path, name: str, hosts: Sequence[str]) -> None:
+        """Write a gateway's files to `directory`, with an identity that can serve at `hosts`."""
+        for host in hosts:
+            _identify_machine(host)  # Refuses an invalid name.
+        # A gateway of an earlier release lacks the authority with which it verifies its edge.
+        self._write_trust([])
+        for file_name in (AUTHORITY_FILE, CLIENT_AUTHORITY_FILE, ADDRESS_FILE):
+            content = (self.path / PeerKind.GATEWAY / file_name).read_bytes()
+            write_private_file(directory / file_name, content)
+        authority = self._get_authority_path(_CLIENT_AUTHORITY).read_bytes()
+        identity = issue_identity(authority, name, [*hosts, *_LOCAL_HOSTS])
+        write_private_file(directory / IDENTITY_FILE, identity)
+
     def find_unfinished_step(self) -> RotationStep | None:
         """Return the step of a rotation that was interrupted."""
         return next((step for step in RotationStep if self._get_step_path(step).exists()), None)
@@ -282,7 +295,7 @@ class ClusterDirectory:
         names = [node.name for node in nodes]
         for purpose, file_name, directories in (
             (_NODE_AUTHORITY, AUTHORITY_FILE, [*_CLIENT_KINDS, *names]),
-            (_CLIENT_AUTHORITY, CLIENT_AUTHORITY_FILE, names),
+            (_CLIENT_AUTHORITY, CLIENT_AUTHORITY_FILE, [PeerKind.GATEWAY, *names]),
         ):
             bundle = b"".join(map(extract_certificate, self._read_authorities(purpose)))
             for directory in directories:

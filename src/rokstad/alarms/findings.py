@@ -24,6 +24,8 @@ _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
     "collector_failure": "critical",
     "replica_wait": "critical",
     "site_unavailable": "critical",
+    "edge_unavailable": "warning",
+    "edge_spool": "critical",
 }
 
 

@@ -36,6 +36,8 @@ Condition = Literal[
     "collector_failure",
     "replica_wait",
     "site_unavailable",
+    "edge_unavailable",
+    "edge_spool",
 ]
 EventType = Literal[
     "raised",

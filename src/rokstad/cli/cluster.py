@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from rokstad.cli import cluster_keys, cluster_nodes, cluster_sensors, cluster_settings
+from rokstad.cli import cluster_keys, cluster_nodes, cluster_sensors, cluster_settings, edge
 from rokstad.cli.cluster_options import (
     DEFAULT_BASE_PORT,
     DirectoryArgument,
@@ -101,6 +101,8 @@ cluster_app.command("replace-sensors")(cluster_sensors.replace_sensors)
 cluster_app.command("reconfigure-sensors")(cluster_sensors.reconfigure_sensors)
 cluster_app.command("move-sensors")(cluster_sensors.move_sensors)
 cluster_app.command("retire-sensors")(cluster_sensors.retire_sensors)
+cluster_app.command("abandon-spool")(edge.abandon_spool)
+cluster_app.command("revoke-edge")(edge.revoke_edge)
 cluster_app.command("create-admin-token")(cluster_keys.create_admin_token)
 cluster_app.command("renew-certificates")(cluster_keys.renew_certificates)
 cluster_app.command("rotate-authorities")(cluster_keys.rotate_authorities)

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from msgspec import UNSET
+from msgspec import UNSET, to_builtins
 from msgspec.structs import asdict
 
 from rokstad.cli.cluster_nodes import print_zone_risks
@@ -16,8 +16,9 @@ from rokstad.errors import InvalidInputError, UnavailableError
 
 
 def show_configuration(directory: DirectoryArgument) -> None:
-    """Print the settings, the nodes and the links that are moving, as JSON."""
+    """Print the settings, the nodes, the edge collectors and the moving links, as JSON."""
     from rokstad.admin.administrator import Administrator
+    from rokstad.configuration.edges import read_edges
 
     with Administrator(directory) as administrator:
         configuration = administrator.fetch_configuration()
@@ -31,6 +32,8 @@ def show_configuration(directory: DirectoryArgument) -> None:
         ],
         "moving_links": sorted(configuration.placement_targets),
     }
+    if (register := read_edges(configuration)).events:
+        summary |= {"edges": to_builtins(register.edges), "edge_log": to_builtins(register.events)}
     print_json(summary)
 
 

@@ -1,5 +1,6 @@
 """The demo command."""
 
+import dataclasses
 import signal
 import tempfile
 import time
@@ -72,7 +73,7 @@ def run_demo(
 
 
 def _generate_scenario(directory: Path, seconds: int) -> "Scenario":
-    from rokstad.formats.scenario import load_scenario
+    from rokstad.formats.scenario import BackhaulOutage, load_scenario
     from rokstad.simulation.synthetic.generator import generate_scenario
     from rokstad.simulation.synthetic.settings import FieldSettings
 
@@ -84,7 +85,9 @@ def _generate_scenario(directory: Path, seconds: int) -> "Scenario":
         duration=duration,
         start=int(time.time()) - duration + seconds,
     )
-    return load_scenario(generate_scenario(directory, settings))
+    scenario = load_scenario(generate_scenario(directory, settings))
+    outage = BackhaulOutage(scenario.sensors[0].link, start=duration // 2, duration=duration // 4)
+    return dataclasses.replace(scenario, events=(*scenario.events, outage))
 
 
 def _collect_readings(scenario: "Scenario", output_directory: Path, speed: float) -> dict[str, Any]:
@@ -113,5 +116,10 @@ def _collect_readings(scenario: "Scenario", output_directory: Path, speed: float
         with create_progress() as progress:
             task = progress.add_task("", total=total)
             return replay_scenario(
-                scenario, cluster, output_directory, speed=speed, report_progress=report_progress
+                scenario,
+                cluster,
+                output_directory,
+                speed=speed,
+                report_progress=report_progress,
+                report_event=lambda text: typer.echo(f"      {text}"),
             )

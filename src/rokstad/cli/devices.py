@@ -23,8 +23,27 @@ DEFAULT_GATEWAY_ADDRESS = "127.0.0.1:8399"
 
 def provision_link(
     cluster: ClusterOption,
-    link: Annotated[str, typer.Option(metavar="ID", help="A link of the running cluster.")],
     output: Annotated[Path, typer.Option(metavar="DIR", file_okay=False)],
+    links: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--link", metavar="ID", help="A link of the running cluster. --edge takes several."
+        ),
+    ] = None,
+    edge: Annotated[
+        bool, typer.Option("--edge", help="Register an edge collector, and write only its files.")
+    ] = False,
+    dam: Annotated[
+        str | None, typer.Option(metavar="ID", help="With --edge: all links of this dam.")
+    ] = None,
+    name: Annotated[
+        str | None,
+        typer.Option(help="With --edge: its name.", show_default="the dam or first link"),
+    ] = None,
+    api_hosts: Annotated[
+        list[str] | None,
+        typer.Option("--api-host", metavar="HOST", help="With --edge: a name of its API's host."),
+    ] = None,
     radio_profile: Annotated[
         str | None,
         typer.Option(
@@ -49,7 +68,16 @@ def provision_link(
         typer.Option("--former-devices", help="Include replaced, moved and retired devices."),
     ] = False,
 ) -> None:
-    """Write the settings and keys of a link's gateway and of each of its sensors."""
+    """Write the settings and keys of a link's gateway and sensors, or of an edge collector."""
+    if edge:
+        _provision_edge(cluster, output, links or [], dam, name, api_hosts or [])
+        return
+    if dam is not None or name is not None or api_hosts:
+        raise InvalidInputError("--dam, --name and --api-host need --edge")
+    if not links or len(links) > 1:
+        raise InvalidInputError(f"--link must be given once, got {len(links or ())} values")
+    link = links[0]
+
     from rokstad.configuration.model import Configuration
     from rokstad.context.settings import SENSOR_DIRECTORY, read_radio_key
     from rokstad.devices.device_files import GATEWAY_FILE, write_device_files
@@ -77,8 +105,36 @@ def provision_link(
         raise InvalidInputError(f"--link: the cluster has no link {link!r}")
     config = configuration.build_link_config(link, radio_key, budget)
     sensor_ids = write_device_files(config, output, includes_former=former_devices)
-    for path, name in ((output / GATEWAY_FILE, link), *sensor_ids.items()):
-        typer.echo(f"{path}\t{format_cell(name)}")
+    for path, device in ((output / GATEWAY_FILE, link), *sensor_ids.items()):
+        typer.echo(f"{path}\t{format_cell(device)}")
+
+
+def _provision_edge(
+    cluster: Path,
+    output: Path,
+    links: list[str],
+    dam: str | None,
+    name: str | None,
+    api_hosts: list[str],
+) -> None:
+    from rokstad.admin.administrator import Administrator
+    from rokstad.admin.edges import register_edge
+    from rokstad.cli.cluster_sensors import create_author
+    from rokstad.context.settings import SENSOR_DIRECTORY, read_radio_key
+    from rokstad.edge.edge_file import write_edge_file
+
+    if (dam is None) == (not links):
+        raise InvalidInputError("--edge needs either --dam or --link")
+    radio_key = read_radio_key(cluster / SENSOR_DIRECTORY)
+    if dam is not None:
+        with Administrator(cluster) as administrator:
+            inventory = administrator.fetch_configuration().links
+        if not (links := [link for link, sensors in inventory.items() if sensors[0].dam == dam]):
+            raise InvalidInputError(f"--dam: the cluster has no dam {dam!r}")
+    name = (dam or links[0]) if name is None else name
+    configuration = register_edge(cluster, name, links, output, create_author(""), api_hosts)
+    path = write_edge_file(configuration, name, radio_key, output)
+    typer.echo(f"{path}\t{format_cell(name)}")
 
 
 def start_gateway(
@@ -93,6 +149,14 @@ def start_gateway(
             help="Keeps the duty cycle across restarts.", show_default="in the user's cache"
         ),
     ] = None,
+    edge: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST:PORT",
+            envvar="ROKSTAD_EDGE",
+            help="The --listen of the link's edge collector.",
+        ),
+    ] = None,
 ) -> None:
     """Relay one link's radio packets between UDP and the cluster, until SIGINT or SIGTERM."""
     from platformdirs import user_cache_path
@@ -102,12 +166,13 @@ def start_gateway(
     from rokstad.node.logs import configure_logging
     from rokstad.processes import run_until_signal
 
-    address, settings = _parse_address("--listen", listen), read_device_file(file, GatewayFile)
+    address, settings = parse_address("--listen", listen), read_device_file(file, GatewayFile)
+    edge_address = parse_address("--edge", edge) if edge else None
     configure_logging(link=settings.link)
     name = hashlib.blake2s(f"{settings.link} {listen}".encode(), digest_size=8).hexdigest()
     airtime_path = airtime_file or user_cache_path("rokstad") / "airtime" / f"{name}.json"
     with suppress(KeyboardInterrupt):
-        run_until_signal(drive_gateway(settings, cluster, address, airtime_path))
+        run_until_signal(drive_gateway(settings, cluster, address, airtime_path, edge_address))
 
 
 def start_sensor(
@@ -143,7 +208,7 @@ def start_sensor(
     from rokstad.devices.file_flash import Installation, open_flash
     from rokstad.devices.sensor_process import drive_sensor
 
-    address, settings = _parse_address("--gateway", gateway), read_device_file(file, SensorFile)
+    address, settings = parse_address("--gateway", gateway), read_device_file(file, SensorFile)
     configure_logging(sensor_id=settings.sensor_id)
     description = f"{settings.sensor_id} ({settings.link}, address {settings.provisioning.address})"
     installation = Installation(description, settings.sensor_id, settings.provisioning.error_bound)
@@ -179,7 +244,8 @@ def _build_budget(profile: str | None, **options: float | None) -> "RadioBudget"
     return budget
 
 
-def _parse_address(option: str, text: str) -> tuple[str, int]:
+def parse_address(option: str, text: str) -> tuple[str, int]:
+    """Return the host and the port in the value `text` of `option`."""
     host, _, port = text.rpartition(":")
     if not (host.strip("[]") and port.isdecimal() and len(port) <= 5 and 0 < int(port) < 1 << 16):
         raise InvalidInputError(f"{option} must be HOST:PORT, got {text!r}")

@@ -7,7 +7,7 @@ import typer
 from rokstad.cli.cluster_options import split_list
 from rokstad.cli.options import ClusterOption
 from rokstad.cli.progress import create_progress
-from rokstad.cli.runs import MaxAgeOption, OutputOption, ScenarioArgument, print_summary
+from rokstad.cli.runs import EdgeOption, MaxAgeOption, OutputOption, ScenarioArgument, print_summary
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.link import DEFAULT_MAX_AGE
 
@@ -55,6 +55,7 @@ def start_field(
             help="Store an imported recording at one row per second, whatever its interval.",
         ),
     ] = False,
+    edge: EdgeOption = True,
 ) -> None:
     """Run a scenario's sensors, radios and gateways until a cluster has acknowledged them."""
     from rokstad.formats.scenario import load_scenario, read_row_interval
@@ -68,7 +69,9 @@ def start_field(
             "store them permanently with timestamps 1 s apart; import them with --keep-interval, "
             "or pass --allow-false-timestamps for a test cluster"
         )
-    options = FieldOptions(cluster, output_directory, speed, split_list(links), start_now, workers)
+    options = FieldOptions(
+        cluster, output_directory, speed, split_list(links), start_now, workers, edge
+    )
     configure_logging()
     with create_progress() as progress:
         task = progress.add_task("Sampling", total=None)
@@ -89,6 +92,7 @@ def start_replay(
     nodes: Annotated[int, typer.Option(min=1, max=100, help="Number of node processes.")] = 3,
     speed: SpeedOption = 1.0,
     max_age: MaxAgeOption = DEFAULT_MAX_AGE,
+    edge: EdgeOption = True,
 ) -> None:
     """Run a scenario through a temporary local cluster and a consumer of its HTTP stream."""
     from rokstad.formats.scenario import load_scenario
@@ -106,6 +110,7 @@ def start_replay(
                 cluster,
                 output_directory,
                 speed=speed,
+                has_edges=edge,
                 report_progress=lambda reading_count: progress.advance(task, reading_count),
             )
     print_summary(summary, output_directory)

@@ -41,6 +41,7 @@ _COMMANDS_BY_TOPIC = {
     "Devices": {
         "provision": "devices:provision_link",
         "gateway": "devices:start_gateway",
+        "edge": "edge:start_edge",
         "sensor": "devices:start_sensor",
     },
 }

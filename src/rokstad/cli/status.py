@@ -28,7 +28,7 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     if as_json:
         print_json(msgspec.to_builtins(view))
     else:
-        for print_section in (_print_nodes, _print_links):
+        for print_section in (_print_nodes, _print_links, *[_print_edges] * bool(view.edges)):
             print_section(view)
             typer.echo()
         _print_summary(view)
@@ -110,6 +110,23 @@ def _print_links(view: "ClusterView") -> None:
         rows.append((link.link, state, link.sensor_count, link.owner, replicas, link.age, *radio))
     titles = ["Link", "State", "Sensors", "Owner", "Replicas up", "Age (s)"]
     print_table([*titles, "Budget", "Loss", "Saving", "Spare sensors"], rows)
+
+
+def _print_edges(view: "ClusterView") -> None:
+    rows = [
+        (
+            edge.name,
+            edge.state,
+            len(edge.links),
+            edge.spool_readings,
+            None if edge.spool_bytes is None else f"{edge.spool_bytes / 1e6:,.1f}",
+            _format_percent(edge.used_share),
+            edge.catch_up_seconds,
+        )
+        for edge in view.edges
+    ]
+    titles = ["Edge collector", "State", "Links", "Spooled readings", "Spool (MB)", "Spool used"]
+    print_table([*titles, "Catch-up (s)"], rows)
 
 
 def _format_percent(fraction: float | None) -> str | None:

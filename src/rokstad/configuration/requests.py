@@ -5,13 +5,14 @@ from typing import Annotated
 import msgspec
 from msgspec.structs import replace
 
+from rokstad.configuration.edges import EdgeCommand
 from rokstad.configuration.model import Configuration, RequestOutcome
 from rokstad.configuration.node_commands import NodeCommand
 from rokstad.configuration.sensor_commands import SensorCommand
 from rokstad.configuration.token_commands import TokenCommand
 from rokstad.errors import UnavailableError
 
-AnyCommand = NodeCommand | SensorCommand | TokenCommand
+AnyCommand = NodeCommand | SensorCommand | TokenCommand | EdgeCommand
 
 # A sender repeats a request for seconds, in which far fewer requests are committed.
 MAX_OUTCOME_COUNT = 1024

@@ -13,7 +13,9 @@ from rokstad.configuration.zones import (
     describe_placement_risks,
 )
 from rokstad.context.components import Component
+from rokstad.delivery.edge_views import add_edges
 from rokstad.delivery.views import ClusterView
+from rokstad.ownership.edge_messages import SpoolStatus
 
 # Those whose problems concern every dam on a node, and name no link, channel or feed.
 _MACHINE_COMPONENTS: set[Component] = {
@@ -37,6 +39,8 @@ class NodeHealth(msgspec.Struct, frozen=True):
     problems: dict[Component, str] = {}
     # Whether the node has yet to recover its configuration, or to vote as a member of etcd.
     is_joining: bool = False
+    # By owned link, the recent report of its edge collector.
+    spools: dict[str, SpoolStatus] = {}
 
 
 def add_health(
@@ -71,6 +75,8 @@ def add_health(
         view.problems.append(
             f"{blocked_count} link(s) have no majority of replicas that can write."
         )
+    spools = {link: each for report in reports.values() for link, each in report.spools.items()}
+    add_edges(view, configuration, spools)
     reachable = [node.name for node in view.nodes if node.is_reachable]
     view.problems += [
         *describe_lost_zones(configuration, reachable),

@@ -187,6 +187,25 @@ class NodeView:
     is_joining: bool = False
 
 
+EdgeState = Literal["standby", "collecting", "uploading", "unreachable", "abandoned"]
+
+
+@dataclass(slots=True)
+class EdgeView:
+    """An edge collector. The figures are null unless it reaches the owner of one of its links.
+
+    `used_share` is the part of the spool's disk space that is in use.
+    """
+
+    name: str
+    links: list[str]
+    state: EdgeState
+    spool_bytes: int | None = None
+    spool_readings: int | None = None
+    used_share: float | None = None
+    catch_up_seconds: int | None = None
+
+
 @dataclass(slots=True)
 class ClusterView:
     """Body of /cluster.
@@ -202,6 +221,7 @@ class ClusterView:
     nodes: list[NodeView]
     links: list[LinkView]
     problems: list[str] = field(default_factory=list)
+    edges: list[EdgeView] = field(default_factory=list)
 
 
 @dataclass(slots=True)

@@ -10,6 +10,7 @@ from rokstad.devices.device_files import GatewayFile
 from rokstad.devices.duty_cycle import DutyCycle, load_duty_cycle
 from rokstad.devices.udp_radio import SocketAddress, UdpRadio
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.gateway.edge_messages import GATEWAY_CHANNEL
 from rokstad.gateway.link_time import (
     MAX_ROUND_TRIP_US,
     ClockSample,
@@ -19,9 +20,10 @@ from rokstad.gateway.link_time import (
 )
 from rokstad.gateway.stalls import POLL_INTERVAL_SECONDS
 from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_raw_us, read_system_us
+from rokstad.net.edge_identity import create_edge_transport, format_edge_peer
 from rokstad.net.gateway_driver import READ_CLOCKS, GatewayDriver
 from rokstad.net.session import ClusterSession
-from rokstad.net.transport import PeerKind
+from rokstad.net.transport import PeerKind, Transport
 from rokstad.processes import run_concurrently
 from rokstad.protocol.link import MICROSECONDS, Packet
 
@@ -35,6 +37,10 @@ _RETRY_INTERVAL_SECONDS = 0.25
 _MAX_FAST_ROUND_TRIP_US = 100_000
 # The timeout of that wait.
 _CHECK_TIMEOUT_US = 300_000
+# The edge collector votes once the nodes have not for this long.
+_EDGE_VOTE_AFTER_US = 5 * MICROSECONDS
+# Its name in the message of a disagreement.
+_EDGE_VOTER = "the edge collector"
 # The interval between log entries with the counters.
 _LOG_INTERVAL_SECONDS = 60
 _logger = structlog.get_logger()
@@ -44,9 +50,14 @@ class _UdpGateway(asyncio.DatagramProtocol):
     """Neither ticks nor answers sensors while link time awaits a vote."""
 
     def __init__(
-        self, settings: GatewayFile, session: ClusterSession, duty_cycle: DutyCycle
+        self,
+        settings: GatewayFile,
+        session: ClusterSession,
+        duty_cycle: DutyCycle,
+        edge: Transport | None = None,
     ) -> None:
         self._link, self._session = settings.link, session
+        self._edge, self._edge_peer = edge, format_edge_peer(settings.link)
         self._radio = UdpRadio(
             settings.budget,
             settings.datagram_key,
@@ -54,7 +65,19 @@ class _UdpGateway(asyncio.DatagramProtocol):
             duty_cycle=duty_cycle,
             record_sensor_time=self._record_sensor_time,
         )
-        self._driver = GatewayDriver(session, {self._link: settings.budget}, self._transmit_beacon)
+        self._driver = GatewayDriver(
+            session,
+            {self._link: settings.budget},
+            self._transmit_beacon,
+            edge_links=[self._link] if edge else [],
+            send_to_edge=lambda frame: (
+                edge and edge.send_message(self._edge_peer, GATEWAY_CHANNEL, frame)
+            ),
+        )
+        if edge:
+            edge.register_message_handler(GATEWAY_CHANNEL, self._driver.receive_edge_frame)
+        # When enough nodes last answered a vote, or else the start of this process.
+        self._node_vote_us = read_monotonic_us()
         self._time = LinkTime(
             self._link, now_us=read_monotonic_us(), gateway_name=self._driver.name
         )
@@ -117,6 +140,11 @@ class _UdpGateway(asyncio.DatagramProtocol):
                 self._fast_voters.intersection_update(voters)
                 samples = await asyncio.gather(*map(self._query_clocks, voters))
                 self._count_votes(dict(zip(voters, samples, strict=True)))
+                if 2 * sum(map(bool, samples)) >= len(voters):
+                    self._node_vote_us = read_monotonic_us()
+            if self._edge and read_monotonic_us() - self._node_vote_us >= _EDGE_VOTE_AFTER_US:
+                sample = await self._read_clocks(self._edge, self._edge_peer, MAX_ROUND_TRIP_US)
+                self._count_votes({_EDGE_VOTER: sample})
 
     async def _check_time(self) -> None:
         """Hold a vote at once if this machine has paused since the last one."""
@@ -127,20 +155,24 @@ class _UdpGateway(asyncio.DatagramProtocol):
     async def _query_clocks(
         self, node: str, timeout_us: int = MAX_ROUND_TRIP_US
     ) -> ClockSample | None:
-        query, sent_us = self._time.create_query(), read_monotonic_us()
-        try:
-            report = await READ_CLOCKS.send_request(
-                self._session.transport, node, query, timeout_us / MICROSECONDS
-            )
-        except UnavailableError:
-            self._fast_voters.discard(node)
-            return None
-        received_us = read_monotonic_us()
-        if received_us - sent_us <= _MAX_FAST_ROUND_TRIP_US:
+        sample = await self._read_clocks(self._session.transport, node, timeout_us)
+        if sample and sample.received_us - sample.sent_us <= _MAX_FAST_ROUND_TRIP_US:
             self._fast_voters.add(node)
         else:
             self._fast_voters.discard(node)
-        return ClockSample(report, sent_us, received_us)
+        return sample
+
+    async def _read_clocks(
+        self, transport: Transport, peer: str, timeout_us: int
+    ) -> ClockSample | None:
+        query, sent_us = self._time.create_query(), read_monotonic_us()
+        try:
+            report = await READ_CLOCKS.send_request(
+                transport, peer, query, timeout_us / MICROSECONDS
+            )
+        except UnavailableError:
+            return None
+        return ClockSample(report, sent_us, read_monotonic_us())
 
     def _count_votes(self, replies: dict[str, ClockSample | None]) -> None:
         step_count, problem = self._time.step_count, self._time.problem
@@ -185,6 +217,7 @@ class _UdpGateway(asyncio.DatagramProtocol):
             _logger.info(
                 "status",
                 has_link_time=self._read_time() is not None,
+                uses_edge=gateway.uses_edge,
                 unanswered_seconds=gateway.unanswered_count,
                 dropped_seconds=gateway.dropped_tick_count,
                 refused_replies=gateway.refused_reply_count,
@@ -199,17 +232,23 @@ async def drive_gateway(
     cluster_directory: Path,
     listen_address: tuple[str, int],
     airtime_path: Path,
+    edge_address: tuple[str, int] | None = None,
 ) -> None:
-    """Relay between one link's radio and its owner, until cancelled."""
+    """Relay between one link's radio and its owner or edge collector, until cancelled."""
     duty_cycle = load_duty_cycle(settings.budget.downlink_duty_cycle, airtime_path)
     async with aclosing(ClusterSession(cluster_directory, PeerKind.GATEWAY)) as session:
-        # The link's replicas may be a minority of the nodes, and that may not know a new link.
-        known_links = (await session.fetch_configuration(needs_majority=False)).links
-        if (
-            settings.link not in known_links
-            and settings.link not in (await session.fetch_configuration()).links
-        ):
-            raise InvalidInputError(
-                f"{cluster_directory}: the cluster has no link {settings.link!r}"
-            )
-        await _UdpGateway(settings, session, duty_cycle).run(listen_address)
+        if edge_address is None:
+            await _validate_link(session, settings.link, cluster_directory)
+            await _UdpGateway(settings, session, duty_cycle).run(listen_address)
+            return
+        # With an edge, the gateway must start while no node is reachable.
+        directory = cluster_directory / PeerKind.GATEWAY
+        with closing(create_edge_transport(directory, settings.link, edge_address)) as edge:
+            await _UdpGateway(settings, session, duty_cycle, edge).run(listen_address)
+
+
+async def _validate_link(session: ClusterSession, link: str, cluster_directory: Path) -> None:
+    # The link's replicas may be a minority of the nodes, and that may not know a new link.
+    known_links = (await session.fetch_configuration(needs_majority=False)).links
+    if link not in known_links and link not in (await session.fetch_configuration()).links:
+        raise InvalidInputError(f"{cluster_directory}: the cluster has no link {link!r}")

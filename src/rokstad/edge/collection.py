@@ -34,13 +34,15 @@ class Collection:
     ) -> None:
         self.session, self.epoch, self.neighbourhood = batch.session, saved.epoch, neighbourhood
         self.config = LinkConfig(link, saved.sensors, master_key, batch.budget, saved.max_age)
-        self._inherited = batch.open_grants
+        self._inherited, revision = batch.open_grants, saved.summary.rate_revision
+        self._rate_revision = batch.open_grants.rate_revision if batch.open_grants else revision
+        # Only the gateway's record of the last beacon can show that no rate has changed since.
+        is_verifiable = batch.open_grants is not None or not saved.summary.rates
         self.collector = LinkCollector(
             self.config,
             epoch=saved.epoch,
             summary=saved.summary,
-            # Only the gateway's record of the last beacon can show that no rate has changed since.
-            is_rate_table_complete=batch.open_grants is not None or not saved.summary.rates,
+            is_rate_table_complete=is_verifiable and self._rate_revision <= revision,
             neighbourhood=neighbourhood,
             second=batch.ticks[0].second - 1,
             open_grants=batch.open_grants,
@@ -63,8 +65,8 @@ class Collection:
         return records, TickReply(batch.session, batch.epoch, second, second, beacons, grants)
 
     def _get_open_grants(self) -> OpenGrants:
-        """Keep what the gateway knows of the register, which may be newer than the edge's."""
-        grants = self.collector.get_open_grants()
+        """Keep what the gateway knows of the cluster's rates and register."""
+        grants = replace(self.collector.get_open_grants(), rate_revision=self._rate_revision)
         if inherited := self._inherited:
             ends, starts = inherited.inventory_ends, inherited.fixed_starts
             return replace(grants, inventory_ends=ends, fixed_starts=starts)

@@ -98,6 +98,12 @@ class EdgeHost:
         # The owner and the epoch to which each link's uploads go.
         self._destinations: dict[str, object] = {}
 
+    @property
+    def used_share(self) -> float:
+        """The spool's share of `capacity_bytes`."""
+        is_full = self.spool.byte_count >= self.capacity_bytes
+        return 1.0 if is_full else self.spool.byte_count / self.capacity_bytes
+
     def get_status(self, link: str) -> messages.SpoolStatus:
         edge_link, index = self.links[link], self.spool.indices[link]
         rate, byte_count = self._uploader.window.bytes_per_second, self.spool.byte_count
@@ -107,7 +113,7 @@ class EdgeHost:
             byte_count=index.byte_count,
             reading_count=index.reading_count,
             backlog_start=edge_link.state.find_backlog_start(),
-            used_share=min(byte_count / max(self.capacity_bytes, 1), 1.0),
+            used_share=self.used_share,
             catch_up_seconds=math.ceil(byte_count / rate) if rate else None,
         )
 
@@ -180,7 +186,7 @@ class EdgeHost:
         return frames
 
     def _can_collect(self, edge_link: EdgeLink) -> bool:
-        return edge_link.has_current_key and self.spool.byte_count < self.capacity_bytes
+        return edge_link.has_current_key and self.used_share < 1
 
     def _is_uploading(self, link: str) -> bool:
         progress_time = self._uploader.progress_times.get(link, -math.inf)
@@ -233,7 +239,7 @@ class EdgeHost:
         self.crossings += crossings
         critical = [
             Block(sensor.address, second, second + 1, pack_symbols(np.array([symbol], np.int64)))
-            for sensor, _, second, symbol, _ in crossings
+            for sensor, _, second, symbol in crossings
         ]
         edge_link.state.add_collected_records(records, critical)
         readings.update_latest(records, is_saved=False)

@@ -18,13 +18,12 @@ _REARM_SECONDS = 60
 
 
 class Crossing(NamedTuple):
-    """A sample at or beyond the quantizer index `limit`."""
+    """A sample at or beyond a critical limit."""
 
     sensor: SensorInfo
     condition: Condition
     second: int
     symbol: int
-    limit: int
 
 
 class LatestSample(NamedTuple):
@@ -80,4 +79,4 @@ class LocalReadings:
                     self._runs[key] = min(run[0], second), max(run[1], second)
                 elif run is None or second > run[1]:
                     self._runs[key] = second, second
-                    yield Crossing(sensor, condition, second, int(symbols[index]), limit)
+                    yield Crossing(sensor, condition, second, int(symbols[index]))

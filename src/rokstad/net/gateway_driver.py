@@ -6,7 +6,7 @@ import os
 import random
 import socket
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from rokstad.errors import UnavailableError
 from rokstad.gateway.host import GatewayHost
@@ -37,7 +37,10 @@ class GatewayDriver:
         transmit_beacon: Callable[[str, Packet], object],
         *,
         reports_commits: bool = False,
+        edge_links: Collection[str] = (),
+        send_to_edge: Callable[[bytes], object] = lambda _: None,
     ) -> None:
+        """Frames about `edge_links` go to `send_to_edge`, and replies to `receive_edge_frame`."""
         self.name = f"{socket.gethostname():.64} (process {os.getpid()})"
         self.host = GatewayHost(
             budgets,
@@ -45,11 +48,12 @@ class GatewayDriver:
             random.Random(),
             name=self.name,
             reports_commits=reports_commits,
+            edge_links=edge_links,
         )
-        # Set whenever a node replies.
+        # Set whenever a node or the edge collector replies.
         self.reply_event = asyncio.Event()
         self._session = session
-        self._transmit_beacon = transmit_beacon
+        self._transmit_beacon, self._send_to_edge = transmit_beacon, send_to_edge
         self._unknown_node_event = asyncio.Event()
         session.transport.register_message_handler(CHANNEL, self._receive_frame)
 
@@ -61,10 +65,21 @@ class GatewayDriver:
         for node, frame in self.host.drain_frames():
             if node not in self._session.nodes:
                 self._unknown_node_event.set()
-            self._session.transport.send_message(node, CHANNEL, frame)
+            self.send_node_frame(node, frame)
+        if edge_frame := self.host.drain_edge_frame():
+            self._send_to_edge(edge_frame)
+
+    def send_node_frame(self, node: str, frame: bytes) -> None:
+        self._session.transport.send_message(node, CHANNEL, frame)
+
+    def receive_edge_frame(self, _peer: str, frame: bytes) -> None:
+        self._transmit_beacons(self.host.receive_edge_frame(frame))
 
     def _receive_frame(self, node: str, frame: bytes) -> None:
-        for link, beacon in self.host.receive_frame(node, frame):
+        self._transmit_beacons(self.host.receive_frame(node, frame))
+
+    def _transmit_beacons(self, beacons: Sequence[tuple[str, Packet]]) -> None:
+        for link, beacon in beacons:
             self._transmit_beacon(link, beacon)
         self.send_frames()
         self.reply_event.set()

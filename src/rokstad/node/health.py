@@ -13,6 +13,7 @@ from rokstad.node.alarms.service import AlarmService
 from rokstad.node.etcd.binary import find_etcd
 from rokstad.notifications.mqtt.service import MqttService
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.edge_messages import SpoolStatus
 from rokstad.storage.archiver import RESERVED_BYTES
 
 
@@ -25,7 +26,9 @@ class HealthReporter:
         data_plane: DataPlaneService,
         alarms: AlarmService,
         mqtt: MqttService,
+        collect_spools: Callable[[], dict[str, SpoolStatus]] = dict,
     ) -> None:
+        self._collect_spools = collect_spools
         self._context = context
         self._data_plane = data_plane
         self._alarms = alarms
@@ -52,7 +55,9 @@ class HealthReporter:
             self._context.configuration_freshness is not Freshness.RECOVERED
             or self._context.is_etcd_member_joining()
         )
-        return NodeHealth(self._version, self._etcd_version, problems, is_joining)
+        return NodeHealth(
+            self._version, self._etcd_version, problems, is_joining, self._collect_spools()
+        )
 
     async def _answer_request(self, _request: None) -> NodeHealth:
         return self.create_report()

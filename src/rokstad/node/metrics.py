@@ -15,6 +15,7 @@ from prometheus_client.registry import Collector
 
 from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.alarms.views import list_dams
+from rokstad.configuration.edges import EdgeRegister, read_edges
 from rokstad.configuration.model import Inventory
 from rokstad.context.components import Component
 from rokstad.context.node_context import NodeContext
@@ -27,6 +28,7 @@ from rokstad.node.health import HealthReporter, count_checksum_failures
 from rokstad.node.key_service import KeyService
 from rokstad.notifications.mqtt.service import MqttService
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.edge_messages import SpoolStatus
 from rokstad.web.auth.dam_scope import CallerScope, DamScope
 
 _CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -54,6 +56,14 @@ _PATH_GAUGES = (
     ("max_sensor_retries_per_block", "max_retries_per_block", "The most retries of any sensor."),
     ("max_sensor_airtime_ratio", "max_airtime_share", "The largest airtime of any sensor."),
     ("weak_sensors", "weak_count", "Sensors whose loss is far above the link's median."),
+)
+# (metric name after "edge_", field of `SpoolStatus`, description)
+_EDGE_GAUGES = (
+    ("collecting", "is_collecting", "1 if the edge collector has the link."),
+    ("spool_bytes", "byte_count", "Size of the link's part of the spool."),
+    ("spool_readings", "reading_count", "Spooled readings of the link."),
+    ("spool_used_ratio", "used_share", "Fraction of the spool's disk space in use."),
+    ("catch_up_seconds", "catch_up_seconds", "Estimated time to upload the whole spool."),
 )
 
 
@@ -90,6 +100,7 @@ def create_metrics_router(
             *data_plane.load.lag_histogram.collect(),
             *_collect_health(node_health),
             *_collect_links(report.links),
+            *_collect_edges(read_edges(context.configuration), report.links, node_health.spools),
             *_collect_alarms(alarms, context.configuration.links, scope),
             *_collect_feeds(mqtt),
         ]
@@ -117,6 +128,18 @@ def _create_family(
         if value is not None:
             family.add_metric(label_values, value)
     return family
+
+
+def _collect_edges(
+    register: EdgeRegister, owned_links: Iterable[str], spools: Mapping[str, SpoolStatus]
+) -> Iterator[Metric]:
+    names, labels = register.index_links(), ["edge", "link"]
+    links = [link for link in owned_links if link in names]
+    samples = [([names[link], link], link in spools) for link in links]
+    yield _create_family("edge_reachable", "1 if the edge collector reports.", labels, samples)
+    for name, field, description in _EDGE_GAUGES:
+        values = [([names[link], link], getattr(spools.get(link), field, None)) for link in links]
+        yield _create_family(f"edge_{name}", description, labels, values)
 
 
 def _collect_node(

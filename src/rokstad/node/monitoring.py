@@ -12,6 +12,7 @@ from rokstad.node.collector_failures import find_collector_failures
 from rokstad.node.drift.service import DriftService
 from rokstad.node.duplicate_devices import DuplicateDevices
 from rokstad.node.duplicate_gateways import find_duplicate_gateways
+from rokstad.node.edge_alarms import EdgeAlarms
 from rokstad.node.health import HealthReporter
 from rokstad.node.installations import InstallationService
 from rokstad.node.key_service import KeyService
@@ -19,6 +20,7 @@ from rokstad.node.metrics import create_metrics_router
 from rokstad.node.replica_waits import ReplicaWaits
 from rokstad.notifications.mqtt.service import MqttService
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.edge_service import EdgeService
 from rokstad.web.api.alarm_rules import create_rule_router
 from rokstad.web.api.alarms import create_alarm_router
 from rokstad.web.api.drift import create_drift_router
@@ -33,14 +35,18 @@ def create_monitoring(
 ) -> tuple[list[Service], list[APIRouter]]:
     """Return the services for the node to run, and the routers for its API."""
     alarms = AlarmService(context, data_plane, delivery)
+    edges = EdgeService(context, data_plane)
     clocks = ClockVoter(context)
     alarms.add_condition_source("clock_disagreement", clocks.get_findings)
     alarms.add_condition_source("duplicate_device", DuplicateDevices(context).get_findings)
     alarms.add_condition_source("duplicate_gateway", find_duplicate_gateways)
-    replica_waits = ReplicaWaits(delivery)
+    edge_alarms = EdgeAlarms(edges)
+    alarms.add_condition_source("edge_unavailable", edge_alarms.find_unavailable_edge)
+    alarms.add_condition_source("edge_spool", edge_alarms.find_spool_problem)
+    replica_waits = ReplicaWaits(delivery, edges.is_spool_awaited)
     alarms.add_condition_source("replica_wait", replica_waits.get_findings)
     mqtt = MqttService(context, data_plane, delivery)
-    drift = DriftService(context, data_plane, delivery, alarms)
+    drift = DriftService(context, data_plane, delivery, alarms, edges.get_status)
     keys = KeyService(context)
     installations = InstallationService(context, delivery)
     alarms.add_condition_source(
@@ -52,7 +58,7 @@ def create_monitoring(
     alarms.add_condition_source(
         "collector_failure", partial(find_collector_failures, data_plane.failures)
     )
-    health = HealthReporter(context, data_plane, alarms, mqtt)
+    health = HealthReporter(context, data_plane, alarms, mqtt, edges.collect_statuses)
     routers = [
         create_alarm_router(context, alarms.settings, delivery),
         create_rule_router(context, alarms.settings, delivery),
@@ -65,4 +71,4 @@ def create_monitoring(
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]
-    return [alarms, drift, mqtt, keys, installations, clocks, replica_waits], routers
+    return [alarms, drift, mqtt, keys, installations, clocks, replica_waits, edges], routers

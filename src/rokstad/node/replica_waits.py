@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
@@ -26,8 +27,11 @@ _REMEDY = (
 class ReplicaWaits:
     """Adds the waits at changes of devices, which only a recovered majority decides."""
 
-    def __init__(self, delivery: DeliveryService) -> None:
-        self._delivery = delivery
+    def __init__(
+        self, delivery: DeliveryService, is_spool_awaited: Callable[[str], bool] = lambda _: False
+    ) -> None:
+        """While `is_spool_awaited(link)`, the `edge_spool` alarm reports a wait instead."""
+        self._delivery, self._is_spool_awaited = delivery, is_spool_awaited
         # By checked link: the monotonic time and the link time at which its wait began, if any.
         self._wait_starts: dict[str, tuple[float, int] | None] = {}
         # The links for which such a wait has been reported, but not yet its end.
@@ -52,6 +56,8 @@ class ReplicaWaits:
     def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
         """Return a finding if streams wait for an absent node, or None while that is uncertain."""
         findings = find_replica_waits(owned)
+        if findings and owned.has_read_quorum and self._is_spool_awaited(owned.link):
+            findings = []
         if findings or owned.link not in self._wait_starts:
             return findings or None
         if (start := self._wait_starts[owned.link]) is None:

@@ -17,6 +17,8 @@ from rokstad.configuration.model import NodeInfo
 from rokstad.ownership import edge_messages as messages
 from rokstad.ownership.edge_uploads import create_risk_record, select_new_records, validate_chunk
 from rokstad.ownership.events import OwnedLink
+from rokstad.ownership.remote_collector import RemoteCollector
+from rokstad.ownership.spool_chunks import Chunk
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
@@ -29,7 +31,7 @@ from rokstad.protocol.records import (
     StateRecord,
 )
 from rokstad.sensor.flash import DEFAULT_CAPACITY
-from rokstad.storage.coverage import MAX_SECOND, clip_ranges
+from rokstad.storage.coverage import MAX_SECOND, Coverage, clip_ranges
 from rokstad.storage.summary import HORIZON_KEY, get_newest_second
 
 # Further uploads of a link are refused, so that they leave room for the owner's other writes.
@@ -197,9 +199,29 @@ class EdgeIntake:
         if chunk.risk_balance is not None:
             arguments = len(owned.sensors), owned.summary, owned.epoch, self._rng
             records += filter(None, [create_risk_record(chunk.risk_balance, *arguments)])
-        if not records:
-            return send_result(True)
-        return self._node.write_records(link, records, send_result)
+
+        def finish_write(is_saved: bool) -> None:
+            if is_saved and owned.collector and owned is self._node.owned_links.get(link):
+                _confirm_upload(owned.collector, chunk, records, owned.summary)
+            send_result(is_saved)
+
+        return (
+            self._node.write_records(link, records, finish_write) if records else finish_write(True)
+        )
+
+
+def _confirm_upload(
+    collector: RemoteCollector, chunk: Chunk, records: list[Record], summary: LinkSummary
+) -> None:
+    """Let a running collector acknowledge an upload, of which `summary` or `records` has all."""
+    covered: Coverage = defaultdict(list)
+    for block in chunk.list_blocks():
+        stored = clip_ranges(summary.covered.get(block.address, ()), block.start, block.end)
+        add_ranges(covered[block.address], stored)
+    for block in (each for each in records if type(each) is Block):
+        add_range(covered[block.address], block.start, block.end)
+    collector.confirm_coverage(dict(covered))
+    collector.confirm_records([each for each in records if type(each) is SeriesStart])
 
 
 def _reduce_summary(summary: LinkSummary) -> LinkSummary:

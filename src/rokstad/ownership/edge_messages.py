@@ -17,6 +17,8 @@ from rokstad.protocol.records import LinkSummary, Record
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
 
 NODE_CHANNEL = "edge/node"
+# From this `used_share` on, a spool counts as filling.
+FILLING_SHARE = 0.8
 
 _SIZE_BYTES = 4
 # The limit of a decompressed value.

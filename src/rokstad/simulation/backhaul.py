@@ -89,6 +89,11 @@ class DamSite:
             for link in links
         }
 
+    def is_uploading(self, link: str) -> bool:
+        """Return whether the cluster lacks older readings of `link` than it may get next."""
+        edge_link = self.edge and self.edge.links.get(link)
+        return bool(edge_link and edge_link.state.find_backlog_start() is not None)
+
     def count_edge_events(self, link: str) -> Counter[str]:
         """Return the sums of `LinkStatus.counters` over the edge's collectors of `link`."""
         return self.edge.links[link].sum_counters() if self.edge else Counter()

@@ -1,13 +1,14 @@
 """Drift surveillance of a simulated run, and the history of its verdicts."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from operator import attrgetter
 from typing import Any
 
 from rokstad.alarms.drift import list_drift_findings
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.drift.monitor import DriftMonitor
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Record
+from rokstad.protocol.records import Block, Record
 
 
 class DriftLog:
@@ -17,11 +18,25 @@ class DriftLog:
         self.findings = {link: list_drift_findings([]) for link in links}
         self._links = links
         self._monitors = {link: DriftMonitor(sensors) for link, sensors in links.items()}
+        self._waiting: dict[str, list[Block]] = {}
         self._reports: list[dict[str, Any]] = []
         self._link_changes: list[dict[str, Any]] = []
 
-    def add_records(self, link: str, second: int, records: Iterable[Record]) -> None:
-        """Evaluate the records that became durable `second` seconds into the run."""
+    def add_records(
+        self, link: str, second: int, records: Iterable[Record], *, is_uploading: bool = False
+    ) -> None:
+        """Evaluate the records that became durable `second` seconds into the run.
+
+        While an edge `is_uploading`, they wait, since the monitor judges only in time order.
+        """
+        if not (is_uploading or link in self._waiting):
+            self._evaluate_records(link, second, records)
+            return
+        self._waiting.setdefault(link, []).extend(each for each in records if type(each) is Block)
+        for block in () if is_uploading else sorted(self._waiting.pop(link), key=attrgetter("end")):
+            self._evaluate_records(link, second, [block])
+
+    def _evaluate_records(self, link: str, second: int, records: Iterable[Record]) -> None:
         monitor = self._monitors[link]
         departures = monitor.departures
         monitor.receive_records(records)

@@ -122,7 +122,10 @@ def simulate_scenario(
                     summary.add_readings(link, readings, field.second * MICROSECONDS)
                     report_progress(readings.num_rows)
                     progress.add_readings(link, readings.num_rows)
-                drift.add_records(link, field.second - scenario.start, step.records)
+                is_uploading = any(site.is_uploading(link) for site in sites)
+                drift.add_records(
+                    link, second - scenario.start, step.records, is_uploading=is_uploading
+                )
                 log = field.drain_log()
                 writer.write_log(field.config, log)
                 summary.add_log(field.config, log)

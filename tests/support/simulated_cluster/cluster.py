@@ -55,6 +55,8 @@ class ClusterOptions:
 class SimulatedCluster:
     """The nodes' wall clocks start in 1970, so they do not help to order epochs."""
 
+    node_type, site_type = SimulatedNode, Site
+
     def __init__(self, options: ClusterOptions) -> None:
         self.options = options
         self.initial_configuration = configuration = build_configuration(options)
@@ -67,10 +69,10 @@ class SimulatedCluster:
             get_majority_size(options.replica_count),
         )
         self.nodes = {
-            name: SimulatedNode(name, scheduler, network, history, configuration)
+            name: self.node_type(name, scheduler, network, history, configuration)
             for name in configuration.nodes
         }
-        self.site = Site(
+        self.site = self.site_type(
             scheduler,
             network,
             history,

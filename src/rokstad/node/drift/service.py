@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from rokstad.alarms.drift import DRIFT_CONDITIONS
@@ -22,6 +22,7 @@ from rokstad.node.alarms.service import AlarmService
 from rokstad.node.drift.worker import DriftWorker
 from rokstad.node.link_evaluation import LinkEvaluators
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.edge_messages import SpoolStatus
 from rokstad.ownership.events import OwnedLink
 
 
@@ -34,12 +35,13 @@ class DriftService:
         data_plane: DataPlaneService,
         delivery: DeliveryService,
         alarms: AlarmService,
+        get_spool_status: Callable[[str], SpoolStatus | None] = lambda _: None,
     ) -> None:
         self._context, load_lock = context, asyncio.Lock()
 
         def create_worker(owned: OwnedLink) -> DriftWorker:
             served = delivery.served.links[owned.link]
-            return DriftWorker(context, data_plane, alarms, served, load_lock)
+            return DriftWorker(context, data_plane, alarms, served, load_lock, get_spool_status)
 
         self._evaluators = LinkEvaluators(context, data_plane, create_worker)
         alarms.watch_evaluators("drift", self._evaluators)

@@ -1,7 +1,7 @@
 """The driver of one link's drift monitor during one ownership."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from rokstad.alarms.drift import list_acceptance_actions, list_drift_findings
 from rokstad.configuration.sensor_changes import index_installations
@@ -22,8 +22,13 @@ from rokstad.errors import UnavailableError
 from rokstad.node.alarms.service import AlarmService
 from rokstad.node.link_evaluation import LinkEvaluator
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.edge_messages import SpoolStatus
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.storage.summary import copy_summary
+from rokstad.storage.coverage import MAX_SECOND, subtract_coverage
+from rokstad.storage.summary import copy_summary, get_newest_second
+
+# The readings of an upload that one step evaluates.
+_REPLAYED_READINGS = 100_000
 
 
 class DriftWorker(LinkEvaluator):
@@ -40,6 +45,7 @@ class DriftWorker(LinkEvaluator):
         alarms: AlarmService,
         served: ServedLink,
         load_lock: asyncio.Lock,
+        get_spool_status: Callable[[str], SpoolStatus | None] = lambda _: None,
     ) -> None:
         """History is loaded under `load_lock`."""
         super().__init__(context, data_plane, served.owned, STATE_KEY)
@@ -47,7 +53,9 @@ class DriftWorker(LinkEvaluator):
         self._alarms, self._served, self._load_lock = alarms, served, load_lock
         # The installations of ended sensors, by address, and the inventory that has them.
         self._installations: dict[int, list[SensorInfo]] = {}
-        self._inventory = context.configuration.links
+        self._inventory, self._get_spool_status = context.configuration.links, get_spool_status
+        # While an edge's upload is evaluated in order, the end of the evaluated seconds.
+        self._replay_second: int | None = None
 
     def get_score(self, address: int) -> float | None:
         """Return a sensor's recent residual in standard deviations, if it is being judged."""
@@ -81,14 +89,25 @@ class DriftWorker(LinkEvaluator):
 
     async def _evaluate_readings(self) -> bool:
         sensors, monitor = self._get_sensors(), self.monitor
-        if monitor is None or sensors != self._sensors:
+        status = self._get_spool_status(self.owned.link)
+        backlog_start = status.backlog_start if status else None
+        if has_new_backlog := backlog_start is not None and self._replay_second is None:
+            self._replay_second = backlog_start
+        if monitor is None or sensors != self._sensors or has_new_backlog:
             async with self._load_lock, self._checkpoint.lock:
                 retained = monitor.list_retained_references() if monitor else self._retained
                 monitor = DriftMonitor(sensors, (self.monitor or self).departures, retained)
                 covered = copy_summary(self.owned.summary).covered
+                if (end := self._replay_second) is not None:
+                    covered = subtract_coverage(
+                        covered, {key: [(end, MAX_SECOND)] for key in covered}
+                    )
                 await asyncio.to_thread(monitor.load_history, self._context.store, covered)
                 self.monitor = monitor
         self._sensors = sensors
+        if self._replay_second is not None:
+            await self._replay_upload(monitor, self._replay_second, backlog_start)
+            return False
         monitor.receive_records(records := self.feed.take_records())
         if self.feed.is_behind or not records:
             monitor.evaluate_blocks()
@@ -99,6 +118,25 @@ class DriftWorker(LinkEvaluator):
         if (second := self.owned.second) is not None:
             monitor.drop_retired_sensors(second, lambda sensor: self._has_moved(sensor, second))
         return not has_more
+
+    async def _replay_upload(
+        self, monitor: DriftMonitor, start: int, backlog_start: int | None
+    ) -> None:
+        """Evaluate the next seconds from the store, but none that an edge has yet to upload.
+
+        An upload begins with its newest readings, and the monitor judges only in time order.
+        """
+        self.feed.take_records()
+        limit = get_newest_second(self.owned.summary) if backlog_start is None else backlog_start
+        end = min(start + max(_REPLAYED_READINGS // len(self._sensors), 1), limit)
+        if start < end:
+            ranges = [(sensor.address, start, end) for sensor in self._sensors]
+            monitor.receive_records(await self.feed.read_blocks(ranges))
+            monitor.evaluate_blocks()
+            self._replay_second = end
+            self.feed.wakeup.set()
+        if backlog_start is None and end >= limit:
+            self._replay_second, self.feed.is_behind = None, True
 
     def _has_moved(self, sensor: SensorInfo, second: int) -> bool:
         """Return whether the series of the ended `sensor` continues on another link at `second`."""

@@ -6,7 +6,8 @@ import itertools
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -31,7 +32,9 @@ from rokstad.processes import (
 from rokstad.protocol.link import LinkConfig
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.driver import FieldDriver
+from rokstad.simulation.live.edges import EdgeSite, register_edges
 from rokstad.simulation.live.provisioning import build_link_configs
+from rokstad.simulation.live.workers import fetch_configuration
 from rokstad.simulation.outputs import RunWriter
 from rokstad.simulation.summary import RunSummary
 from rokstad.threads import run_in_daemon_thread
@@ -81,19 +84,23 @@ def replay_scenario(
     *,
     speed: float,
     report_progress: Callable[[int], None],
+    has_edges: bool = True,
+    report_event: Callable[[str], None] = lambda _: None,
 ) -> dict[str, Any]:
     """Write the run's files and return its summary. `report_progress` gets each delivered count."""
 
-    async def run_replay() -> dict[str, Any]:
+    configuration = run_until_signal(fetch_configuration(cluster.directory))
+    configs = build_link_configs(scenario, configuration, cluster.directory)
+
+    async def run_replay(edge_sites: Sequence[EdgeSite]) -> dict[str, Any]:
         async with contextlib.aclosing(
             ClusterSession(cluster.directory, PeerKind.GATEWAY)
         ) as session:
-            configuration = await session.fetch_configuration()
-            configs = build_link_configs(scenario, configuration, cluster.directory)
             recorder = _Recorder(scenario, output_directory, configuration.max_age, report_progress)
             driver = FieldDriver(
-                scenario, configs, session, speed=speed, record_log=recorder.record_log
-            )
+                scenario, configs, session, speed=speed, record_log=recorder.record_log,
+                edge_sites=edge_sites, report_event=report_event,
+            )  # fmt: skip
             with contextlib.closing(recorder):
                 consumer = run_in_daemon_thread(lambda: recorder.consume_stream(cluster, driver))
                 await run_until_first_result(
@@ -101,7 +108,8 @@ def replay_scenario(
                 )
                 return recorder.write_summary(cluster, driver)
 
-    return run_until_signal(run_replay())
+    with register_edges(scenario, configs, cluster.directory, is_enabled=has_edges) as edge_sites:
+        return run_until_signal(run_replay(edge_sites))
 
 
 async def _watch_nodes(cluster: LocalCluster) -> None:
@@ -159,6 +167,9 @@ class _Recorder:
             counters = {
                 view.link: view.health.counters for view in client.get_links() if view.health
             }
+        for edge in driver.edges:
+            for link, edge_link in edge.host.links.items():
+                counters[link] = edge_link.sum_counters() + Counter(counters.get(link))
         document = self._summary.build_document(counters)
         document["late_beacons"] = driver.late_beacon_count
         self._writer.write_summary(document)

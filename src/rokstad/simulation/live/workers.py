@@ -28,6 +28,7 @@ from rokstad.protocol.link import LinkConfig
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.live.conflicts import validate_stored_readings
 from rokstad.simulation.live.driver import FieldDriver
+from rokstad.simulation.live.edges import EdgeSite, register_edges
 from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.outputs import SCHEMAS, RunWriter, TableName
 
@@ -46,6 +47,7 @@ class FieldOptions:
     links: Sequence[str] = ()
     starts_now: bool = False
     worker_count: int | None = None
+    has_edges: bool = True
 
 
 def run_field(
@@ -56,7 +58,7 @@ def run_field(
     `report_progress` gets the numbers of simulated and of all sensor-seconds. After SIGINT or
     SIGTERM, the output files are complete up to that moment.
     """
-    configuration = run_until_signal(_fetch_configuration(options.cluster_directory))
+    configuration = run_until_signal(fetch_configuration(options.cluster_directory))
     configs = build_link_configs(scenario, configuration, options.cluster_directory, options.links)
     start = _get_next_second() if options.starts_now else scenario.start
     validate_stored_readings(
@@ -93,7 +95,7 @@ def run_links(
             _merge_parts(Path(name), options.output_directory)
 
 
-async def _fetch_configuration(directory: Path) -> Configuration:
+async def fetch_configuration(directory: Path) -> Configuration:
     session = ClusterSession(directory, PeerKind.GATEWAY, timeout_seconds=_CLUSTER_TIMEOUT_SECONDS)
     async with contextlib.aclosing(session):
         return await session.fetch_configuration()
@@ -135,16 +137,27 @@ def _drive_links(
         sample_count += len(config.sensors)
         report_count(sample_count)
 
-    async def run_driver() -> int:
+    async def run_driver(edge_sites: Sequence[EdgeSite]) -> int:
         session = ClusterSession(options.cluster_directory, PeerKind.GATEWAY)
-        driver = FieldDriver(scenario, configs, session, speed=options.speed, record_log=record_log)
+        driver = FieldDriver(
+            scenario,
+            configs,
+            session,
+            speed=options.speed,
+            record_log=record_log,
+            edge_sites=edge_sites,
+        )
         async with contextlib.aclosing(session):
             await (driver.run(choose_start) if options.starts_now else driver.run())
         return driver.late_beacon_count
 
-    with RunWriter(options.output_directory, _TABLES) as writer:
+    directory = options.cluster_directory
+    with (
+        RunWriter(options.output_directory, _TABLES) as writer,
+        register_edges(scenario, configs, directory, is_enabled=options.has_edges) as edge_sites,
+    ):
         compile_kernels()
-        return run_until_signal(run_driver())
+        return run_until_signal(run_driver(edge_sites))
 
 
 @dataclass(frozen=True)

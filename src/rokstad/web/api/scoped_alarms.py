@@ -31,6 +31,8 @@ _SHARED_CONDITIONS: set[Condition] = {
     "duplicate_gateway",
     "replica_wait",
     "site_unavailable",
+    "edge_unavailable",
+    "edge_spool",
 }
 
 

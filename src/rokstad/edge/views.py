@@ -1,0 +1,70 @@
+"""What an edge collector tells the people at the dam."""
+
+from collections.abc import Iterator
+from datetime import datetime
+
+import msgspec
+import numpy as np
+
+from rokstad.codec.quantizer import reconstruct_values
+from rokstad.delivery.times import convert_to_datetime
+from rokstad.delivery.views import JsonFloat, convert_to_json_float
+from rokstad.edge.host import EdgeHost
+from rokstad.protocol.inventory import SensorInfo, is_in_service
+
+
+class ReadingView(msgspec.Struct, kw_only=True):
+    """A verified reading. Unless `is_saved`, no majority of the cluster is known to have it."""
+
+    sensor_id: str
+    dam: str
+    link: str
+    timestamp: datetime
+    value: JsonFloat | None
+    unit: str
+    is_saved: bool
+
+
+class LinkView(msgspec.Struct):
+    """`owner` is the node that the edge reaches. `problem` is why it cannot collect or upload."""
+
+    link: str
+    is_collecting: bool
+    owner: str | None
+    spool_bytes: int
+    spool_readings: int
+    problem: str | None
+
+
+def iterate_latest_readings(host: EdgeHost) -> Iterator[ReadingView]:
+    for edge_link in host.links.values():
+        for address, (second, symbol, is_saved) in sorted(edge_link.readings.latest.items()):
+            if is_in_service(sensor := edge_link.state.saved.sensors[address], second):
+                yield ReadingView(
+                    sensor_id=sensor.sensor_id,
+                    dam=sensor.dam,
+                    link=sensor.link,
+                    timestamp=convert_to_datetime(second),
+                    value=convert_to_json_float(reconstruct_value(sensor, symbol)),
+                    unit=sensor.unit,
+                    is_saved=is_saved,
+                )
+
+
+def create_link_view(host: EdgeHost, link: str) -> LinkView:
+    edge_link, status = host.links[link], host.get_status(link)
+    problem = edge_link.contact.refusal
+    if not edge_link.state.saved.sensors:
+        problem = problem or "it has never reached the link's owner"
+    elif not status.has_current_key:
+        problem = "the link's key was rotated; provision this edge again"
+    elif status.used_share >= 1:
+        problem = "the spool is full"
+    owner = edge_link.contact.owner
+    return LinkView(
+        link, status.is_collecting, owner, status.byte_count, status.reading_count, problem
+    )
+
+
+def reconstruct_value(sensor: SensorInfo, symbol: int) -> float:
+    return float(reconstruct_values(np.array([symbol], np.int64), sensor.error_bound)[0])

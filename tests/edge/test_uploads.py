@@ -1,0 +1,115 @@
+"""What an owner accepts of an upload, from an honest edge with an old register or a stolen one."""
+
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.codec.quantizer import ABSENT
+from rokstad.collector import risk
+from rokstad.collector.identity import SupersededSeries
+from rokstad.ownership.edge_uploads import (
+    create_binding,
+    create_risk_record,
+    select_new_records,
+    validate_chunk,
+)
+from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity, merge_chunks
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.rates import Epoch
+from rokstad.protocol.records import Block, LinkSummary, NewestReading, SeriesStart
+from rokstad.storage.summary import merge_records
+
+SENSOR = SensorInfo("s", "dam", "link", "strain", address=0)
+SERIES_ID = 7
+
+
+def create_block(start, end):
+    """Each symbol is its own second."""
+    return Block(0, start, end, pack_symbols(np.arange(start, end)))
+
+
+def create_chunk(*records, sensor=SENSOR, series_id=SERIES_ID):
+    return Chunk([DeviceRecords(0, compute_identity(sensor), series_id, list(records))])
+
+
+def create_summary(*records):
+    summary = LinkSummary()
+    merge_records(summary, [create_binding(0, SERIES_ID), SeriesStart(0, 100), *records])
+    return summary
+
+
+def test_upload_fills_only_the_gaps_of_the_series():
+    summary = create_summary(create_block(120, 130))
+    chunk = create_chunk(create_block(90, 140), SeriesStart(0, 0), NewestReading(0, 125, 1))
+    expected = [create_block(100, 120), create_block(130, 140)]
+    assert select_new_records(chunk, [SENSOR], summary) == expected
+
+
+def test_installation_that_has_ended_or_begun_meanwhile_cuts_the_upload():
+    sensor = replace(SENSOR, valid_from=110, valid_until=130)
+    chunk = create_chunk(create_block(100, 140), NewestReading(0, 150, 1))
+    expected = [create_block(100, 110), create_block(110, 130)]
+    assert select_new_records(chunk, [sensor], create_summary()) == expected
+
+
+@pytest.mark.parametrize("change", [{"sensor_id": "other"}, {"error_bound": 0.5}])
+def test_readings_of_another_installation_at_the_address_are_not_stored(change):
+    chunk = create_chunk(create_block(100, 140), sensor=replace(SENSOR, **change))
+    assert select_new_records(chunk, [SENSOR], create_summary()) == []
+    assert select_new_records(chunk, [], LinkSummary()) == []
+
+
+def test_replaced_device_counts_until_its_successor_and_an_unknown_one_not_at_all():
+    summary = create_summary(SupersededSeries({}).record_takeover(5, 120, (1, 1)))
+    for series_id, expected in (5, [create_block(100, 120)]), (6, []):
+        chunk = create_chunk(create_block(100, 140), series_id=series_id)
+        assert select_new_records(chunk, [SENSOR], summary) == expected
+
+
+def test_first_device_of_an_address_is_bound_with_its_readings():
+    records = [SeriesStart(0, 100), create_block(100, 110)]
+    actual = select_new_records(create_chunk(*records), [SENSOR], LinkSummary())
+    assert actual == [create_binding(0, SERIES_ID), *records]
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        Block(0, 100, 110, b"\0"),
+        Block(1, 100, 101, b"\0"),
+        Block(0, 100, 99, b""),
+        Block(0, 100, 101, pack_symbols(np.array([ABSENT]))),
+        NewestReading(0, 100, ABSENT),
+        NewestReading(0, 100, 1 << 63),
+        SeriesStart(0, -(1 << 50)),
+    ],
+)
+def test_invalid_record_is_refused(record):
+    validate_chunk(create_chunk(create_block(100, 110)))
+    with pytest.raises(ValueError, match=r"must|out of range"):
+        validate_chunk(create_chunk(record))
+
+
+def test_edge_can_only_lower_the_allowance_and_not_beyond_the_overdraft():
+    summary, arguments = LinkSummary(), (Epoch(5, 1), random.Random(0))
+    debt = -100 * risk.RISK_PER_READING
+    merge_records(summary, [create_risk_record(debt, 300, summary, *arguments)])
+    assert risk.decode_balance(summary.states[risk.STATE_KEY].value) == debt
+    for balance in debt, 1.0, float("nan"):
+        assert create_risk_record(balance, 300, summary, *arguments) is None
+    record = create_risk_record(float("-inf"), 300, summary, *arguments)
+    assert -1e-6 < risk.decode_balance(record.value) < debt
+    assert summary.states[risk.STATE_KEY].revision < record.revision < (5, 1)
+
+
+def test_merged_chunk_has_the_runs_of_each_device():
+    chunks = [create_chunk(create_block(*each)) for each in ((110, 120), (100, 110), (130, 140))]
+    chunks += [create_chunk(create_block(120, 130), series_id=8), Chunk([], risk_balance=-1.0)]
+    merged = merge_chunks(chunks)
+    actual = [(each.series_id, [(b.start, b.end) for b in each.records]) for each in merged.devices]
+    assert actual == [(7, [(100, 120), (130, 140)]), (8, [(120, 130)])]
+    assert unpack_symbols([merged.list_blocks()[0].payload]).tolist() == list(range(100, 120))
+    assert merged.risk_balance == -1.0
