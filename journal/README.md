@@ -103,6 +103,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 127: [Tokens limited to dams](127-tokens-limited-to-dams.md)
 - 211: [Reading the configuration](211-configuration-reads.md)
 - 230: [What a token limited to one dam could see](230-limited-tokens.md)
+- 340: [A restore or a forced recovery begins an incarnation](340-incarnations.md)
 
 ## Storage, backup and restore
 

@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from rokstad.configuration.model import Incarnation
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.protocol.inventory import SensorInfo
 from tests.cluster.test_restores_and_moves import edit_configuration
@@ -50,24 +51,14 @@ def test_restarted_replica_of_a_new_link_waits_for_a_dead_member(cluster, has_em
     assert cluster.nodes["B"].get_replica_state(NEW_LINK) == "recovering"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N141: the link may have existed")
-def test_new_link_of_a_restored_cluster_recovers_without_a_dead_member(restored_cluster):
-    assert restored_cluster.nodes["A"].get_replica_state(NEW_LINK) == "recovered"
-
-
-def test_link_that_a_restore_may_have_undone_waits_for_a_dead_member(restored_cluster):
-    states = {restored_cluster.nodes[name].get_replica_state(NEW_LINK) for name in "AB"}
-    assert states == {"recovering"}
-
-
-@pytest.fixture
-def restored_cluster():
+def test_new_link_of_a_restored_cluster_recovers_without_a_dead_member():
     with closing(SimulatedCluster(ClusterOptions(node_count=3, replica_count=3))) as cluster:
         cluster.site.kill_process()
         cluster.run_for(5)
         cluster.kill_nodes("C")
         for name in "AB":
-            cluster.nodes[name].control.copy.begin_recovery_epoch(1)
+            copy = cluster.nodes[name].control.copy
+            copy.configuration = copy.configuration.replace_incarnation(Incarnation(1, 1))
         edit_configuration(cluster, add_link)
         cluster.run_for(40)
-        yield cluster
+        assert cluster.nodes["A"].get_replica_state(NEW_LINK) == "recovered"

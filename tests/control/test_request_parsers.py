@@ -72,7 +72,7 @@ def test_mutated_request_is_answered_or_refused(tmp_path, monkeypatch):
         context.confirm_configuration = AsyncMock(return_value=True)
         AlarmService(context, MagicMock(), MagicMock())
         ChangeCommitter(context)
-        ConfigurationWriter(AsyncMock(copy=context), transport, MagicMock())
+        ConfigurationWriter(AsyncMock(copy=context), AsyncMock(), transport, MagicMock())
         for call in (calls.POLL, calls.READ, calls.GAPS):
             call.register_handler(context.transport, AsyncMock(return_value=None))
         for channel, message in list_requests(configuration):

@@ -36,6 +36,10 @@ class Cluster:
         self.network = Network(NODES, self.processes.get_process_ids)
         # docs/storage.md allows a node to exit once when it finds an invalid SQLite structure.
         self.corrupted_nodes: set[str] = set()
+        # By node, the name and the digest of each file that a fault has corrupted.
+        self.corrupted_files: dict[str, set[tuple[str, bytes]]] = {node: set() for node in NODES}
+        # Whether a restore has begun an incarnation since `save_old_disks`.
+        self.has_outdated_snapshots = False
         # The processes that may exit with status 0.
         self.finishing_processes: set[str] = set()
         self._defect = defect

@@ -138,13 +138,16 @@ def drop_unsynced_writes(state_directory: Path, data_directory: Path) -> int:
     return write_count
 
 
-def corrupt_files(data_directory: Path, rng: random.Random) -> None:
-    """Flip up to three bits in each file, before any preallocated zeros at its end."""
+def corrupt_files(data_directory: Path, rng: random.Random) -> set[Path]:
+    """Flip up to three bits in each file, before any zeros at its end. Return those changed."""
+    changed_paths = set()
     for path in _list_files(data_directory):
         with path.open("r+b") as file:
             content = file.read(8 << 20).rstrip(b"\0")
             for offset in rng.sample(range(len(content)), min(len(content), rng.randrange(4))):
                 os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << rng.randrange(8)]), offset)
+                changed_paths.add(path)
+    return changed_paths
 
 
 def _record_synced_size(state_directory: Path, status: os.stat_result) -> None:

@@ -12,6 +12,7 @@ from tests.faults.steps import (
     audit_fault,
     back_up_nodes,
     damage_disk,
+    rejoin_old_disk,
     restore_cluster,
     shuffle_nodes,
     wait_for_failover,
@@ -81,10 +82,16 @@ def stall_and_fill_disks(cluster: Cluster, rng: random.Random) -> None:
 
 
 def restore_backups(cluster: Cluster, rng: random.Random) -> None:
-    """Back up three running nodes, lose all five disks, and restore those three."""
+    """Back up three running nodes, lose all five disks, and restore those three.
+
+    A disk of the earlier incarnation then returns.
+    """
     nodes = shuffle_nodes(cluster, rng)[2:]
     with audit_fault(cluster, "restore_backups", rng.choice(NODES)):
         restore_cluster(cluster, rng, back_up_nodes(cluster, nodes, "backups"))
+    cluster.network.heal_routes()
+    cluster.wait_for_recovery()
+    rejoin_old_disk(cluster, rng, rng.choice(NODES))
 
 
 def roll_back_confirmed_writes(cluster: Cluster, rng: random.Random) -> None:

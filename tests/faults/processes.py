@@ -10,6 +10,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from tests.faults.damage_reports import REPORT_HEADING
+
 REPOSITORY = Path(__file__).parents[2]
 # Detects a hang. It is not a speed requirement, and allows for compilation on a busy machine.
 TIMEOUT_SECONDS = 240
@@ -53,15 +55,15 @@ class Processes:
                 start_new_session=True,
             )
 
-    def run_command(self, *arguments: object) -> str:
-        """Return the command's output."""
+    def run_command(self, *arguments: object, may_report_damage: bool = False) -> str:
+        """Return the command's output. The caller checks a report of damage, if it allows one."""
         path = self.get_log_path("command")
         offset = path.stat().st_size if path.exists() else 0
         self.start_process("command", *arguments)
         status = self._processes["command"].wait(TIMEOUT_SECONDS)
         del self._processes["command"]
         output = path.read_bytes()[offset:].decode()
-        if status:
+        if status and not (may_report_damage and status == 1 and REPORT_HEADING in output):
             raise ChildProcessError(f"{arguments[:2]} exited with status {status}: {output[-500:]}")
         return output
 

@@ -154,6 +154,9 @@ def _inject_faults(
             cluster.history.revertible_notifications.update(indices)
         if cluster.history.confirmed_changes:
             record_entry_lists(cluster)
+        # A node does not start from a disk of an earlier incarnation.
+        if cluster.has_outdated_snapshots:
+            save_old_disks(cluster)
 
 
 def _finish_collection(cluster: Cluster, *, checks_liveness: bool) -> None:

@@ -12,8 +12,14 @@ from pathlib import Path
 
 from tests.faults import disk
 from tests.faults.cluster import FIELD, MAX_AGE, NODES, Cluster
+from tests.faults.damage_reports import (
+    compute_fingerprint,
+    find_report_errors,
+    list_corrupt_segments,
+)
 from tests.faults.devices import GATEWAYS
 from tests.faults.history import Audit
+from tests.faults.processes import wait_until
 
 # Longer than the 4 s lease.
 OUTAGE_SECONDS = 6
@@ -82,8 +88,22 @@ def audit_fault(cluster: Cluster, fault: str, reader: str) -> Iterator[None]:
 def back_up_nodes(cluster: Cluster, nodes: list[str], directory_name: str) -> dict[str, Path]:
     backups = {node: cluster.run_directory / directory_name / node for node in nodes}
     for node, path in backups.items():
-        cluster.processes.run_command("backup", cluster.directory / node, "--output", path)
+        data_directory, corrupted = cluster.get_data_directory(node), cluster.corrupted_files[node]
+        # An earlier backup's intact copy of a segment is not read again.
+        is_new, before = not path.exists(), list_corrupt_segments(data_directory, corrupted)
+        arguments = "backup", cluster.directory / node, "--output", path
+        output = cluster.processes.run_command(*arguments, may_report_damage=True)
+        required = list_corrupt_segments(data_directory, corrupted) if is_new else ()
+        # A corrupt entry of the log outlasts the changes of its file.
+        allowed = before | {name for name, _ in corrupted if name == "log.sqlite"}
+        _check_report(cluster, f"the backup of {node}", output, required, allowed)
     return backups
+
+
+def _check_report(cluster: Cluster, subject: str, output: str, required, allowed) -> None:
+    logger.info("  %s must report the damage of %s", subject, sorted(required) or "nothing")
+    errors = find_report_errors(output, required, allowed)
+    cluster.history.failures += [f"{subject}: {error}" for error in errors]
 
 
 def restore_cluster(cluster: Cluster, rng: random.Random, backups: dict[str, Path]) -> float:
@@ -92,15 +112,36 @@ def restore_cluster(cluster: Cluster, rng: random.Random, backups: dict[str, Pat
     for node in NODES:
         damage_disk(cluster, rng, node, "empty")
     for node, path in backups.items():
-        cluster.processes.run_command("restore", path, cluster.directory / node)
+        damaged = list_corrupt_segments(path, cluster.corrupted_files[node])
+        arguments = "restore", path, cluster.directory / node
+        output = cluster.processes.run_command(*arguments, may_report_damage=True)
+        _check_report(cluster, f"the restore of {node}", output, damaged, damaged)
+    cluster.has_outdated_snapshots = True
     restored_at = time.monotonic()
     cluster.start_nodes(NODES)
     return restored_at
 
 
+def rejoin_old_disk(cluster: Cluster, rng: random.Random, node: str) -> None:
+    """Give `node` a disk from before a restore. It must exit, until it is told to rejoin."""
+    cluster.kill_nodes([node])
+    damage_disk(cluster, rng, node, "old")
+    cluster.start_nodes([node])
+    status = wait_until(
+        lambda: cluster.processes.get_exit_statuses().get(node), f"{node} refuses its old disk"
+    )
+    if status != 1 or "rokstad rejoin" not in cluster.processes.get_log_path(node).read_text():
+        cluster.history.failures.append(f"{node} exited with status {status} and no remedy")
+    cluster.kill_nodes([node])
+    cluster.processes.run_command("rejoin", cluster.directory / node)
+    cluster.start_nodes([node])
+
+
 def save_old_disks(cluster: Cluster) -> None:
     """Take the crash-consistent snapshots to which an `old` data directory is rolled back."""
+    shutil.rmtree(cluster.run_directory / "snapshots", ignore_errors=True)
     (cluster.run_directory / "snapshots").mkdir()
+    cluster.has_outdated_snapshots = False
     for node in NODES:
         paths = cluster.get_data_directory(node), cluster.run_directory / "snapshots" / node
         with pause_nodes(cluster, [node]):
@@ -112,7 +153,8 @@ def damage_disk(cluster: Cluster, rng: random.Random, node: str, kind: str) -> N
     logger.info("  the data directory of %s becomes %s", node, kind)
     data_directory = cluster.get_data_directory(node)
     if kind == "corrupt":
-        disk.corrupt_files(data_directory, random.Random(rng.random()))
+        paths = disk.corrupt_files(data_directory, random.Random(rng.random()))
+        cluster.corrupted_files[node].update(map(compute_fingerprint, paths))
         cluster.corrupted_nodes.add(node)
         return
     shutil.rmtree(data_directory)

@@ -1,13 +1,15 @@
-"""The administrator's certificate replaces an admin token that another history has revoked."""
+"""The administrator's certificate replaces an admin token that commit 5d861fb kept as revoked."""
 
+import hashlib
+import zlib
+
+import msgspec
 import pytest
 
 from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
-from rokstad.configuration.revoked_tokens import compute_token_digest
 from rokstad.errors import InvalidInputError
-from rokstad.node.control.revoked_token_store import add_revoked_tokens
 from rokstad.protocol.inventory import SensorInfo
 from tests.support.cluster import run_command, start_cluster
 
@@ -21,8 +23,10 @@ def test_administrator_without_a_valid_token_creates_another(tmp_path):
         settings, settings_path = load_client_settings(directory), directory / "client.toml"
         [admin] = cluster.read_configuration(NODE).tokens.values()
         cluster.kill_nodes(NODE)
-        digests = frozenset({compute_token_digest(admin)})
-        add_revoked_tokens(cluster.get_data_directory(NODE), digests)
+        fields = msgspec.msgpack.encode(("admin", "admin", admin.created_at, "", None, ()))
+        digests = msgspec.msgpack.encode([hashlib.blake2s(fields, digest_size=16).digest()])
+        path = cluster.get_data_directory(NODE) / "revoked-tokens.bin"
+        path.write_bytes(b"\x03" + zlib.compress(digests))
         cluster.start_nodes(NODE)
         cluster.wait_for_control_plane()
         with cluster.create_client() as client, pytest.raises(InvalidInputError, match="revoked"):

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from rokstad.admin.administrator import Administrator
 from rokstad.admin.ports import reserve_base_port
-from rokstad.configuration.model import ANCESTORS_KEY, Role, Token
+from rokstad.configuration.lineage import descends_from
+from rokstad.configuration.model import Role, Token
 from rokstad.configuration.node_commands import ChangeSettings
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.configuration.token_commands import CreateToken, RevokeToken
@@ -64,17 +65,13 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
         cluster.start_nodes(A)
         cluster.wait_until(lambda: not cluster.read_configuration(A).incomplete_revocations)
         completed = cluster.read_configuration(A)
-        # The ancestors are the generations since `confirmed`, then `confirmed` and its ancestors.
-        ancestors = completed.documents[ANCESTORS_KEY]
-        offset = 8 * (completed.generation - confirmed.generation - 1)
-        expected = confirmed.updated_at_ns.to_bytes(8) + confirmed.documents[ANCESTORS_KEY]
-        assert offset >= 0 and ancestors[offset:] == expected
+        assert descends_from(completed, confirmed)
         confirmed = replace(
             confirmed,
             generation=completed.generation,
             updated_at_ns=completed.updated_at_ns,
             incomplete_revocations=(),
-            documents=confirmed.documents | {ANCESTORS_KEY: ancestors},
+            ancestor_hashes=completed.ancestor_hashes,
         )
         cluster.wait_until(lambda: get_etcd_generation(cluster) == confirmed.generation)
         for name in NODES:
@@ -107,7 +104,9 @@ def test_configuration_survives_an_old_disk_and_an_empty_disk(tmp_path):
         with pytest.raises(UnavailableError, match="may hold a newer configuration"):
             change_configuration(cluster, ChangeSettings(retention_days=1), timeout_seconds=2)
         forced = change_configuration(cluster, ChangeSettings(retention_days=1), is_forced=True)
-        assert (forced.generation, forced.tokens) == (confirmed.generation + 1, {"hash": TOKEN})
+        assert descends_from(forced, confirmed) and forced.incarnation > confirmed.incarnation
+        assert forced.generation == confirmed.generation + 2
+        assert forced.tokens == {"hash": replace(TOKEN, is_suspended=True)}
 
 
 def remove_other_etcd_members(cluster: ProcessCluster, name: str) -> None:

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from rokstad.admin.creation import create_cluster
 from rokstad.admin.ports import reserve_base_port
 from rokstad.codec.quantizer import reconstruct_values
-from rokstad.configuration.local_copy import get_recovery_epoch
 from rokstad.configuration.sensor_changes import add_sensors, reinstall_sensors
+from rokstad.errors import RokstadError
 from rokstad.protocol.records import StateRecord
 from rokstad.storage.backup import merge_store
 from rokstad.storage.coverage import MAX_SECOND
@@ -25,7 +25,7 @@ from rokstad.storage.readdressing import readdress_link
 from rokstad.storage.store import Store
 from rokstad.storage.summary import get_restored_start
 from tests.cluster.test_alarm_log import create_chunk
-from tests.support.cluster import ProcessCluster
+from tests.support.cluster import ProcessCluster, run_command
 from tests.support.stopped_node import StoppedNode, create_sensor, generate_series
 from tests.support.storage import LINK, START, generate_symbols, run_maintenance, write_symbols
 
@@ -52,8 +52,7 @@ def test_restore_follows_sensors_that_were_added_again_in_another_order(node, tm
     assert "sensor 'weir'" in damage[0]
     assert "the backup's configuration" in damage[1]
     node.add_sensors("weir")
-    node.edit_configuration(lambda base: base)
-    assert node.restore_backup(backup) == []
+    assert node.restore_backup(backup) == damage[1:]
     assert node.count_readings() == {"base": 160, "gauge": 110, "weir": 100}
 
 
@@ -65,6 +64,7 @@ def test_restore_records_the_earliest_start_at_the_new_address(node, tmp_path):
         node.erase_disk()
     node.add_sensors("weir")
     node.edit_configuration(partial(reinstall_sensors, sensor_ids=["base"], second=90))
+    node.begin_incarnation()
     for second in (50, 70):
         assert node.restore_backup(tmp_path / f"backup-{second}") == []
     with node.open_store() as store:
@@ -132,6 +132,7 @@ def test_released_backup_does_not_give_an_unlisted_address_to_another_sensor(nod
     shutil.copytree(earlier / "configuration", backup / "configuration", dirs_exist_ok=True)
     node.erase_disk()
     node.add_sensors("gauge")
+    node.begin_incarnation()
     [message] = node.restore_backup(backup)
     assert "sensor is unknown" in message
     assert node.count_readings() == {"base": 20, "gauge": 0}
@@ -145,10 +146,7 @@ def test_backup_after_an_older_restore_has_the_later_configuration(node, tmp_pat
     node.create_backup(local := tmp_path / "local")
     node.erase_disk()
     node.restore_backup(tmp_path / "offsite")
-    epoch = get_recovery_epoch(node.files.load_copy().acceptor.promised)
-    node.edit_configuration(
-        lambda base: replace(base, rebuild_after_seconds=2).advance_recovery_epoch(epoch)
-    )
+    node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=2))
     assert node.create_backup(local) == []
     node.erase_disk()
     node.restore_backup(local)
@@ -170,24 +168,14 @@ def test_backup_of_an_erased_and_changed_node_keeps_the_earlier_settings(
     for _ in range(change_count):
         node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=2))
     node.collect_readings(10, 20)
-    [message] = node.create_backup(backup)
-    assert "restore the backup" in message
-    node.erase_disk()
+    with pytest.raises(RokstadError, match="changed separately; restore the backup"):
+        node.create_backup(backup)
+    assert "changed separately" in node.restore_backup(backup)[0]
+    assert node.files.load_configuration().rebuild_after_seconds == 2
+    shutil.rmtree(node.data_directory / "configuration")
     assert node.restore_backup(backup) == []
     assert node.files.load_configuration().rebuild_after_seconds == 1
     assert node.count_readings() == {"base": 20}
-
-
-def test_backup_reports_the_settings_that_an_erased_node_with_a_new_sensor_lacks(node, tmp_path):
-    node.collect_readings(0, 10)
-    node.edit_configuration(lambda base: replace(base, rebuild_after_seconds=1))
-    node.create_backup(backup := tmp_path / "backup")
-    node.erase_disk()
-    node.add_sensors("weir")
-    node.collect_readings(10, 20)
-    [message] = node.create_backup(backup)
-    assert "superseded/" in message
-    assert node.create_backup(backup) == []
 
 
 def test_backup_of_an_erased_node_keeps_the_earlier_installations(node, tmp_path):
@@ -197,16 +185,12 @@ def test_backup_of_an_erased_node_keeps_the_earlier_installations(node, tmp_path
     node.erase_disk()
     node.collect_readings(10, 20)
     assert node.create_backup(backup) == []
-    for _ in range(5):
-        node.edit_configuration(lambda base: base)
-    [message] = node.create_backup(backup)
-    assert "lacks installations" in message
     node.erase_disk()
     assert node.restore_backup(backup) == []
     assert node.count_readings() == {"base": 20, "weir": 10}
 
 
-def test_returning_disk_of_another_history_is_readdressed_before_repair(tmp_path):
+def test_diverged_disk_waits_until_it_rejoins_and_is_then_readdressed(tmp_path):
     create_cluster(tmp_path, [create_sensor("base")], base_port=reserve_base_port(3), node_count=3)
     returning = StoppedNode(tmp_path / "node-00", has_identities=False)
     returning.add_sensors("weir", "gauge", "well")
@@ -219,6 +203,11 @@ def test_returning_disk_of_another_history_is_readdressed_before_repair(tmp_path
     shutil.copytree(restored.data_directory, tmp_path / "node-02/data")
     with ProcessCluster(tmp_path) as cluster, cluster.create_client() as client:
         cluster.start_nodes(*cluster.list_nodes())
+        problem = "node-00 has another history than node-01, node-02"
+        cluster.wait_until(lambda: problem in "".join(client.get_cluster().problems))
+        cluster.stop_nodes("node-00")
+        run_command("rejoin", returning.directory)
+        cluster.start_nodes("node-00")
         cluster.wait_until_healthy()
 
         def read_values(sensor_id):

@@ -14,6 +14,7 @@ from rokstad.node.control import configuration_writer
 from rokstad.node.control.configuration_replica import ConfigurationReplica
 from rokstad.node.control.configuration_store import NodeConfigurationStore
 from rokstad.node.control.configuration_writer import ConfigurationWriter
+from rokstad.node.control.recovery import RecoveryService
 from rokstad.protocol.inventory import SensorInfo
 
 
@@ -22,6 +23,7 @@ class ConfigurationNode:
     transport: Transport
     replica: ConfigurationReplica
     writer: ConfigurationWriter
+    recovery: RecoveryService
 
 
 @contextlib.asynccontextmanager
@@ -40,10 +42,11 @@ async def start_configuration_nodes(directory: Path, lock):
             stack.callback(transport.close)
             store = NodeConfigurationStore(settings)
             replica = ConfigurationReplica(store.load_copy(), store, transport, lambda: None)
-            writer = ConfigurationWriter(replica, transport, AsyncMock())
+            recovery = RecoveryService(replica, transport)
+            writer = ConfigurationWriter(replica, recovery, transport, AsyncMock())
             stack.callback(asyncio.create_task(writer.run()).cancel)
             await transport.listen(node.host, node.transport_port)
-            nodes.append(ConfigurationNode(transport, replica, writer))
+            nodes.append(ConfigurationNode(transport, replica, writer, recovery))
         for node in nodes:
             assert await node.replica.synchronize_copy()
         yield nodes

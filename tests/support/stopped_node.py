@@ -8,8 +8,11 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from rokstad.admin.backup import create_backup, restore_backup
-from rokstad.configuration.ancestry import advance_generation
 from rokstad.configuration.encoding import encode_compressed
+from rokstad.configuration.incarnations import Recovery, create_first_generation
+from rokstad.configuration.lineage import advance_generation
+from rokstad.configuration.local_copy import DiskState
+from rokstad.configuration.model import Incarnation
 from rokstad.configuration.sensor_changes import add_sensors
 from rokstad.context.settings import load_settings
 from rokstad.node.control.configuration_store import NodeConfigurationStore
@@ -43,10 +46,19 @@ class StoppedNode:
     def list_sensors(self):
         return self.files.load_configuration().links[LINK]
 
+    def begin_incarnation(self):
+        """Do what a restored node does at its start, if it is the only one."""
+        base, now_ns = self.files.load_configuration(), time.time_ns()
+        first = create_first_generation(base, Incarnation(now_ns // 1000, 1), Recovery(), now_ns)
+        self.files.save_configuration(first)
+        self.files.save_disk_state(DiskState.MEMBER)
+
     def edit_configuration(self, edit):
-        edited = edit(base := self.files.load_configuration())
+        if self.files.read_disk_state() is DiskState.RESTORED:
+            self.begin_incarnation()
+        edited = edit(self.files.load_configuration())
         digest = self.files.save_inventory(encode_compressed(edited.links))
-        edited = advance_generation(edited, time.time_ns(), is_user_change=edited != base)
+        edited = advance_generation(edited, time.time_ns())
         self.files.save_configuration(replace(edited, inventory_digest=digest))
 
     def add_sensors(self, *sensor_ids):

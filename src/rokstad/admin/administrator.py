@@ -14,6 +14,7 @@ from rokstad.admin.creation import list_hosts
 from rokstad.admin.directory import LOOPBACK_HOST, ClusterDirectory, plan_nodes
 from rokstad.configuration import node_changes
 from rokstad.configuration.drain_delays import describe_drain_delay
+from rokstad.configuration.incarnations import Recovery
 from rokstad.configuration.model import Configuration, NodeInfo
 from rokstad.configuration.node_commands import (
     AddNodes,
@@ -59,7 +60,8 @@ class Administrator:
         return self._runner.run(self._session.fetch_configuration())
 
     def execute_command(self, command: AnyCommand, *, is_forced: bool = False) -> Configuration:
-        return self._runner.run(self._session.execute_command(command, is_forced=is_forced))
+        recovery = Recovery(self._directory.read_token_hash()) if is_forced else None
+        return self._runner.run(self._session.execute_command(command, recovery=recovery))
 
     def resolve_end(self, request: EndRequest) -> int:
         """Return the second at which installations can end without preceding a stored reading."""

@@ -1,17 +1,14 @@
 """Backup and restore of a node's store and of its copy of the cluster's configuration."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
-
-import structlog
-from msgspec.structs import replace
 
 from rokstad.admin.backup_configuration import (
     CONFIGURATION_DIRECTORIES,
     BackupConfiguration,
-    extends_inventory,
-    includes_settings,
+    may_continue,
     read_node_configuration,
 )
 from rokstad.admin.backup_secrets import (
@@ -20,27 +17,15 @@ from rokstad.admin.backup_secrets import (
     encrypt_secrets,
     lacks_secrets,
 )
-from rokstad.configuration.ancestry import (
-    get_user_change,
-    has_common_ancestor,
-    may_descend_from,
-    may_lack_user_change,
-)
+from rokstad.admin.directory import ClusterDirectory
+from rokstad.configuration.legacy_revocations import REVOKED_TOKENS_NAME
+from rokstad.configuration.lineage import descends_from
+from rokstad.configuration.local_copy import DiskState
 from rokstad.configuration.model import Configuration
-from rokstad.configuration.revoked_tokens import list_revoked_digests
 from rokstad.context.settings import NodeSettings, load_settings, read_radio_key
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.node.backup_records import list_superseded_backups, record_backup_time
-from rokstad.node.control.configuration_store import (
-    ConfigurationStore,
-    NodeConfigurationStore,
-    create_superseded_backup,
-)
-from rokstad.node.control.revoked_token_store import (
-    REVOKED_TOKENS_NAME,
-    add_revoked_tokens,
-    read_revoked_tokens,
-)
+from rokstad.node.control.configuration_store import ConfigurationStore, NodeConfigurationStore
 from rokstad.node.store_identities import find_highest_address
 from rokstad.storage.backup import MergeInventories, MergeReport, merge_store
 from rokstad.storage.errors import translate_os_errors
@@ -51,6 +36,7 @@ from rokstad.storage.identities import (
     build_identity_map,
     derive_superseded_name,
 )
+from rokstad.storage.store import Store
 
 # All that a backup's directory may contain.
 _BACKUP_NAMES = {
@@ -60,15 +46,8 @@ _BACKUP_NAMES = {
     REVOKED_TOKENS_NAME,
     "lost+found",
 }
-_DIVERGENCE_MESSAGE = (
-    "the backup's configuration, since it and the node's may have changed separately; repeat its "
-    "changes, token revocations first, or to give up the node's changes, back up every node to a "
-    "new directory, delete each data/configuration, and restore again before you start a node"
-)
 
 ProgressCallback = Callable[[MergeReport], None]
-
-_logger = structlog.get_logger()
 
 
 def create_backup(
@@ -94,7 +73,6 @@ def create_backup(
                 is_backup=True,
                 verify_destination=verify,
             ).damage
-            report.damage += _copy_superseded_configuration(settings, directory, destination)
             if directory.name in pending_names:
                 # The previous merge has reported any damage, and has copied what this one omits.
                 merge_store(
@@ -111,44 +89,30 @@ def create_backup(
 def restore_backup(
     backup_directory: Path, node_directory: Path, report_progress: ProgressCallback
 ) -> MergeReport:
-    """Add a backup's data to a stopped node, which keeps whatever it has that is newer."""
+    """Add a backup's data to a stopped node, which keeps whatever it has that is newer.
+
+    A node that had no configuration, or that takes the backup's, is marked as restored.
+    """
     settings = load_settings(node_directory)
     node_store, radio_key = NodeConfigurationStore(settings), read_radio_key(settings.directory)
-    current = read_node_configuration(settings, [])
+    node_damage: list[str] = []
+    current = read_node_configuration(settings, node_damage)
     source = _require_store(backup_directory)
     backup = BackupConfiguration(backup_directory, current.cluster_id, node_store)
-    configuration, damage = backup.configuration, backup.damage
-    if configuration is None and backup_directory.resolve().parent.name == SUPERSEDED_DIRECTORY:
+    damage = backup.damage
+    if (
+        backup.configuration is None
+        and backup_directory.resolve().parent.name == SUPERSEDED_DIRECTORY
+    ):
         damage.clear()
-    has_own_changes = (
-        configuration is not None
-        and node_store.has_own_copy()
-        and may_lack_user_change(configuration, get_user_change(current))
-        and not includes_settings(configuration, current, radio_key)
+    is_empty = not node_store.has_own_copy() or bool(node_damage)
+    configuration = _choose_restored_configuration(
+        current, backup.configuration, node_store, damage
     )
-    if configuration is None or configuration.version <= current.version:
-        if configuration and not (
-            may_descend_from(current, configuration)
-            or includes_settings(current, configuration, radio_key)
-        ):
-            damage.append(_DIVERGENCE_MESSAGE)
+    if configuration.version == current.version and not (
+        is_empty or node_store.read_disk_state() is DiskState.RESTORED
+    ):
         configuration = current
-    elif not extends_inventory(configuration, current):
-        configuration = current
-        damage.append(
-            "the backup's configuration, since the node has installations that it lacks or has at "
-            "other addresses"
-        )
-    elif has_own_changes and configuration.membership_version == current.membership_version:
-        configuration = current
-        damage.append(_DIVERGENCE_MESSAGE)
-    elif has_own_changes or configuration.recovery_epoch < current.recovery_epoch:
-        damage.append(
-            "the changes of one configuration, since the backup's has a later set of nodes and "
-            "lacks the node's changes since a restore or a rollback; either can prevail, so start "
-            "the node, check status, and repeat the changes of both that the cluster then lacks, "
-            "token revocations first"
-        )
     settings.data_directory.mkdir(mode=0o700, exist_ok=True)
     report = merge_store(
         source,
@@ -177,8 +141,6 @@ def restore_backup(
     if configuration is not current and ENCRYPTED_DOCUMENT in configuration.documents:
         configuration, is_decrypted = decrypt_secrets(configuration, radio_key)
         if not is_decrypted:
-            # A complete copy of this generation, on any node, must take precedence.
-            configuration = replace(configuration, updated_at_ns=configuration.updated_at_ns - 1)
             report.damage.append(
                 "the notification channels and the MQTT broker, which the node's radio.key cannot "
                 "decrypt; restore again with the current radio.key before you start a node, or set "
@@ -189,13 +151,20 @@ def restore_backup(
             "the notification channels and the MQTT broker, since the configuration has changed "
             "after a restore without them; set them again"
         )
-    _copy_revocations(
-        backup_directory, settings.data_directory, (current, backup.configuration), report.damage
-    )
-    node_store.record_restore(configuration)
-    if configuration.version > current.version:
-        node_store.copy_configuration(configuration, backup.inventory_store)
+    if is_empty or configuration is not current:
+        token_hash = ClusterDirectory(settings.directory.parent).read_token_hash()
+        node_store.save_disk_state(DiskState.RESTORED, token_hash)
+        origin = node_store if configuration is current else backup.inventory_store
+        node_store.copy_configuration(configuration, origin)
     return report
+
+
+def mark_rejoining(node_directory: Path) -> None:
+    """Make a stopped node adopt the running cluster's configuration at its next start."""
+    settings = load_settings(node_directory)
+    # A running node holds the lock of the store.
+    with closing(Store(_require_store(settings.data_directory))):
+        NodeConfigurationStore(settings).save_disk_state(DiskState.REJOINING)
 
 
 def _copy_node(
@@ -213,7 +182,9 @@ def _copy_node(
     def save_configuration(directory: Path, configuration: Configuration) -> None:
         origin = backup.inventory_store if configuration is previous else node_store
         # The previous one is written again, since earlier releases did not encrypt credentials.
-        _save_encrypted_copies(directory, configuration, origin, radio_key)
+        encrypted = encrypt_secrets(configuration, radio_key)
+        for name in CONFIGURATION_DIRECTORIES:
+            ConfigurationStore(directory / name).copy_configuration(encrypted, origin)
 
     backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     report = merge_store(
@@ -223,7 +194,9 @@ def _copy_node(
         inventories=MergeInventories(
             build_identity_map(node_store.read_stored_inventory() or current.links),
             build_identity_map(backup.read_inventory() or node_store.read_provisioned_inventory()),
-            build_identity_map(_choose_configuration(current, previous, node_store, []).links),
+            build_identity_map(
+                _choose_saved_configuration(current, previous, backup_directory).links
+            ),
             find_highest_address,
         ),
         is_backup=True,
@@ -232,49 +205,15 @@ def _copy_node(
     )
     # It is read after the store, so that it has the sensors that were added meanwhile.
     current = read_node_configuration(settings, report.damage)
-    chosen = _choose_configuration(current, previous, node_store, report.damage)
-    _copy_revocations(settings.data_directory, backup_directory, (current, previous), report.damage)
-    if previous and not (
-        chosen.version >= previous.version
-        and may_descend_from(chosen, previous)
-        and extends_inventory(chosen, previous)
-    ):
-        save_configuration(create_superseded_backup(backup_directory, previous), previous)
+    chosen = _choose_saved_configuration(current, previous, backup_directory)
+    if previous and not may_continue(chosen, previous):
+        name = f"generation-{previous.generation}_{previous.updated_at_ns}"
+        Store(
+            (directory := backup_directory / SUPERSEDED_DIRECTORY / name) / STORE_DIRECTORY
+        ).close()
+        save_configuration(directory, previous)
     save_configuration(backup_directory, chosen)
     return report
-
-
-def _copy_superseded_configuration(
-    settings: NodeSettings, source: Path, destination: Path
-) -> list[str]:
-    """Copy the configuration that lost a fork, if `source` has one. Return its damage."""
-    if not (source / CONFIGURATION_DIRECTORIES[0]).exists():
-        return []
-    cluster_id = read_node_configuration(settings, []).cluster_id
-    stored = BackupConfiguration(source, cluster_id, NodeConfigurationStore(settings))
-    if stored.configuration:
-        radio_key = read_radio_key(settings.directory)
-        _save_encrypted_copies(destination, stored.configuration, stored.inventory_store, radio_key)
-    return stored.damage
-
-
-def _save_encrypted_copies(
-    directory: Path, configuration: Configuration, origin: ConfigurationStore, radio_key: bytes
-) -> None:
-    encrypted = encrypt_secrets(configuration, radio_key)
-    for name in CONFIGURATION_DIRECTORIES:
-        ConfigurationStore(directory / name).copy_configuration(encrypted, origin)
-
-
-def _copy_revocations(
-    source: Path,
-    destination: Path,
-    configurations: Iterable[Configuration | None],
-    damage: list[str],
-) -> None:
-    """Add the revocations of `source` and of all `configurations`, whichever of them prevails."""
-    logged = map(list_revoked_digests, filter(None, configurations))
-    add_revoked_tokens(destination, read_revoked_tokens(source, damage).union(*logged))
 
 
 def _list_pending_transfers(store_directory: Path) -> set[str]:
@@ -287,37 +226,44 @@ def _list_pending_transfers(store_directory: Path) -> set[str]:
     }
 
 
-def _choose_configuration(
+def _choose_saved_configuration(
+    current: Configuration, previous: Configuration | None, backup_directory: Path
+) -> Configuration:
+    """Return the later of the node's `current` one and the backup's `previous` one."""
+    if previous is None or current.incarnation > previous.incarnation:
+        return current
+    earlier, later = sorted((previous, current), key=lambda each: each.version)
+    if not may_continue(later, earlier):
+        raise RokstadError(
+            f"nothing was copied, since the configurations of the node and of {backup_directory} "
+            "have changed separately; restore the backup to the node, or give --output a new "
+            "directory"
+        )
+    return later
+
+
+def _choose_restored_configuration(
     current: Configuration,
-    previous: Configuration | None,
+    restored: Configuration | None,
     node_store: NodeConfigurationStore,
     damage: list[str],
 ) -> Configuration:
-    """Return the node's `current` one, unless the node has lost the backup's `previous` one."""
-    if previous is None:
+    """Return the backup's `restored` one if that undoes no change of the node's `current` one."""
+    if restored is None or restored.incarnation < current.incarnation:
         return current
-    # The node has started again from the administrator's copy, and nothing has been restored since.
-    is_erased = (
-        current.recovery_epoch <= previous.recovery_epoch
-        and may_lack_user_change(current, get_user_change(previous))
-        and not has_common_ancestor(current, previous, node_store.read_provisioned_generation() + 1)
+    if restored.version >= current.version:
+        is_restored = node_store.read_disk_state() is DiskState.RESTORED
+        is_replaceable = is_restored or not node_store.has_own_changes()
+        is_later = restored.incarnation > current.incarnation or may_continue(restored, current)
+        if descends_from(restored, current) or (is_replaceable and is_later):
+            return restored
+    elif may_continue(current, restored):
+        return current
+    damage.append(
+        "the backup's configuration, since it and the node's may have changed separately; to give "
+        "up the node's, move its data/configuration away, and restore again"
     )
-    if not extends_inventory(previous, current):
-        if is_erased:
-            damage.append(
-                "the backup's earlier configuration, which the node has lost; it is now in "
-                f"{SUPERSEDED_DIRECTORY}/ of the backup"
-            )
-        return current
-    is_older = current.version < previous.version
-    if not (is_older or is_erased) and extends_inventory(current, previous):
-        return current
-    if not is_older or current.updated_at_ns > previous.updated_at_ns:
-        damage.append(
-            "the node's configuration, which lacks installations or other changes of the backup's; "
-            "restore the backup to the node, or give --output a new directory"
-        )
-    return previous
+    return current
 
 
 def _require_store(directory: Path) -> Path:

@@ -3,10 +3,8 @@
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from rokstad.admin.backup_secrets import ENCRYPTED_DOCUMENT, decrypt_secrets
 from rokstad.configuration.encoding import refuse_unknown_version
+from rokstad.configuration.lineage import may_descend_from
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.context.settings import CONFIGURATION_DIRECTORY, NodeSettings
 from rokstad.errors import InvalidInputError, RokstadError
@@ -15,22 +13,11 @@ from rokstad.node.control.configuration_store import (
     ConfigurationStore,
     NodeConfigurationStore,
 )
-from rokstad.protocol.inventory import SensorInfo
 from rokstad.storage.identities import is_prefix, list_identities
 
 # A backup has two copies, since no reading is served without its sensor's installation.
 # Earlier releases wrote only the first.
 CONFIGURATION_DIRECTORIES = (CONFIGURATION_DIRECTORY, "configuration-copy")
-_SETTING_NAMES = (
-    "membership_version",
-    "replica_count",
-    "link_key_versions",
-    "radio_key_indices",
-    "tokens",
-    "retention_days",
-    "rebuild_after_seconds",
-    "user_documents",
-)
 
 
 class BackupConfiguration:
@@ -93,38 +80,12 @@ def read_node_configuration(settings: NodeSettings, damage: list[str]) -> Config
     return store.load_configuration()
 
 
-def extends_inventory(configuration: Configuration, other: Configuration) -> bool:
-    """Return whether `configuration` has every installation of `other`, at the same address."""
-    return all(
+def may_continue(configuration: Configuration, other: Configuration) -> bool:
+    """Return whether nothing shows that `other` is not `configuration` or an ancestor of it.
+
+    Earlier releases recorded no hashes, so there only the installations can show that.
+    """
+    return may_descend_from(configuration, other) and all(
         is_prefix(list_identities(sensors), list_identities(configuration.links.get(link, ())))
         for link, sensors in other.links.items()
-    )
-
-
-def includes_settings(configuration: Configuration, other: Configuration, radio_key: bytes) -> bool:
-    """Return whether `configuration` has the settings and, at any address, sensors of `other`."""
-    configuration, other = (
-        decrypt_secrets(each, radio_key)[0] if ENCRYPTED_DOCUMENT in each.documents else each
-        for each in (configuration, other)
-    )
-    present, required = (
-        {_normalize_installation(sensor) for link in each.links.values() for sensor in link}
-        for each in (configuration, other)
-    )
-    return required <= present and all(
-        getattr(configuration, name) == getattr(other, name) for name in _SETTING_NAMES
-    )
-
-
-def _normalize_installation(sensor: SensorInfo) -> SensorInfo:
-    """Clear the fields that differ when an operator repeats the same changes after a restore."""
-    return replace(
-        sensor,
-        address=-1,
-        valid_from=None,
-        valid_until=None if sensor.valid_until is None else 0,
-        is_start_provisional=False,
-        is_end_redated=False,
-        is_end_provisional=False,
-        changes=(),
     )

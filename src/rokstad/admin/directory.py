@@ -171,6 +171,13 @@ class ClusterDirectory:
         write_private_file(path, msgspec.toml.encode(client))
         self._write_consumer_trust()
 
+    def read_token_hash(self) -> str:
+        """Return the hash of the token in client.toml, or "" if that cannot be read."""
+        try:
+            return hash_token(str(tomllib.loads((self.path / "client.toml").read_text())["token"]))
+        except (OSError, ValueError, KeyError):
+            return ""
+
     def read_nodes(self) -> list[NodeInfo]:
         return list(read_addresses(self.path / PeerKind.ADMIN).values())
 

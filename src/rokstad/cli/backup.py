@@ -1,7 +1,6 @@
 """The backup and restore commands."""
 
 from collections.abc import Callable
-from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -9,18 +8,15 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from rokstad.cli.progress import create_progress
+from rokstad.cli.recovery import SUSPENSION_NOTICE, NodeDirectoryArgument, describe_last_change
 from rokstad.errors import RokstadError
 
 if TYPE_CHECKING:
     from rokstad.storage.backup import MergeReport
 
-_NodeArgument = Annotated[
-    Path, typer.Argument(metavar="NODE", help="A node's directory, such as DIR/node-00.")
-]
-
 
 def back_up_node(
-    node_directory: _NodeArgument,
+    node_directory: NodeDirectoryArgument,
     output: Annotated[
         Path,
         typer.Option(
@@ -41,21 +37,28 @@ def back_up_node(
 
 def restore_node(
     backup_directory: Annotated[Path, typer.Argument(metavar="BACKUP")],
-    node_directory: _NodeArgument,
+    node_directory: NodeDirectoryArgument,
 ) -> None:
     """Add the data in BACKUP to a stopped node. The node's newer data is kept."""
     from rokstad.admin.backup import restore_backup
+    from rokstad.configuration.local_copy import DiskState
     from rokstad.context.settings import load_settings
-    from rokstad.node.control.configuration_store import load_node_configuration
+    from rokstad.node.control.configuration_store import NodeConfigurationStore
 
     report = _run_merge(partial(restore_backup, backup_directory, node_directory), backup_directory)
-    if time_ns := load_node_configuration(load_settings(node_directory)).updated_at_ns:
-        change_time = datetime.fromtimestamp(time_ns // 10**9, UTC)
+    files = NodeConfigurationStore(load_settings(node_directory))
+    if files.read_disk_state() is DiskState.RESTORED:
+        change_time = describe_last_change(files.load_configuration())
         typer.echo(
-            f"The node's configuration was last changed at {change_time:%Y-%m-%dT%H:%M:%SZ}. "
+            "Start the node. If half of the nodes still have their disks, it only catches up.\n"
+            "Otherwise the cluster begins a new incarnation once all nodes run:\n"
+            f"  The settings were last changed at {change_time}. "
             "Repeat the changes after the latest such time of any node"
-            + (", and any that are listed below." if report.damage else ".")
+            f"{', and any that are listed below' if report.damage else ''}.\n"
+            f"  {SUSPENSION_NOTICE}"
         )
+    else:
+        typer.echo("The node keeps its own settings.")
     _validate_report(report)
 
 

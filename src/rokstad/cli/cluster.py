@@ -7,7 +7,14 @@ from typing import Annotated
 
 import typer
 
-from rokstad.cli import cluster_keys, cluster_nodes, cluster_sensors, cluster_settings, edge
+from rokstad.cli import (
+    cluster_keys,
+    cluster_nodes,
+    cluster_sensors,
+    cluster_settings,
+    edge,
+    recovery,
+)
 from rokstad.cli.cluster_options import (
     DEFAULT_BASE_PORT,
     DirectoryArgument,
@@ -96,6 +103,7 @@ cluster_app.command("drain-node")(cluster_nodes.drain_node)
 cluster_app.command("remove-node")(cluster_nodes.remove_node)
 cluster_app.command("remove-zone")(cluster_nodes.remove_zone)
 cluster_app.command("replace-node")(cluster_nodes.replace_node)
+cluster_app.command("recover")(recovery.recover_cluster)
 cluster_app.command("add-sensors")(cluster_sensors.add_sensors)
 cluster_app.command("replace-sensors")(cluster_sensors.replace_sensors)
 cluster_app.command("reconfigure-sensors")(cluster_sensors.reconfigure_sensors)

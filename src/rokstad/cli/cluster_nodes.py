@@ -34,8 +34,8 @@ ForceOption = Annotated[
     bool,
     typer.Option(
         "--force",
-        help="Give up any newer configuration that unreachable nodes hold, "
-        "and any readings that only a silent node to remove holds.",
+        help="Give up any newer configuration that unreachable nodes hold, which suspends "
+        "the tokens, and any readings that only a silent node to remove holds.",
     ),
 ]
 

@@ -37,6 +37,7 @@ _COMMANDS_BY_TOPIC = {
         "token": "tokens:token_app",
         "backup": "backup:back_up_node",
         "restore": "backup:restore_node",
+        "rejoin": "recovery:rejoin_node",
     },
     "Devices": {
         "provision": "devices:provision_link",

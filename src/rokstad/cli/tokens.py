@@ -13,7 +13,7 @@ from rokstad.cli.output import print_json, print_table
 _TOKEN_TITLES = ("Name", "Role", "Dams", "Expires")
 _UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
-token_app = typer.Typer(help="Create, list and revoke API tokens.", no_args_is_help=True)
+token_app = typer.Typer(help="Create, list, revoke and reinstate API tokens.", no_args_is_help=True)
 
 
 @token_app.command("create")
@@ -51,7 +51,7 @@ def list_tokens(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     rows = (
         (
             *_list_token_cells(token),
-            "expired" if token["is_expired"] else "valid",
+            next((each for each in ("expired", "suspended") if token[f"is_{each}"]), "valid"),
             token["created_at"],
             token["created_by"],
         )
@@ -82,6 +82,16 @@ def revoke_token(name: str, cluster: ClusterOption) -> None:
     typer.echo(f"Revoked token {name} on {'a majority of the' if revocation else 'all'} nodes.")
     if revocation:
         typer.echo(_describe_revocation(revocation))
+
+
+@token_app.command("reinstate")
+def reinstate_tokens(
+    names: Annotated[list[str], typer.Argument(metavar="NAME...")], cluster: ClusterOption
+) -> None:
+    """Make tokens valid again after a restore or a recovery. Omit any that had been revoked."""
+    for name in names:
+        call_api(cluster, "POST", "tokens", name, "reinstatement")
+        typer.echo(f"Token {name} is not suspended.")
 
 
 def _resolve_expiry(text: str | None) -> str | None:

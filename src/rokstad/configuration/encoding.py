@@ -23,9 +23,9 @@ from rokstad.storage.errors import UnsupportedFormatError
 
 _Value = TypeVar("_Value")
 
-_FORMAT_VERSION = b"\x03"
+_FORMAT_VERSION = b"\x04"
 # Each version adds fields with defaults. An earlier reader would drop them, so it must refuse.
-_READABLE_VERSIONS = (b"\x01", b"\x02", _FORMAT_VERSION)
+_READABLE_VERSIONS = (b"\x01", b"\x02", b"\x03", _FORMAT_VERSION)
 _MAX_DECOMPRESSED_BYTES = 1 << 30
 # About 70,000 sensors. A larger inventory is kept in columns, which are slower to access.
 _MAX_EXPANDED_INVENTORY_BYTES = 10 << 20

@@ -1,20 +1,22 @@
 """A node's copy of the configuration and its Paxos acceptor state.
 
-Every field only grows, so one idempotent request, `CopyUpdate`, serves as prepare, accept, commit
-and repair. The sender decides from the `CopyReport` whether the node counts as a vote. The only
-exception is a copy that loses a fork (`forks.py`), which is discarded as if its disk were lost.
+Within an incarnation every field only grows, so one idempotent request, `CopyUpdate`, serves as
+prepare, accept, commit and repair. The sender decides from the `CopyReport` whether the node counts
+as a vote. Copies of different histories neither adopt each other nor vote for each other.
 """
 
+import enum
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
-from rokstad.configuration.ancestry import UserChange, get_user_change, may_lack_user_change
+from rokstad.configuration.lineage import find_generation_hash, may_descend_from
 from rokstad.configuration.model import (
-    RECOVERY_EPOCH_SHIFT,
     Configuration,
     ConfigurationVersion,
     Freshness,
+    Incarnation,
     MembershipVersion,
 )
 
@@ -23,9 +25,16 @@ Ballot = tuple[int, int]
 NO_BALLOT: Ballot = (0, 0)
 
 
-def get_recovery_epoch(ballot: Ballot) -> int:
-    """Return the epoch of the latest restore or forced recovery before `ballot`."""
-    return ballot[0] >> RECOVERY_EPOCH_SHIFT
+class DiskState(enum.StrEnum):
+    """A disk's relation to the cluster. Only a member votes, or has its configuration applied."""
+
+    MEMBER = "member"
+    # Its configuration is from a backup. It joins a cluster that has all of that, or begins one.
+    RESTORED = "restored"
+    # The operator has given up its configuration, for that of the running cluster.
+    REJOINING = "rejoining"
+    # The cluster has continued without its history, so the node does not run.
+    SUPERSEDED = "superseded"
 
 
 class AcceptorState(msgspec.Struct, frozen=True):
@@ -37,28 +46,24 @@ class AcceptorState(msgspec.Struct, frozen=True):
 
     @property
     def proposal_rank(self) -> tuple[int, Ballot]:
-        """A key that orders proposals by the ballot's recovery epoch, generation and ballot."""
-        epoch = get_recovery_epoch(self.proposal_ballot)
-        generation = self.proposal.generation if self.proposal else 0
-        return (epoch << RECOVERY_EPOCH_SHIFT) + generation, self.proposal_ballot
+        """A key that orders proposals by generation and ballot."""
+        return self.proposal.generation if self.proposal else 0, self.proposal_ballot
 
     @property
-    def proposal_membership(self) -> MembershipVersion:
-        return self.proposal.membership_version if self.proposal else (0, 0)
+    def proposal_voters(self) -> tuple[Incarnation, MembershipVersion]:
+        return self.proposal.version[:2] if self.proposal else (Incarnation(), (0, 0))
 
 
-class CopyOrigin(msgspec.Struct, frozen=True, array_like=True):
-    """The state of the copy from which an update comes."""
+class CopyStatus(msgspec.Struct, frozen=True, array_like=True):
+    """What every request and reply says about its sender's copy."""
 
     version: ConfigurationVersion
-    user_change: UserChange
-    is_verified: bool
-    superseded_changes: frozenset[UserChange]
-    undecided_rivals: frozenset[str]
-
-    def may_supersede(self, change: UserChange) -> bool:
-        """Return whether the copy may replace one with `change`, even if it lacks that."""
-        return self.is_verified or change in self.superseded_changes
+    generation_hash: bytes
+    freshness: Freshness
+    disk_state: DiskState
+    is_pristine: bool
+    # Only the copy with the higher generation can detect a divergence, so it names the other.
+    diverged_hashes: frozenset[bytes]
 
 
 class CopyUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,134 +72,192 @@ class CopyUpdate(msgspec.Struct, frozen=True, omit_defaults=True):
     acceptor: AcceptorState | None = None
     configuration: Configuration | None = None
     returns_content: bool = False
-    origin: CopyOrigin | None = None
-    # A copy with this version has lost a fork, and is replaced although it ranks higher.
-    discarded_version: ConfigurationVersion | None = None
+    # None within a node.
+    origin: CopyStatus | None = None
+    # The nonce of an incarnation that is about to begin, and that the recipient is to adopt.
+    invitation: int | None = None
 
 
 class CopyReport(msgspec.Struct, frozen=True, omit_defaults=True):
-    """A copy after an update. `is_synced` tells whether all of it is on disk."""
+    """A copy after an update. `is_synced` tells whether it accepted that, and all is on disk."""
 
-    version: ConfigurationVersion
+    status: CopyStatus
     promised: Ballot
     proposal_rank: tuple[int, Ballot]
-    proposal_membership: MembershipVersion
-    freshness: Freshness
+    proposal_voters: tuple[Incarnation, MembershipVersion]
     is_synced: bool
-    user_change: UserChange
-    is_verified: bool
     content: CopyUpdate | None = None
 
 
 @dataclass
 class ConfigurationCopy:
-    """The state of node `name`. Its driver syncs `configuration` and `acceptor` to disk."""
+    """The state of node `name`. Its driver syncs `configuration`, `acceptor` and `disk_state`."""
 
     name: str
     configuration: Configuration
     acceptor: AcceptorState = field(default_factory=AcceptorState)
     freshness: Freshness = Freshness.UNCHECKED
+    disk_state: DiskState = DiskState.MEMBER
     # Whether the process started from the administrator's copy, because its own was lost or older.
     is_provisioned: bool = False
-    # The changes of other nodes against which this copy has won a fork.
-    superseded_changes: frozenset[UserChange] = frozenset()
-    # Whether the configuration is from an unverified copy, and no quorum has been asked since.
-    has_unverified_origin: bool = False
-    # The nodes with the other history, if the last comparison left a fork undecided.
-    undecided_rivals: frozenset[str] = frozenset()
+    # Whether the process started without a copy of its own, and has adopted none since.
+    is_pristine: bool = False
+    invitation: int | None = None
+    # The nodes that a restored copy needs, and that did not answer its last query.
+    awaited_nodes: frozenset[str] = frozenset()
+    _diverged_hashes: dict[str, bytes] = field(default_factory=dict)
 
     @property
-    def is_verified(self) -> bool:
-        """Whether the configuration is known to lack no change that a quorum has."""
-        return self.freshness is Freshness.RECOVERED and not self.has_unverified_origin
+    def is_empty(self) -> bool:
+        """Whether the disk has taken part in no history, so that it may adopt any."""
+        return self.is_pristine and self.freshness is Freshness.UNCHECKED
 
-    def create_origin(self) -> CopyOrigin:
-        change = get_user_change(self.configuration)
-        return CopyOrigin(
+    def create_status(self) -> CopyStatus:
+        return CopyStatus(
             self.configuration.version,
-            change,
-            self.is_verified,
-            self.superseded_changes,
-            self.undecided_rivals,
+            self.configuration.generation_hash,
+            self.freshness,
+            self.disk_state,
+            self.is_pristine,
+            frozenset(self._diverged_hashes.values()),
         )
 
-    def has_unresolved_fork(self, update: CopyUpdate) -> bool:
-        """Return whether to refuse `update`, since one copy would undo a change of the other."""
-        own, other = self.create_origin(), update.origin
-        if other is None or update.discarded_version:
+    def shares_history(self, other: CopyStatus) -> bool:
+        """Return whether one of the two copies is an ancestor of the other, in one incarnation."""
+        return (
+            other.version.incarnation == self.configuration.incarnation
+            and self.configuration.generation_hash not in other.diverged_hashes
+            and not self._has_diverged_from(other)
+        )
+
+    def is_fellow_member(self, other: CopyStatus) -> bool:
+        """Return whether the two copies count in each other's quorums."""
+        are_members = self.disk_state is other.disk_state is DiskState.MEMBER
+        return are_members and self.shares_history(other)
+
+    def conflicts_with(self, other: CopyStatus) -> bool:
+        """Return whether only the operator can decide between the two copies."""
+        own, is_restored = self.configuration.version, self.disk_state is DiskState.RESTORED
+        if other.is_pristine or other.disk_state is DiskState.REJOINING or self.may_adopt(other):
             return False
-        if update.configuration and update.configuration.version > own.version:
-            configuration, origin, change = update.configuration, other, own.user_change
-        elif own.version > other.version:
-            configuration, origin, change = self.configuration, own, other.user_change
-        else:
+        if other.disk_state is DiskState.RESTORED:
+            is_comparable = is_restored and other.version.incarnation == own.incarnation
+            return is_comparable and not self.shares_history(other)
+        # A running cluster that lacks the changes of a backup may never have had them.
+        lacks_changes = is_restored and other.freshness >= Freshness.CURRENT and other.version < own
+        return lacks_changes or not self.shares_history(other)
+
+    def observe_status(self, peer: str, other: CopyStatus) -> None:
+        """Note a divergence from `peer`. Stop if that shows that the cluster has other nodes."""
+        self._diverged_hashes.pop(peer, None)
+        if self._has_diverged_from(other):
+            self._diverged_hashes[peer] = other.generation_hash
+        is_later = other.version[:2] > self.configuration.version[:2]
+        if is_later and other.freshness >= Freshness.CURRENT and not self.shares_history(other):
+            self._stop_member(other.version.incarnation)
+
+    def observe_incarnation(self, incarnation: Incarnation) -> None:
+        """Stop if `incarnation`, which a majority of its nodes has had, follows this copy's."""
+        if incarnation > self.configuration.incarnation:
+            self._stop_member(incarnation)
+
+    def may_adopt(self, other: CopyStatus) -> bool:
+        """Return whether the configuration that `other` describes may replace this one."""
+        own, state = self.configuration.version, self.disk_state
+        is_other_incarnation = other.version.incarnation != own.incarnation
+        if state is DiskState.SUPERSEDED:
             return False
-        return not origin.may_supersede(change) and may_lack_user_change(configuration, change)
+        if is_other_incarnation and other.version.incarnation.nonce == self.invitation:
+            return True
+        if state is DiskState.REJOINING:
+            return other.freshness >= Freshness.CURRENT
+        if other.disk_state not in (DiskState.MEMBER, state) or other.version < own:
+            return False
+        if other.version == own:
+            # A member's copy has the credentials that a restore may have been unable to decrypt.
+            return state is not other.disk_state
+        is_restored = state is DiskState.RESTORED
+        return self.is_empty or (
+            is_restored if is_other_incarnation else self.shares_history(other)
+        )
 
     def is_replaced_by(self, update: CopyUpdate) -> bool:
-        version = self.configuration.version
-        if update.discarded_version:
-            return update.discarded_version == version and not self.is_verified
-        return update.configuration is not None and update.configuration.version > version
+        if (offered := update.configuration) is None:
+            return False
+        origin = update.origin or self.create_status()
+        is_diverged = offered.incarnation == self.configuration.incarnation and not (
+            self.is_empty
+            or self.disk_state is DiskState.REJOINING
+            or may_descend_from(offered, self.configuration)
+        )
+        return not is_diverged and self.may_adopt(replace(origin, version=offered.version))
 
     def get_pending_proposal(self) -> Configuration | None:
         """Return the proposal for a later generation, which a quorum may have chosen."""
-        proposal, current = self.acceptor.proposal, self.configuration
-        if proposal is None or proposal.recovery_epoch < current.recovery_epoch:
+        proposal = self.acceptor.proposal
+        if proposal is None or self.is_obsolete(self.acceptor.proposal_voters):
             return None
-        if self.is_superseded(proposal.membership_version):
-            return None
-        return proposal if proposal.generation > current.generation else None
+        return proposal if proposal.generation > self.configuration.generation else None
 
-    def is_superseded(self, membership: MembershipVersion) -> bool:
-        """Return whether a proposal with `membership` is obsolete, whatever its rank."""
-        return membership < self.configuration.membership_version
-
-    def get_ballot_number(self) -> int:
-        """Return the highest ballot number that is known to have been used."""
-        epoch = self.configuration.recovery_epoch
-        return max(self.acceptor.promised[0], epoch << RECOVERY_EPOCH_SHIFT)
-
-    @property
-    def has_recovery_epoch(self) -> bool:
-        """Whether a restore or a forced recovery is known to have given up any generations."""
-        return self.get_ballot_number() >> RECOVERY_EPOCH_SHIFT > 0
-
-    def begin_recovery_epoch(self, wall_time: float) -> None:
-        """Promise a ballot of a new recovery epoch, which the other nodes then adopt.
-
-        `wall_time`, in Unix seconds, only orders recoveries that have no record of each other.
-        """
-        epoch = max((self.get_ballot_number() >> RECOVERY_EPOCH_SHIFT) + 1, int(wall_time))
-        self.merge_update(CopyUpdate(AcceptorState((epoch << RECOVERY_EPOCH_SHIFT, 0))))
+    def is_obsolete(self, voters: tuple[Incarnation, MembershipVersion]) -> bool:
+        """Return whether a proposal with `voters` can no longer be chosen, whatever its rank."""
+        return voters < self.configuration.version[:2]
 
     def merge_update(self, update: CopyUpdate) -> None:
+        self.invitation = update.invitation or self.invitation
         if update.configuration and self.is_replaced_by(update):
-            self.configuration = update.configuration
-            self.has_unverified_origin = not (update.origin is None or update.origin.is_verified)
-            if update.discarded_version:
-                self.acceptor = AcceptorState(self.acceptor.promised)
-                self.superseded_changes = frozenset()
-        states = self.acceptor, update.acceptor or AcceptorState()
+            self._adopt_configuration(update.configuration)
+        states = [self.acceptor]
+        if update.acceptor and self._accepts_update(update):
+            states.append(update.acceptor)
         newest = max(
-            (state for state in states if not self.is_superseded(state.proposal_membership)),
+            (state for state in states if not self.is_obsolete(state.proposal_voters)),
             key=lambda state: state.proposal_rank,
             default=AcceptorState(),
         )
-        promised = max(state.promised for state in states)
-        self.acceptor = msgspec.structs.replace(newest, promised=promised)
+        self.acceptor = replace(newest, promised=max(state.promised for state in states))
 
     def create_report(self, update: CopyUpdate, *, is_synced: bool) -> CopyReport:
-        origin = self.create_origin()
-        content = CopyUpdate(self.acceptor, self.configuration, origin=origin)
+        status = self.create_status()
+        content = CopyUpdate(self.acceptor, self.configuration, origin=status)
         return CopyReport(
-            self.configuration.version,
+            status,
             self.acceptor.promised,
             self.acceptor.proposal_rank,
-            self.acceptor.proposal_membership,
-            self.freshness,
-            is_synced,
-            origin.user_change,
-            origin.is_verified,
+            self.acceptor.proposal_voters,
+            is_synced and self._accepts_update(update),
             content if update.returns_content else None,
         )
+
+    def _has_diverged_from(self, other: CopyStatus) -> bool:
+        own = self.configuration
+        if own_hash := find_generation_hash(own, other.version.generation):
+            return own_hash != other.generation_hash
+        return other.version.generation < own.generation and other.version > own.version
+
+    def _stop_member(self, successor: Incarnation) -> None:
+        is_exempt = self.is_empty or successor.nonce == self.invitation
+        if self.disk_state is DiskState.MEMBER and not is_exempt:
+            self.disk_state, self.freshness = DiskState.SUPERSEDED, Freshness.UNCHECKED
+
+    def _accepts_update(self, update: CopyUpdate) -> bool:
+        """The origin may be unaware of a divergence, if it has sent `update` without a query."""
+        own, offered = self.configuration, (update.acceptor and update.acceptor.proposal)
+        return self.is_fellow_member(update.origin or self.create_status()) and all(
+            each.generation <= own.generation or may_descend_from(each, own)
+            for each in (update.configuration, offered)
+            if each
+        )
+
+    def _adopt_configuration(self, configuration: Configuration) -> None:
+        is_other_incarnation = configuration.incarnation != self.configuration.incarnation
+        is_invited = is_other_incarnation and configuration.incarnation.nonce == self.invitation
+        if is_other_incarnation or self.disk_state is not DiskState.MEMBER:
+            self.acceptor = AcceptorState()
+        if is_invited or self.disk_state is DiskState.REJOINING:
+            self.disk_state = DiskState.MEMBER
+        if is_invited:
+            # The incarnation is younger than this process, so the disk cannot have lost a vote.
+            self.freshness, self.invitation = Freshness.RECOVERED, None
+        self.configuration, self.is_pristine = configuration, False
+        self._diverged_hashes.clear()

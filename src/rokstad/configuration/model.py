@@ -26,31 +26,23 @@ NodeState = Literal["joining", "active", "draining", "removing"]
 CredentialType = Literal["token", "certificate"]
 # The numbers of nodes that have ever left the state "joining", and that have been removed.
 MembershipVersion = tuple[int, int]
-# A `MembershipVersion`, the recovery epoch combined with the generation, and `updated_at_ns`.
-ConfigurationVersion = tuple[MembershipVersion, int, int]
 
 PORTS_PER_NODE = 4
+HASH_BYTES = 8
 # With a node's name, the key of an empty document.
 ABANDONED_DISK_PREFIX = "abandoned-disk/1/"
 # With a node's name, the key of a document that holds a `RemovedNode`.
 REMOVED_NODE_PREFIX = "removed-node/1/"
-# The key of the document that has the big-endian `updated_at_ns` of each ancestor, newest first.
-ANCESTORS_KEY = "ancestors/1"
-# The key of the document that has the big-endian generation of the latest change by a user.
-USER_GENERATION_KEY = "user-generation/1"
 SIGN_OUTS_KEY = "sign-outs"
-# The key of the document that has `Configuration.recovery_epoch` as a big-endian integer.
-_RECOVERY_EPOCH_KEY = "recovery-epoch/1"
+# The key of the document that has the number and the nonce of the incarnation, each as 8 big-endian
+# bytes. Commit 5d861fb stored only the number.
+_INCARNATION_KEY = "recovery-epoch/1"
 _INTERNAL_DOCUMENT_PREFIXES = (
     ABANDONED_DISK_PREFIX,
     REMOVED_NODE_PREFIX,
-    ANCESTORS_KEY,
-    USER_GENERATION_KEY,
     SIGN_OUTS_KEY,
-    _RECOVERY_EPOCH_KEY,
+    _INCARNATION_KEY,
 )
-# In a version or a ballot number, the bits from this index on are a recovery epoch.
-RECOVERY_EPOCH_SHIFT = 28
 # The number of nodes that may have restarted with an old or empty disk at the same time.
 _MAX_STALE_DISKS = 2
 
@@ -65,6 +57,15 @@ class Incarnation(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.number}-{self.nonce:x}"
+
+
+class ConfigurationVersion(NamedTuple):
+    """A key that orders all configurations of a cluster."""
+
+    incarnation: Incarnation
+    membership: MembershipVersion
+    generation: int
+    updated_at_ns: int
 
 
 class Freshness(enum.IntEnum):
@@ -130,10 +131,12 @@ class Token(msgspec.Struct, frozen=True):
     expires_at: int | None = None
     # The only dams that it may read or change. Empty means all.
     dams: tuple[str, ...] = ()
+    # Whether it is refused because a restore or a forced recovery may have undone its revocation.
+    is_suspended: bool = False
 
     @property
     def is_permanent_admin(self) -> bool:
-        return self.role is Role.ADMIN and self.expires_at is None
+        return self.role is Role.ADMIN and self.expires_at is None and not self.is_suspended
 
     def is_expired(self, now: float) -> bool:
         return self.expires_at is not None and now >= self.expires_at
@@ -142,7 +145,7 @@ class Token(msgspec.Struct, frozen=True):
 class TokenEvent(msgspec.Struct, frozen=True):
     """An entry of the token log. `wall_time` is in Unix seconds."""
 
-    type: Literal["created", "revoked"]
+    type: Literal["created", "revoked", "reinstated"]
     token: Token
     user: str
     wall_time: int
@@ -171,8 +174,9 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
 
     cluster_id: str
     generation: int = 1
-    # Orders two configurations of one generation, which only a forced recovery can produce.
     updated_at_ns: int = 0
+    # The `generation_hash` of the parent, and then those of the latest other ancestors.
+    ancestor_hashes: bytes = b""
     nodes: dict[str, NodeInfo]
     # Node names are never reused.
     next_node_index: int = 0
@@ -213,27 +217,30 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def version(self) -> ConfigurationVersion:
-        """A key that orders all configurations of the cluster."""
-        number = (self.recovery_epoch << RECOVERY_EPOCH_SHIFT) + self.generation
-        return self.membership_version, number, self.updated_at_ns
+        return ConfigurationVersion(
+            self.incarnation, self.membership_version, self.generation, self.updated_at_ns
+        )
+
+    @property
+    def generation_hash(self) -> bytes:
+        """Identifies this generation and, through its parent's hash, all of its history."""
+        fields = self.generation, self.updated_at_ns, self.ancestor_hashes[:HASH_BYTES]
+        return hashlib.blake2s(msgspec.msgpack.encode(fields), digest_size=HASH_BYTES).digest()
 
     @property
     def membership_version(self) -> MembershipVersion:
         """Increases with each change of the voters.
 
         A majority of earlier voters can be a minority of the present ones. Whatever it commits
-        after a rollback must therefore rank lower, with any recovery epoch and generation.
+        after a rollback must therefore rank lower, with any generation.
         """
         removed_count = max(self.next_node_index - len(self.nodes), 0)
         return len(self.voters) + removed_count, removed_count
 
     @property
-    def recovery_epoch(self) -> int:
-        """Increases with a user's first change after a restore or a forced recovery.
-
-        That change supersedes the generations of its `membership_version` that were given up.
-        """
-        return int.from_bytes(self.documents.get(_RECOVERY_EPOCH_KEY, b""))
+    def incarnation(self) -> Incarnation:
+        data = self.documents.get(_INCARNATION_KEY, b"")
+        return Incarnation(int.from_bytes(data[:8]), int.from_bytes(data[8:]))
 
     @property
     def user_documents(self) -> dict[str, bytes]:
@@ -264,11 +271,9 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
             name for name in self.nodes if ABANDONED_DISK_PREFIX + name in self.documents
         )
 
-    def advance_recovery_epoch(self, epoch: int) -> "Configuration":
-        """Return this configuration with a `recovery_epoch` of at least `epoch`."""
-        if epoch <= self.recovery_epoch:
-            return self
-        return replace(self, documents=self.documents | {_RECOVERY_EPOCH_KEY: epoch.to_bytes(8)})
+    def replace_incarnation(self, incarnation: Incarnation) -> "Configuration":
+        data = b"".join(value.to_bytes(8) for value in incarnation)
+        return replace(self, documents=self.documents | {_INCARNATION_KEY: data})
 
     def is_majority(self, nodes: Iterable[str]) -> bool:
         return len(self.voters.intersection(nodes)) >= get_majority_size(len(self.voters))

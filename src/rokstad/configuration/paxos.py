@@ -13,17 +13,15 @@ from collections.abc import Callable, Collection, Generator, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 
-from msgspec.structs import replace
-
-from rokstad.configuration.forks import ForkOutcome, find_rivals, resolve_fork
 from rokstad.configuration.local_copy import (
     AcceptorState,
     Ballot,
     ConfigurationCopy,
     CopyReport,
     CopyUpdate,
+    DiskState,
 )
-from rokstad.configuration.model import Configuration, ConfigurationVersion, Freshness
+from rokstad.configuration.model import Configuration, Freshness
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.errors import UnavailableError
 
@@ -54,51 +52,52 @@ def synchronize_copy(
 ) -> Operation[bool]:
     """Merge the other nodes' copies. Return whether their reports show the `required` freshness."""
 
+    def select_members(reports: Reports) -> Reports:
+        return {name: each for name, each in reports.items() if copy.is_fellow_member(each.status)}
+
     def assess_freshness(reports: Reports) -> Freshness:
-        if copy.is_provisioned and _may_have_grown(copy.configuration, reports):
+        members = select_members(reports)
+        if copy.is_provisioned and _may_have_grown(copy.configuration, members):
             return Freshness.UNCHECKED
-        return _assess_freshness(copy.configuration, reports)
+        if copy.is_empty and _awaits_restored_node(reports):
+            return Freshness.UNCHECKED
+        return _assess_freshness(copy.configuration, members)
 
     def is_sufficient(reports: Reports) -> bool:
         """A node that has not caught up must not outvote one that merely replies later."""
-        if find_rivals(copy, reports):
-            return False
-        checked = {
-            name: each for name, each in reports.items() if each.freshness >= Freshness.CURRENT
-        }
-        is_recovered = assess_freshness(reports) is Freshness.RECOVERED
+        checked = {name: each for name, each in reports.items() if each.status.freshness}
+        is_recovered = not copy.is_empty and assess_freshness(reports) is Freshness.RECOVERED
         return is_recovered or assess_freshness(checked) >= required
 
-    while True:
+    def is_source(report: CopyReport) -> bool:
+        if copy.is_fellow_member(report.status):
+            return _is_ahead(report, copy)
+        return copy.may_adopt(report.status)
+
+    while copy.disk_state is DiskState.MEMBER:
         reports = yield Round(
             copy.configuration.nodes, CopyUpdate(), is_sufficient, QUERY_TIMEOUT_SECONDS
         )
-        rivals, outcome = find_rivals(copy, reports), resolve_fork(copy, reports)
-        copy.undecided_rivals = frozenset(rivals if outcome is ForkOutcome.UNDECIDED else ())
-        if outcome is ForkOutcome.DISCARD:
-            rival = max(rivals, key=lambda name: reports[name].version)
-            yield from _fetch_copy(copy, rival, copy.configuration.version)
-        if outcome is not ForkOutcome.KEEP:
-            return False
-        freshness = assess_freshness(reports)
-        if freshness >= Freshness.CURRENT:
-            copy.superseded_changes |= {each.user_change for each in rivals.values()}
-        else:
-            reports = {name: each for name, each in reports.items() if name not in rivals}
-        source = next((name for name in reports if _is_ahead(reports[name], copy)), None)
+        source = next((name for name in reports if is_source(reports[name])), None)
         if source is None:
+            freshness = assess_freshness(reports)
             copy.freshness = max(copy.freshness, freshness)
-            copy.has_unverified_origin &= freshness < Freshness.RECOVERED
             return freshness >= required
-        yield from _fetch_copy(copy, source)
-        if _is_ahead(reports[source], copy):
-            return False
+        yield from fetch_copy(copy, source)
+        if is_source(reports[source]):
+            break
+    return False
 
 
 def update_outdated_nodes(copy: ConfigurationCopy, nodes: Collection[str]) -> Operation[None]:
-    """Send the copy to those of `nodes` that have an older one, which may not list this node."""
+    """Send the copy to those of `nodes` that need it. Their own may not list this node."""
     reports = yield Round(nodes, CopyUpdate(), timeout_seconds=QUERY_TIMEOUT_SECONDS)
-    outdated = [name for name in reports if reports[name].version < copy.configuration.version]
+    outdated = [
+        name
+        for name, each in reports.items()
+        if each.status.version < copy.configuration.version
+        or each.status.disk_state is DiskState.REJOINING
+    ]
     yield Round(outdated, CopyUpdate(copy.acceptor, copy.configuration))
 
 
@@ -112,7 +111,7 @@ def prepare_change(
                 "an unreachable node may hold a newer configuration; start the missing nodes, or "
                 "replace or remove them with --force"
             )
-        base, ballot = copy.configuration, (copy.get_ballot_number() + 1, rng.getrandbits(63))
+        base, ballot = copy.configuration, (copy.acceptor.promised[0] + 1, rng.getrandbits(63))
         votes = yield from _collect_votes(base, AcceptorState(ballot))
         if votes is None:
             raise UnavailableError("too few nodes are ready to store a change; try again")
@@ -170,12 +169,12 @@ def find_holders(
     return nodes
 
 
-def _fetch_copy(
-    copy: ConfigurationCopy, source: str, discarded_version: ConfigurationVersion | None = None
-) -> Operation[None]:
+def fetch_copy(copy: ConfigurationCopy, source: str) -> Operation[bool]:
+    """Merge the copy of node `source`. Return whether it answered."""
     fetched = yield Round([source], CopyUpdate(returns_content=True), timeout_seconds=5.0)
     if source in fetched and (content := fetched[source].content):
-        yield Round([copy.name], replace(content, discarded_version=discarded_version))
+        yield Round([copy.name], content)
+    return source in fetched
 
 
 def _collect_votes(base: Configuration, state: AcceptorState) -> Operation[Reports | None]:
@@ -204,26 +203,36 @@ def _list_holders(configuration: Configuration, reports: Reports) -> list[str]:
     return [
         name
         for name, report in reports.items()
-        if report.is_synced and report.version >= configuration.version
+        if report.is_synced and report.status.version >= configuration.version
     ]
 
 
 def _is_ahead(report: CopyReport, copy: ConfigurationCopy) -> bool:
     return (
-        report.version > copy.configuration.version
+        report.status.version > copy.configuration.version
         or report.promised > copy.acceptor.promised
         or (
             report.proposal_rank > copy.acceptor.proposal_rank
-            and not copy.is_superseded(report.proposal_membership)
+            and not copy.is_obsolete(report.proposal_voters)
         )
     )
 
 
 def _may_have_grown(configuration: Configuration, reports: Reports) -> bool:
     """Return whether silent nodes may have joined since, so that the others are no majority."""
-    has_recovered_node = any(each.freshness is Freshness.RECOVERED for each in reports.values())
+    has_recovered_node = Freshness.RECOVERED in (each.status.freshness for each in reports.values())
     return not has_recovered_node and 2 * len(reports) <= len(configuration.nodes)
 
 
+def _awaits_restored_node(reports: Reports) -> bool:
+    """Return whether empty disks must leave it to a restored one to continue the cluster."""
+    statuses = [each.status for each in reports.values()]
+    return any(each.disk_state is DiskState.RESTORED for each in statuses) and not any(
+        each.freshness for each in statuses
+    )
+
+
 def _assess_freshness(configuration: Configuration, reports: Reports) -> Freshness:
-    return configuration.assess_freshness({name: reports[name].freshness for name in reports})
+    return configuration.assess_freshness(
+        {name: each.status.freshness for name, each in reports.items()}
+    )

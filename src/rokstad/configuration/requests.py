@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rokstad.configuration.edges import EdgeCommand
+from rokstad.configuration.incarnations import Recovery
 from rokstad.configuration.model import Configuration, RequestOutcome
 from rokstad.configuration.node_commands import NodeCommand
 from rokstad.configuration.sensor_commands import SensorCommand
@@ -54,7 +55,7 @@ class CommandRequest(IdentifiedRequest, frozen=True):
     """An administrator's command."""
 
     command: AnyCommand
-    # Whether to give up any newer configuration that unreachable nodes hold.
-    is_forced: bool = False
+    # If set, any newer configuration that unreachable nodes hold is given up.
+    recovery: Recovery | None = None
     # Whether an earlier attempt may still be queued, so that a refusal must be recorded too.
     is_retry: bool = False

@@ -1,11 +1,10 @@
-"""The commands that create and revoke API tokens. Each is logged with its user and time."""
+"""The commands that create, revoke and reinstate API tokens. Each is logged."""
 
 from msgspec.structs import replace
 
 from rokstad.configuration.command import Command
 from rokstad.configuration.model import Configuration, Token, TokenEvent
 from rokstad.configuration.revocations import begin_revocation
-from rokstad.configuration.revoked_tokens import compute_token_digest, list_revoked_digests
 from rokstad.errors import InvalidInputError
 
 # Expired tokens count until they are revoked.
@@ -15,7 +14,7 @@ MAX_TOKEN_EVENT_COUNT = 5000
 
 
 class CreateToken(Command, frozen=True):
-    """Adds a token, which replaces an expired one of the same name."""
+    """Adds a token, which replaces an expired or suspended one of the same name."""
 
     secret_hash: str
     token: Token
@@ -23,14 +22,11 @@ class CreateToken(Command, frozen=True):
     def apply_to(self, configuration: Configuration) -> Configuration:
         token = self.token
         for other in configuration.tokens.values():
-            if other.name == token.name and not other.is_expired(token.created_at):
+            is_invalid = other.is_suspended or other.is_expired(token.created_at)
+            if other.name == token.name and not is_invalid:
                 raise InvalidInputError(
                     f"a token with the name {token.name!r} exists; revoke it first"
                 )
-        # A token that is revoked and created again in one second needs another digest.
-        revoked_digests = list_revoked_digests(configuration)
-        while compute_token_digest(token) in revoked_digests:
-            token = replace(token, created_at=token.created_at - 1)
         tokens = _remove_token(configuration, token.name) | {self.secret_hash: token}
         if len(tokens) > MAX_TOKEN_COUNT:
             raise InvalidInputError(
@@ -49,11 +45,11 @@ class RevokeToken(Command, frozen=True):
 
     def apply_to(self, configuration: Configuration) -> Configuration:
         name = self.name
-        token = next((each for each in configuration.tokens.values() if each.name == name), None)
-        if token is None:
-            raise InvalidInputError(f"no token has the name {name[:80]!r}")
+        token = configuration.tokens[_find_token_key(configuration, name)]
         tokens = _remove_token(configuration, name)
-        if not any(each.is_permanent_admin for each in tokens.values()):
+        if token.is_permanent_admin and not any(
+            each.is_permanent_admin for each in tokens.values()
+        ):
             raise InvalidInputError(
                 f"{name!r} is the last admin token that does not expire; create another one first"
             )
@@ -62,7 +58,31 @@ class RevokeToken(Command, frozen=True):
         return begin_revocation(revoked, "token", name)
 
 
-TokenCommand = CreateToken | RevokeToken
+class ReinstateToken(Command, frozen=True):
+    """Makes a suspended token valid again. The fields are those of `RevokeToken`."""
+
+    name: str
+    user: str = ""
+    wall_time: int = 0
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        key = _find_token_key(configuration, self.name)
+        if not configuration.tokens[key].is_suspended:
+            return configuration
+        token = replace(configuration.tokens[key], is_suspended=False)
+        event = TokenEvent("reinstated", token, self.user, self.wall_time)
+        tokens = configuration.tokens | {key: token}
+        return _record_event(replace(configuration, tokens=tokens), event)
+
+
+TokenCommand = CreateToken | RevokeToken | ReinstateToken
+
+
+def _find_token_key(configuration: Configuration, name: str) -> str:
+    for key, token in configuration.tokens.items():
+        if token.name == name:
+            return key
+    raise InvalidInputError(f"no token has the name {name[:80]!r}")
 
 
 def _remove_token(configuration: Configuration, name: str) -> dict[str, Token]:

@@ -52,8 +52,6 @@ class NodeContext:
     # was fenced by a higher epoch must not pick another epoch unless this returns True.
     has_lease: Callable[[], bool]
     configuration_freshness: Freshness = Freshness.UNCHECKED
-    # See `ConfigurationCopy.has_recovery_epoch`.
-    has_recovery_epoch: bool = False
     # The elected owner of each link that has one.
     owners: Mapping[str, str] = field(default_factory=dict)
     live_nodes: frozenset[str] = frozenset()
@@ -63,10 +61,8 @@ class NodeContext:
     health_checks: dict[Component, Callable[[], str | None]] = field(default_factory=dict)
     # Whether this node should run an etcd member, and that has not voted since it last started.
     is_etcd_member_joining: Callable[[], bool] = lambda: False
-    # The problem and its remedy, while the configuration has an undecided fork.
-    check_fork: Callable[[], str | None] = lambda: None
-    # Whether another history has revoked a token, although `configuration` may have it.
-    is_token_revoked: Callable[[Token], bool] = lambda _: False
+    # The problem and its remedy, while the node's history differs from that of other nodes.
+    check_history: Callable[[], str | None] = lambda: None
     _listeners: list[Callable[[], None]] = field(default_factory=list)
 
     @property
@@ -79,12 +75,12 @@ class NodeContext:
         return self.configuration_freshness >= Freshness.CURRENT
 
     def find_valid_token(self, secret: str) -> Token | None:
-        """Return the token with this secret, or None if it is unknown, revoked or expired."""
+        """Return the token with this secret, or None if it is unknown or not valid."""
         token = self.configuration.tokens.get(hash_token(secret))
         return token if self.is_token_valid(token) else None
 
     def is_token_valid(self, token: Token | None) -> bool:
-        return not (token is None or token.is_expired(time.time()) or self.is_token_revoked(token))
+        return not (token is None or token.is_expired(time.time()) or token.is_suspended)
 
     def may_delete_data(self) -> bool:
         """Return whether the configuration has recovered, and etcd would report a newer one."""

@@ -2,7 +2,11 @@
 
 from typing import TypeVar
 
+import msgspec
+
 from rokstad.configuration.encoding import decode_compressed, encode_compressed
+from rokstad.configuration.incarnations import Recovery
+from rokstad.configuration.local_copy import CopyStatus
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.requests import CommandRequest
 from rokstad.net.calls import Call
@@ -23,6 +27,13 @@ class CompressedCall(Call[_Request, _Reply]):
         return decode_compressed(data, value_type)
 
 
+class CopyDescription(msgspec.Struct, frozen=True):
+    """A node's configuration without its inventory, whether or not a majority has confirmed it."""
+
+    configuration: Configuration
+    status: CopyStatus
+
+
 # The reply has no inventory.
 GET_CONFIGURATION = CompressedCall(
     "configuration.get", type(None), Configuration, senders=(PeerKind.GATEWAY, PeerKind.ADMIN)
@@ -34,4 +45,11 @@ GET_INVENTORY = Call(
 # The reply includes the command, and has no inventory.
 EXECUTE_COMMAND = CompressedCall(
     "configuration.execute", CommandRequest, Configuration, senders=(PeerKind.ADMIN,)
+)
+DESCRIBE_COPY = CompressedCall(
+    "configuration.describe", type(None), CopyDescription, senders=(PeerKind.ADMIN,)
+)
+# The new incarnation continues from the recipient's copy. The reply has no inventory.
+BEGIN_INCARNATION = CompressedCall(
+    "configuration.recover", Recovery, Configuration, senders=(PeerKind.ADMIN,)
 )

@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rokstad.configuration.encoding import decode_inventory
+from rokstad.configuration.incarnations import Recovery
 from rokstad.configuration.model import Configuration, Inventory, NodeInfo
 from rokstad.configuration.paxos import TRANSFER_TIMEOUT_SECONDS
 from rokstad.configuration.requests import AnyCommand, CommandRequest
@@ -20,6 +21,7 @@ from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.calls import Call
 from rokstad.net.configuration_calls import EXECUTE_COMMAND, GET_CONFIGURATION, GET_INVENTORY
 from rokstad.net.credentials import Credentials
+from rokstad.net.incarnation_file import follow_incarnations
 from rokstad.net.transport import PeerKind, Transport
 
 # The name of an `AddressFile`.
@@ -55,6 +57,7 @@ class ClusterSession:
         self._directory = directory / kind
         self.nodes = read_addresses(self._directory)
         self.transport = Transport(kind, Credentials(directory / kind), self.nodes)
+        follow_incarnations(self.transport, self._directory)
         # The encoded inventory of the latest configuration that was returned with one.
         self.inventory_data = b""
         self._timeout_seconds = timeout_seconds
@@ -83,14 +86,14 @@ class ClusterSession:
                 await asyncio.sleep(_RETRY_SECONDS)
 
     async def execute_command(
-        self, command: AnyCommand, *, is_forced: bool = False
+        self, command: AnyCommand, *, recovery: Recovery | None = None
     ) -> Configuration:
         """Apply `command` once, through any node, and return a configuration that includes it.
 
         After `InvalidInputError` it never takes effect. After `UnavailableError` it still may.
         """
         generation = (await self.fetch_configuration(has_inventory=False)).generation
-        request = CommandRequest(secrets.token_bytes(16), generation, command, is_forced)
+        request = CommandRequest(secrets.token_bytes(16), generation, command, recovery)
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             try:
@@ -123,7 +126,6 @@ class ClusterSession:
             await asyncio.sleep(_RETRY_SECONDS)
 
     async def _fetch_newest(self, *, needs_majority: bool = True) -> Configuration:
-        """The result may have a lower generation than an earlier one, after a restore."""
         requested = self.nodes
         copies = await GET_CONFIGURATION.gather_replies(
             self.transport, requested, None, timeout_seconds=5, is_sufficient=_has_majority
@@ -147,7 +149,7 @@ class ClusterSession:
                 self.transport.set_nodes(self.nodes)
         raise UnavailableError(
             f"{len(copies) or 'none'} of the {len(self.nodes)} nodes gave a configuration; "
-            "a majority must be reachable"
+            "a majority must be reachable (if it is gone for good, run `rokstad cluster recover`)"
         )
 
     async def _add_inventory(self, configuration: Configuration) -> Configuration:

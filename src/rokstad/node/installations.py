@@ -250,7 +250,7 @@ class InstallationService:
             self._gather_predecessors,
             self._read_symbols,
             served.owned.second,
-            self._context.configuration.recovery_epoch,
+            self._context.configuration.incarnation.number,
         )
 
     async def _gather_predecessors(

@@ -19,7 +19,6 @@ from rokstad.node.etcd.binary import find_etcd
 from rokstad.node.installations import abandon_backlogs
 from rokstad.node.maintenance import MaintenanceService
 from rokstad.node.monitoring import create_monitoring
-from rokstad.node.provisioned_copy import ProvisionedCopyUpdater
 from rokstad.node.store_identities import save_missing_identities
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.worker_processes import WorkerLauncher
@@ -53,7 +52,6 @@ def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Serv
         data_plane,
         delivery,
         MaintenanceService(context, data_plane),
-        ProvisionedCopyUpdater(context),
         *monitoring,
         ApiService(context, delivery, routers, abandon_backlogs),
     ]

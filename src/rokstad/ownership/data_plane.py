@@ -16,6 +16,7 @@ from rokstad.ownership.shard import Shard
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import RadioBudget
+from rokstad.protocol.records import UNVERIFIED_RATES_KEY, StateRecord
 from rokstad.replication import messages
 from rokstad.replication.disk import DiskOperation, WriteOperation
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, NODE_DECODER, decode_frame
@@ -43,6 +44,7 @@ class DataPlane:
         self._incarnation = runtime.rng.getrandbits(63)
         self._shards: dict[str, Shard] = {}
         self._placements = configuration.placements
+        self._cluster_incarnation = configuration.incarnation
         # The configured identities of the links whose stored addresses denote other installations.
         self._conflicts: IdentityMap = {}
         self._locked_links: set[str] = set()
@@ -86,15 +88,12 @@ class DataPlane:
         configuration: Configuration,
         owners: Mapping[str, str],
         freshness: Freshness,
-        has_recovery_epoch: bool = False,
     ) -> None:
         """Follow `configuration` and the elected owner of each link."""
         runtime = self._runtime
-        # Only a recovered configuration shows that a link did not exist before, and only if no
-        # restore or forced recovery can have undone its creation.
+        # Only a recovered configuration shows that a link did not exist before.
         was_recovered = runtime.configuration_freshness is Freshness.RECOVERED
-        is_history_complete = was_recovered and not has_recovery_epoch
-        known_links = self._placements if is_history_complete else configuration.placements
+        known_links = self._placements if was_recovered else configuration.placements
         runtime.configuration_freshness = freshness
         runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
         self._placements = configuration.placements
@@ -103,6 +102,9 @@ class DataPlane:
         for link in [link for link in self._shards if link not in self._placements]:
             self._shards.pop(link).release_roles()
         stored_links = set(runtime.store.get_links())
+        if configuration.incarnation != self._cluster_incarnation:
+            self._cluster_incarnation = configuration.incarnation
+            self._enter_incarnation(stored_links)
         self._conflicts = {}
         for link, replica_set in self._placements.items():
             if not (
@@ -175,6 +177,17 @@ class DataPlane:
         runtime, operations = self._runtime, self.start_disk_operations()
         events, runtime.events = runtime.events, []
         return Output(runtime.outbox.drain_frames(), operations, events)
+
+    def _enter_incarnation(self, stored_links: set[str]) -> None:
+        """Nodes that were given up may have owned any link since, and have changed its rates."""
+        for link, shard in self._shards.items():
+            shard.release_roles()
+            if link in stored_links:
+                revision = (
+                    self._runtime.store.get_packed_summary(link).unpack_metadata().rate_revision
+                )
+                record = StateRecord(UNVERIFIED_RATES_KEY, revision, b"")
+                self._runtime.disk.submit_write(link, [record], None, lambda _: None)
 
     def _get_identities(self, link: str, sensors: Sequence[SensorInfo]) -> Identities:
         cached = self._identity_cache.get(link)

@@ -180,7 +180,6 @@ class DataPlaneService:
             context.configuration,
             context.owners,
             context.configuration_freshness,
-            context.has_recovery_epoch,
         )
 
     def _receive_frame(self, peer: str, frame: bytes) -> None:

@@ -169,7 +169,7 @@ class SimulatedNode(Process):
         """Give the data plane `owners` and the node's own copy of the configuration."""
         self.owners = dict(owners)
         copy = self.control.copy
-        view = self.configuration, self.owners, copy.freshness, copy.has_recovery_epoch
+        view = self.configuration, self.owners, copy.freshness
         self.apply_input(partial(self.plane.apply_configuration, *view))
 
     def get_owner(self, link: str) -> Owner | None:

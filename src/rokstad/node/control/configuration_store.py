@@ -16,20 +16,36 @@ from rokstad.configuration.encoding import (
     encode_configuration,
     refuse_unknown_version,
 )
-from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy
+from rokstad.configuration.legacy_revocations import remove_revoked_tokens
+from rokstad.configuration.lineage import may_descend_from
+from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy, DiskState
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.configuration.placement import place_new_links
 from rokstad.context.settings import CONFIGURATION_DIRECTORY, NodeSettings
 from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.storage.files import STORE_DIRECTORY, SUPERSEDED_DIRECTORY
+from rokstad.storage.files import sync_path
 from rokstad.storage.private_files import write_private_file
-from rokstad.storage.store import Store
 
 # An inventory that nothing refers to may belong to a change that is still being committed.
 _UNUSED_INVENTORY_SECONDS = 3600
 READ_ERRORS = (OSError, InvalidInputError)
 
+# Each of these states has a file of its name. The first that exists applies.
+_MARKED_STATES = (DiskState.SUPERSEDED, DiskState.REJOINING, DiskState.RESTORED)
+
 _logger = structlog.get_logger()
+
+
+class DiskSupersededError(RokstadError):
+    """The cluster has continued without the history of a node's disk."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        super().__init__(
+            f"the cluster has continued without the history of {settings.data_directory}, as after "
+            f"a restore or a forced recovery. To give up this disk's settings and import its "
+            f"readings, run `rokstad rejoin {settings.directory}`, and start the node. If the node "
+            f"was given up, run `rokstad restore {settings.data_directory} NODE` for another node"
+        )
 
 
 class ConfigurationStore:
@@ -44,7 +60,8 @@ class ConfigurationStore:
 
     def read_configuration(self) -> Configuration:
         """Return the configuration without its inventory."""
-        return decode_compressed(self._path.read_bytes(), Configuration)
+        configuration = decode_compressed(self._path.read_bytes(), Configuration)
+        return remove_revoked_tokens(configuration, self._directory.parent)
 
     def save_configuration(
         self, configuration: Configuration, proposal: Configuration | None = None
@@ -120,28 +137,27 @@ class NodeConfigurationStore(ConfigurationStore):
 
     def __init__(self, settings: NodeSettings) -> None:
         super().__init__(settings.data_directory / CONFIGURATION_DIRECTORY)
-        self.data_directory = settings.data_directory
+        self._data_directory = settings.data_directory
         self._name = settings.name
         self._acceptor_path = self._directory / "acceptor.bin"
         self._provisioned = ConfigurationStore(settings.directory / CONFIGURATION_DIRECTORY)
-        self._is_damaged = self._is_provisioned = False
+        self._is_damaged = self._is_provisioned = self._is_pristine = False
 
     def load_configuration(self) -> Configuration:
         """Return the stored configuration, unless it is damaged or the provisioned one is newer."""
         self._validate_permissions()
-        provisioned_version = (0, 0), 0, 0
-        with contextlib.suppress(*READ_ERRORS):
-            provisioned_version = self._provisioned.read_configuration().version
         try:
-            if (stored := self.read_configuration()).version >= provisioned_version:
+            stored = self.read_configuration()
+            if not self._is_provisioned_successor(stored):
                 return self.attach_inventory(stored)
         except READ_ERRORS as error:
             refuse_unknown_version(self._directory, self.iterate_files())
+            self._is_pristine = True
             if self._path.exists():
                 self._is_damaged = True
                 _logger.error("stored_configuration_unreadable", error=str(error))
         self._is_provisioned = True
-        return self._provisioned.load_configuration()
+        return remove_revoked_tokens(self._provisioned.load_configuration(), self._data_directory)
 
     def load_copy(self) -> ConfigurationCopy:
         """Return what is intact. A node with a damaged file catches up as with an old disk.
@@ -149,7 +165,8 @@ class NodeConfigurationStore(ConfigurationStore):
         Raises `RokstadError` if there is no other node to catch up from.
         """
         copy = ConfigurationCopy(self._name, self.load_configuration(), self._read_acceptor())
-        copy.is_provisioned = self._is_provisioned
+        copy.is_provisioned, copy.disk_state = self._is_provisioned, self.read_disk_state()
+        copy.is_pristine = self._is_pristine and copy.disk_state is DiskState.MEMBER
         newest = copy.get_pending_proposal() or copy.configuration
         if len(newest.nodes) > 1:
             return copy
@@ -168,37 +185,35 @@ class NodeConfigurationStore(ConfigurationStore):
         return self._provisioned.read_stored_inventory()
 
     def has_own_copy(self) -> bool:
-        """Return whether the node has stored a configuration. A restore may store only a vote."""
-        return self._directory.exists() and list(self._directory.iterdir()) != [self._acceptor_path]
+        """Return whether the node has stored a configuration, which may be damaged."""
+        return bool(set(self._directory.glob("*.bin")) - {self._acceptor_path})
 
-    def record_restore(self, configuration: Configuration) -> None:
-        """Begin a recovery epoch, since a disk may still have successors of `configuration`."""
-        copy = ConfigurationCopy(self._name, configuration, self._read_acceptor())
-        copy.begin_recovery_epoch(time.time())
-        self.save_acceptor(copy.acceptor)
-
-    def save_superseded(self, configuration: Configuration) -> None:
-        """Keep `configuration` as a backup within the data directory, if that is possible."""
+    def has_own_changes(self) -> bool:
+        """Return whether the stored configuration is intact, and not the administrator's copy."""
         try:
-            directory = create_superseded_backup(self.data_directory, configuration)
-            store = ConfigurationStore(directory / CONFIGURATION_DIRECTORY)
-            store.copy_configuration(configuration, self)
-        except (OSError, RokstadError) as error:
-            _logger.error("superseded_configuration_not_saved", error=str(error))
-
-    def downgrade_provisioned_copy(self, configuration: Configuration) -> None:
-        """Replace the administrator's copy if the next start would prefer it to `configuration`."""
-        try:
-            if self._provisioned.read_configuration().version > configuration.version:
-                self._provisioned.copy_configuration(configuration, self)
-        except READ_ERRORS as error:
-            _logger.warning("provisioned_configuration_not_saved", error=str(error))
-
-    def read_provisioned_generation(self) -> int:
-        """Return the generation with which an empty disk starts, or 0 if that is unknown."""
+            stored = self.read_configuration()
+            self.read_inventory(stored.inventory_digest)
+        except READ_ERRORS:
+            return False
         with contextlib.suppress(*READ_ERRORS):
-            return self._provisioned.read_configuration().generation
-        return 0
+            return stored.version != self._provisioned.read_configuration().version
+        return True
+
+    def read_disk_state(self) -> DiskState:
+        states = (state for state in _MARKED_STATES if (self._directory / state).exists())
+        return next(states, DiskState.MEMBER)
+
+    def read_kept_token_hash(self) -> str:
+        """Return the hash of the token that the latest restore exempts from suspension, if any."""
+        path = self._directory / DiskState.RESTORED
+        return path.read_text(errors="replace") if path.exists() else ""
+
+    def save_disk_state(self, state: DiskState, kept_token_hash: str = "") -> None:
+        if state is not DiskState.MEMBER:
+            write_private_file(self._directory / state, kept_token_hash.encode())
+        for other in set(_MARKED_STATES) - {state}:
+            (self._directory / other).unlink(missing_ok=True)
+        sync_path(self._directory)
 
     def save_acceptor(self, acceptor: AcceptorState) -> None:
         write_private_file(self._acceptor_path, encode_compressed(acceptor))
@@ -211,16 +226,28 @@ class NodeConfigurationStore(ConfigurationStore):
                 return self._provisioned.read_inventory(digest)
             raise
 
+    def _is_provisioned_successor(self, stored: Configuration) -> bool:
+        """Return whether the administrator's copy is a later generation of the same history."""
+        try:
+            provisioned = self._provisioned.read_configuration()
+        except READ_ERRORS:
+            return False
+        return (
+            provisioned.incarnation == stored.incarnation
+            and provisioned.version > stored.version
+            and may_descend_from(provisioned, stored)
+        )
+
     def _validate_permissions(self) -> None:
         """A file of another user is intact, so it must not be replaced like a damaged one."""
         try:
-            for path in [*self.data_directory.iterdir(), *self._directory.iterdir()]:
+            for path in [*self._data_directory.iterdir(), *self._directory.iterdir()]:
                 if path.suffix == ".bin":
                     path.open("rb").close()
         except PermissionError as error:
             raise RokstadError(
                 f"{error.filename}: permission denied; the user that runs the node must own all of "
-                f"{self.data_directory}, so run `chown -R` on it after a restore as another user"
+                f"{self._data_directory}, so run `chown -R` on it after a restore as another user"
             ) from None
         except OSError:
             return
@@ -229,14 +256,6 @@ class NodeConfigurationStore(ConfigurationStore):
         with contextlib.suppress(*READ_ERRORS):
             return decode_compressed(self._acceptor_path.read_bytes(), AcceptorState)
         return AcceptorState()
-
-
-def create_superseded_backup(parent: Path, configuration: Configuration) -> Path:
-    """Create an empty backup for `configuration` in `superseded/` of `parent`, and return it."""
-    name = f"generation-{configuration.generation}_{configuration.updated_at_ns}"
-    directory = parent / SUPERSEDED_DIRECTORY / name
-    Store(directory / STORE_DIRECTORY).close()
-    return directory
 
 
 def load_node_configuration(settings: NodeSettings) -> Configuration:

@@ -5,19 +5,19 @@ import contextlib
 import random
 import time
 from collections.abc import Collection
-from dataclasses import dataclass
 from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
-from rokstad.configuration.ancestry import advance_generation
 from rokstad.configuration.encoding import (
     compute_digest,
     encode_compressed,
     encode_configuration,
 )
-from rokstad.configuration.local_copy import CopyUpdate, get_recovery_epoch
+from rokstad.configuration.incarnations import Recovery
+from rokstad.configuration.lineage import advance_generation
+from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.paxos import (
     TRANSFER_TIMEOUT_SECONDS,
@@ -31,23 +31,13 @@ from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.configuration_calls import EXECUTE_COMMAND
 from rokstad.net.transport import Transport
 from rokstad.node.control.configuration_replica import PUT_INVENTORY, ConfigurationReplica
+from rokstad.node.control.recovery import RecoveryService
 from rokstad.node.etcd.client import EtcdClient
 from rokstad.node.etcd.keys import LOCK_KEY, VERSION_KEY
 from rokstad.node.etcd.lock import hold_lock
 
 # Every change sends the whole configuration to every node.
 MAX_CONFIGURATION_BYTES = 4 << 20
-
-
-@dataclass(frozen=True)
-class _UserEdit:
-    """The edit of an API request, as opposed to a node's own decision."""
-
-    edit: ConfigurationEdit
-
-    def __call__(self, base: Configuration) -> Configuration:
-        return self.edit(base)
-
 
 _Change = ConfigurationEdit | CommandRequest
 _PendingChange = tuple[_Change, asyncio.Future[Configuration]]
@@ -57,9 +47,13 @@ class ConfigurationWriter:
     """Applies each change to the newest configuration, and commits it as one generation."""
 
     def __init__(
-        self, replica: ConfigurationReplica, transport: Transport, etcd: EtcdClient
+        self,
+        replica: ConfigurationReplica,
+        recovery: RecoveryService,
+        transport: Transport,
+        etcd: EtcdClient,
     ) -> None:
-        self._replica = replica
+        self._replica, self._recovery = replica, recovery
         self._transport = transport
         self._etcd = etcd
         self._rng = random.Random()
@@ -68,7 +62,7 @@ class ConfigurationWriter:
 
     async def update_configuration(self, change: _Change) -> Configuration:
         if not isinstance(change, CommandRequest) and (guard := EDIT_GUARD.get(None)):
-            change = _UserEdit(partial(guard, change))
+            change = partial(guard, change)
         result = asyncio.Future[Configuration]()
         self._queue.put_nowait((change, result))
         return await result
@@ -124,13 +118,9 @@ class ConfigurationWriter:
             edited = _apply_edit(change, base)
         if edited == base:
             return
-        is_user_change = isinstance(change, CommandRequest | _UserEdit)
-        if is_user_change:
-            # Until a user changes something, the newer configuration of a late disk is preferable.
-            edited = edited.advance_recovery_epoch(get_recovery_epoch(ballot))
         if edited.links is not base.links:
             edited = replace(edited, inventory_digest=await self._store_inventory(base, edited))
-        edited = advance_generation(edited, time.time_ns(), is_user_change=is_user_change)
+        edited = advance_generation(edited, time.time_ns())
         await replica.run_operation(commit_change(ballot, base, edited))
         await replica.apply_update(CopyUpdate(configuration=edited), replica.copy.name)
 
@@ -151,8 +141,8 @@ class ConfigurationWriter:
         return compute_digest(data)
 
     async def _answer_request(self, request: CommandRequest) -> Configuration:
-        if request.is_forced:
-            await self._force_recovery(request)
+        if request.recovery:
+            await self._force_recovery(request, request.recovery)
         committed = await self.update_configuration(request)
         outcome = request.find_outcome(committed)
         if outcome is None:
@@ -161,12 +151,12 @@ class ConfigurationWriter:
             raise InvalidInputError(outcome.refusal)
         return replace(committed, links={})
 
-    async def _force_recovery(self, request: CommandRequest) -> None:
+    async def _force_recovery(self, request: CommandRequest, recovery: Recovery) -> None:
         """Force a recovery unless `request` is refused, since a refusal must change nothing."""
         await self._replica.synchronize_copy()
         edited = await asyncio.to_thread(_apply_request, request, self._replica.copy.configuration)
         if (outcome := request.find_outcome(edited)) and outcome.refusal is None:
-            await self._replica.force_recovery()
+            await self._recovery.force_recovery(recovery)
 
 
 def _apply_edit(edit: ConfigurationEdit, base: Configuration) -> Configuration:

@@ -5,17 +5,18 @@ import contextlib
 import time
 from typing import TYPE_CHECKING
 
-from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.configuration.local_copy import CopyUpdate, DiskState
 from rokstad.configuration.model import NodeInfo
 from rokstad.context.node_context import NodeContext
 from rokstad.context.settings import NodeSettings, read_radio_key
 from rokstad.errors import RokstadError
 from rokstad.net.transport import NodeRemovedError, Transport
 from rokstad.node.control.configuration_replica import ConfigurationReplica
-from rokstad.node.control.configuration_store import NodeConfigurationStore
+from rokstad.node.control.configuration_store import DiskSupersededError, NodeConfigurationStore
 from rokstad.node.control.configuration_writer import ConfigurationWriter
 from rokstad.node.control.coordinator import Coordinator
 from rokstad.node.control.membership import Membership
+from rokstad.node.control.recovery import RecoveryService
 from rokstad.node.etcd.client import EtcdClient
 from rokstad.node.etcd.lease import Lease
 from rokstad.node.etcd.relocation import watch_etcd_majority
@@ -37,6 +38,8 @@ class ControlPlane:
         configuration_store = NodeConfigurationStore(settings)
         self._copy = configuration_store.load_copy()
         configuration = self._copy.configuration
+        if self._copy.disk_state is DiskState.SUPERSEDED:
+            raise DiskSupersededError(settings)
         if settings.name not in configuration.nodes:
             raise NodeRemovedError(settings.name)
         self._settings = settings
@@ -45,7 +48,10 @@ class ControlPlane:
         self._replica = ConfigurationReplica(
             self._copy, configuration_store, transport, self._publish_change
         )
-        self._writer = ConfigurationWriter(self._replica, transport, self._etcd)
+        self._recovery = RecoveryService(
+            self._replica, transport, configuration_store.read_kept_token_hash()
+        )
+        self._writer = ConfigurationWriter(self._replica, self._recovery, transport, self._etcd)
         self.context: NodeContext = NodeContext(
             settings=settings,
             radio_key=read_radio_key(settings.directory),
@@ -55,10 +61,11 @@ class ControlPlane:
             update_configuration=self._writer.update_configuration,
             confirm_configuration=self._replica.read_barrier.confirm_configuration,
             has_lease=lambda: self._membership.has_lease(),
-            check_fork=self._replica.check_fork,
-            is_token_revoked=self._replica.is_token_revoked,
+            check_history=self._recovery.check_history,
         )
-        self.context.health_checks["configuration"] = self._replica.check_files
+        self.context.health_checks["configuration"] = lambda: (
+            self._recovery.check_history() or self._replica.check_files()
+        )
         lease = Lease(self._create_etcd_client)
         self._membership: Membership = Membership(self.context, self._etcd, lease)
         self._supervisor = EtcdSupervisor(self.context)
@@ -78,7 +85,6 @@ class ControlPlane:
                 self._membership.run(),
                 self._writer.run(),
                 self._follow_configuration(),
-                self._replica.maintain_revocation_file(),
                 watch_etcd_majority(context, self._writer),
                 Coordinator(context, self._membership, self._replica, self._etcd).run(),
             )
@@ -100,19 +106,20 @@ class ControlPlane:
         if self._settings.name in self._copy.configuration.nodes:
             self.context.configuration = self._copy.configuration
             self.context.configuration_freshness = self._copy.freshness
-            self.context.has_recovery_epoch = self._copy.has_recovery_epoch
             self.context.notify_listeners()
             self._membership.request_refresh()
 
     async def _follow_configuration(self) -> None:
         name, membership = self._settings.name, self._membership
         versions, change_time = (b"", b""), 0.0
-        while name in self._copy.configuration.nodes and not self.context.transport.is_removed:
+        while self._copy.disk_state is not DiskState.SUPERSEDED and not self._is_removed():
             previous, versions = versions, (membership.version_value, self._writer.encode_version())
             change_time = change_time if versions == previous else time.monotonic()
             is_overdue = time.monotonic() > change_time + _VERSION_MISMATCH_SECONDS
             with contextlib.suppress(RokstadError):
-                if not (self._copy.is_verified and membership.has_lease()):
+                if self._copy.disk_state is not DiskState.MEMBER:
+                    await self._recovery.attach_copy()
+                if not (self._replica.is_recovered and membership.has_lease()):
                     await self._replica.synchronize_copy()
                 elif versions[0] != versions[1] and is_overdue:
                     await self._replica.synchronize_copy()
@@ -122,4 +129,10 @@ class ControlPlane:
                 await self._replica.apply_update(CopyUpdate(), name)
             await asyncio.sleep(_INTERVAL_SECONDS)
         await self._replica.apply_update(CopyUpdate(), name)
+        if self._copy.disk_state is DiskState.SUPERSEDED:
+            raise DiskSupersededError(self._settings)
         raise NodeRemovedError(name)
+
+    def _is_removed(self) -> bool:
+        is_listed = self._settings.name in self._copy.configuration.nodes
+        return self.context.transport.is_removed or not is_listed

@@ -1,8 +1,7 @@
-"""The routes that create, list and revoke API tokens."""
+"""The routes that create, list, revoke and reinstate API tokens."""
 
 import asyncio
 import time
-from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
@@ -11,14 +10,13 @@ from fastapi import APIRouter, Request, Response, status
 
 from rokstad.alarms.rules import Name
 from rokstad.configuration.model import (
-    Configuration,
     Revocation,
     Role,
     Token,
     generate_token_secret,
     hash_token,
 )
-from rokstad.configuration.token_commands import CreateToken, RevokeToken, TokenCommand
+from rokstad.configuration.token_commands import CreateToken, ReinstateToken, RevokeToken
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.service import DeliveryService
@@ -57,9 +55,9 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
         """The tokens, without their secrets, and the revocations that some node may lack."""
         configuration = context.configuration
         tokens = [
-            _describe_token(token) | {"is_expired": token.is_expired(time.time())}
+            _describe_token(token)
+            | {"is_expired": token.is_expired(time.time()), "is_suspended": token.is_suspended}
             for token in sorted(configuration.tokens.values(), key=lambda token: token.name)
-            if not context.is_token_revoked(token)
         ]
         revocations = [
             _describe_revocation(each)
@@ -70,7 +68,7 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
 
     @router.get("/events")
     async def list_token_events(_caller: Admin) -> Response:
-        """Who created and revoked which token, newest first."""
+        """Who created, revoked and reinstated which token, newest first."""
         events = [
             {
                 "type": event.type,
@@ -89,7 +87,7 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
         secret, token = generate_token_secret(), _build_token(body, caller)
         (await delivery.get_catalog()).select_installations(Selection(dams=token.dams))
         command = CreateToken(hash_token(secret), token)
-        committed = await context.update_configuration(partial(_apply_command, context, command))
+        committed = await context.update_configuration(command.apply_to)
         if command.secret_hash not in committed.tokens:
             raise ConflictError(
                 f"an earlier copy of this request created token {token.name!r}, and only its "
@@ -107,30 +105,21 @@ def create_token_router(context: NodeContext, delivery: DeliveryService) -> APIR
     async def revoke_token(caller: Admin, name: str) -> Response:
         """Revoke a token, which also ends its streams and dashboard sessions."""
         command = RevokeToken(name, caller.name, int(time.time()))
-        await context.update_configuration(partial(_apply_command, context, command))
+        await context.update_configuration(command.apply_to)
         _logger.info("token_revoked", user=caller.name, name=name)
         if revocation := await _wait_for_confirmation(context, name):
             return encode_json_response(_describe_revocation(revocation), status.HTTP_202_ACCEPTED)
         return Response(status_code=status.HTTP_204_NO_CONTENT)
 
+    @router.post("/{name}/reinstatement", status_code=status.HTTP_204_NO_CONTENT)
+    async def reinstate_token(caller: Admin, name: str) -> Response:
+        """Make a token valid again that a restore or a forced recovery has suspended."""
+        command = ReinstateToken(name, caller.name, int(time.time()))
+        await context.update_configuration(command.apply_to)
+        _logger.info("token_reinstated", user=caller.name, name=name)
+        return Response(status_code=status.HTTP_204_NO_CONTENT)
+
     return router
-
-
-def _apply_command(
-    context: NodeContext, command: TokenCommand, base: Configuration
-) -> Configuration:
-    """A token that another history has revoked neither reserves its name nor counts as an admin.
-
-    Its revocation can still be repeated, which adds it to the log.
-    """
-    name = command.name if isinstance(command, RevokeToken) else command.token.name
-    ignored = {key: token for key, token in base.tokens.items() if context.is_token_revoked(token)}
-    if isinstance(command, RevokeToken):
-        ignored = {key: token for key, token in ignored.items() if token.name != name}
-    tokens = {key: token for key, token in base.tokens.items() if key not in ignored}
-    edited = command.apply_to(msgspec.structs.replace(base, tokens=tokens))
-    retained = {key: token for key, token in ignored.items() if token.name != name}
-    return msgspec.structs.replace(edited, tokens=retained | edited.tokens)
 
 
 def _build_token(body: TokenRequest, caller: Token) -> Token:

@@ -57,8 +57,8 @@ class AuthenticationMiddleware:
         request.state.token_hash = hash_token(secret)
         if not await self._confirm_configuration(request, has_secret=bool(secret)):
             body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
-            # The fork may leave no node that can answer `status`.
-            if problem := self._context.check_fork():
+            # There may be no node that can answer `status`.
+            if problem := self._context.check_history():
                 body["detail"] += f": it {problem}"
             # With Refresh, a browser that asked for a page loads it again.
             headers = {"Retry-After": "1", "Refresh": "3"}
@@ -71,7 +71,7 @@ class AuthenticationMiddleware:
             return bool(session_id and self._sign_outs.is_signed_out(session_id))
 
         if request.state.token is None or is_signed_out():
-            await _build_refusal(request, self._context.check_fork())(scope, receive, send)
+            await _build_refusal(request, self._context)(scope, receive, send)
             return
 
         async def send_while_valid(message: Message) -> None:
@@ -114,14 +114,20 @@ def _get_credentials(request: Request) -> tuple[str, SessionId | None]:
     return "", None
 
 
-def _build_refusal(request: Request, fork_problem: str | None) -> Response:
+def _build_refusal(request: Request, context: NodeContext) -> Response:
     is_page = not request.scope["path"].startswith("/api/")
     if is_page and "text/html" in request.headers.get("Accept", ""):
         return RedirectResponse(SIGN_IN_PATH, status.HTTP_303_SEE_OTHER)
     detail = "the token is missing, unknown, expired or revoked; send 'Authorization: Bearer TOKEN'"
-    # The other side of the fork may have created or revoked the token.
-    if fork_problem:
-        detail += f"; the node {fork_problem}"
+    token = context.configuration.tokens.get(request.state.token_hash)
+    if token and token.is_suspended:
+        detail = (
+            "the token is suspended, since the cluster was restored or recovered; an administrator "
+            f"can run `rokstad token reinstate {token.name}`"
+        )
+    # Another history may have created or revoked the token.
+    elif problem := context.check_history():
+        detail += f"; the node {problem}"
     return JSONResponse(
         {"detail": detail},
         status.HTTP_401_UNAUTHORIZED,

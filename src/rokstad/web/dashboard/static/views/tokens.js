@@ -72,6 +72,19 @@ function confirmRevocation({ name }) {
   });
 }
 
+function confirmReinstatement({ name }) {
+  const text = "A restore or a recovery suspended it. Reinstate it only if it had not been revoked.";
+  return openDialog(`Reinstate ${name}`, createElement("p", {}, text), "Reinstate", async () => {
+    await sendRequest("POST", formatUrl(`tokens/${encodeURIComponent(name)}/reinstatement`));
+    requestRefresh();
+  });
+}
+
+function createSuspension(token) {
+  const button = createButton("Reinstate", () => confirmReinstatement(token));
+  return createElement("span", {}, createBadge("Suspended"), " ", button);
+}
+
 const TOKEN_COLUMNS = [
   { title: "Name", key: (token) => token.name },
   { title: "Role", key: (token) => token.role },
@@ -80,6 +93,7 @@ const TOKEN_COLUMNS = [
     title: "Expires",
     render: (token) => token.is_expired ? createBadge("Expired") : formatExpiry(token),
   },
+  { title: "", render: (token) => token.is_suspended ? createSuspension(token) : "" },
   { title: "", render: (token) => createButton("Revoke", () => confirmRevocation(token)) },
 ];
 

@@ -6,25 +6,10 @@ import pytest
 
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Freshness
-from rokstad.node.control.configuration_store import ConfigurationStore
 from tests.support.cluster import run_command, start_cluster
 from tests.support.simulated_cluster.cluster import ClusterOptions, build_configuration
 from tests.support.simulated_cluster.fixtures import run_cluster
 from tests.support.stopped_node import create_sensor
-
-
-def test_node_knows_added_nodes_after_the_loss_of_its_data(tmp_path):
-    with start_cluster(tmp_path / "cluster", [create_sensor("base")]) as cluster:
-        provisioned = cluster.directory / "node-00/configuration"
-        initial = shutil.copytree(provisioned, tmp_path / "initial")
-        run_command("cluster", "add-nodes", cluster.directory, "--nodes=1")
-        # On another host, the command would not have changed this directory.
-        shutil.copytree(initial, provisioned, dirs_exist_ok=True)
-        store = ConfigurationStore(provisioned)
-        cluster.wait_until(lambda: len(store.read_configuration().nodes) == 2)
-        cluster.kill_nodes("node-00")
-        cluster.delete_disks("node-00")
-        assert cluster.read_configuration("node-00").nodes.keys() == {"node-00", "node-01"}
 
 
 def test_node_of_a_one_node_cluster_catches_up_although_it_starts_first(tmp_path):
