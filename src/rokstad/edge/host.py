@@ -44,6 +44,8 @@ class EdgeLink:
     master_key: bytes = field(repr=False)
     state: LinkState
     contact: OwnerContact
+    # See `EdgeReport`.
+    token: int
     readings: LocalReadings = field(default_factory=LocalReadings)
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
     collection: Collection | None = None
@@ -61,7 +63,9 @@ class EdgeLink:
         return self._earlier_counters + Counter(counters)
 
     def end_collection(self) -> None:
-        self._earlier_counters, self.collection = self.sum_counters(), None
+        if self.collection:
+            self._earlier_counters, self.collection = self.sum_counters(), None
+            self.token += 1
 
 
 class EdgeHost:
@@ -83,7 +87,9 @@ class EdgeHost:
         self.has_side_information = True
         self.nodes = dict(nodes) | (spool.read_state(_NODES_KEY, dict[str, NodeInfo]) or {})
         self.links = {
-            link: EdgeLink(key, LinkState(link, spool), OwnerContact(self._clock, rng))
+            link: EdgeLink(
+                key, LinkState(link, spool), OwnerContact(self._clock, rng), rng.getrandbits(62)
+            )
             for link, key in master_keys.items()
         }
         # What the driver is to report, and then remove: crossings, and (link, traceback) pairs.
@@ -121,14 +127,7 @@ class EdgeHost:
         for link, request in gateway_messages.decode_entries(
             frame, gateway_messages.REQUEST_DECODER
         ):
-            if (edge_link := self.links.get(link)) is None:
-                continue
-            edge_link.state.observe_epoch(request.epoch)
-            if edge_link.collection and edge_link.collection.session == request.session:
-                edge_link.session_time = self._clock.now
-            if isinstance(request, gateway_messages.EdgeQuery):
-                self._replies[peer].append((link, self._create_report(link, request.session)))
-            elif self._can_collect(edge_link) and (reply := self._receive_ticks(link, request)):
+            if link in self.links and (reply := self._answer_gateway(link, request)):
                 self._replies[peer].append((link, reply))
 
     def receive_node_frame(self, node: str, frame: bytes, now: float) -> None:
@@ -185,6 +184,22 @@ class EdgeHost:
         frames, self._node_frames = self._node_frames, []
         return frames
 
+    def _answer_gateway(
+        self, link: str, request: gateway_messages.EdgeRequest
+    ) -> gateway_messages.EdgeReply | None:
+        edge_link = self.links[link]
+        message = request.batch if isinstance(request, gateway_messages.EdgeTicks) else request
+        edge_link.state.observe_epoch(message.epoch)
+        if edge_link.collection and edge_link.collection.session == message.session:
+            edge_link.session_time = self._clock.now
+        if (
+            isinstance(request, gateway_messages.EdgeTicks)
+            and request.token == edge_link.token
+            and self._can_collect(edge_link)
+        ):
+            return self._receive_ticks(link, request.batch)
+        return self._create_report(link, message.session)
+
     def _can_collect(self, edge_link: EdgeLink) -> bool:
         return edge_link.has_current_key and self.used_share < 1
 
@@ -201,6 +216,7 @@ class EdgeHost:
         is_needed = is_collecting or is_uploading or not edge_link.contact.is_cluster_collecting
         return gateway_messages.EdgeReport(
             session,
+            edge_link.token,
             can_collect=is_needed and self._can_collect(edge_link),
             has_backlog=edge_link.state.find_backlog_start() is not None,
             is_uploading=is_uploading,
@@ -212,11 +228,14 @@ class EdgeHost:
         session = edge_link.gateways.select_session(batch, now=now, max_age=state.saved.max_age)
         if session != batch.session:
             return None
+        if collection and collection.session != session:
+            edge_link.end_collection()
+            self.sync_spool()
+            return None
         try:
-            if collection is None or collection.session != session:
+            if collection is None:
                 if batch.previous_second is not None:
                     return None
-                edge_link.end_collection()
                 arguments = state.saved, self._acquire_predictor(link), batch, self._rng
                 collection = Collection(link, edge_link.master_key, *arguments)
             records, reply = collection.process_batch(batch)
@@ -224,6 +243,7 @@ class EdgeHost:
             # The ticks are given up, so that they cannot fail again. The sensors have the readings.
             self.failures.append((link, traceback.format_exc()))
             edge_link.collection, second = None, batch.ticks[-1].second
+            edge_link.token += 1
             self.sync_spool()
             return TickReply(session, batch.epoch, second, second, [])
         edge_link.collection, edge_link.session_time = collection, now

@@ -19,15 +19,26 @@ class EdgeQuery(msgspec.Struct, frozen=True, array_like=True, tag=100):
 
 
 class EdgeReport(msgspec.Struct, frozen=True, array_like=True, tag=101):
-    """`has_backlog` is about the link's spool. `is_uploading` asks to keep or to get the link."""
+    """`has_backlog` is about the link's spool. `is_uploading` asks to keep or to get the link.
+
+    `token` changes whenever the edge restarts, or ends a collector of the link.
+    """
 
     session: int
+    token: int
     can_collect: bool
     has_backlog: bool
     is_uploading: bool
 
 
-EdgeRequest = EdgeQuery | TickBatch
+class EdgeTicks(msgspec.Struct, frozen=True, array_like=True, tag=102):
+    """An earlier `token` voids `batch`, whose open grants may lack those of an ended collector."""
+
+    token: int
+    batch: TickBatch
+
+
+EdgeRequest = EdgeQuery | EdgeTicks
 EdgeReply = EdgeReport | TickReply
 
 # A frame is a MessagePack array of (link, message).

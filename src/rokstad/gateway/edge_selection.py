@@ -36,7 +36,7 @@ class EdgeSelector:
     def __init__(self, clock: Clock) -> None:
         self.is_selected = False
         self._clock = clock
-        self._report = EdgeReport(0, can_collect=False, has_backlog=False, is_uploading=False)
+        self._report = EdgeReport(0, 0, can_collect=False, has_backlog=False, is_uploading=False)
         self._edge_time = self._owner_time = -math.inf
         self._takeover_ticks, self._handback_ticks = _TAKEOVER_TICKS, _HANDBACK_TICKS
         self._unanswered_count = self._reachable_count = 0
@@ -46,6 +46,11 @@ class EdgeSelector:
     @property
     def is_edge_reachable(self) -> bool:
         return self._clock.now - self._edge_time < _CONTACT_TIMEOUT_SECONDS
+
+    @property
+    def token(self) -> int:
+        """That of the edge's last report."""
+        return self._report.token
 
     def record_edge_reply(self, report: EdgeReport | None = None) -> None:
         self._edge_time, self._report = self._clock.now, report or self._report

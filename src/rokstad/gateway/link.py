@@ -8,7 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rokstad.gateway.discovery import OwnerDiscovery
-from rokstad.gateway.edge_messages import EdgeQuery, EdgeReply, EdgeReport, EdgeRequest
+from rokstad.gateway.edge_messages import EdgeQuery, EdgeReply, EdgeReport, EdgeRequest, EdgeTicks
 from rokstad.gateway.edge_selection import EdgeSelector
 from rokstad.protocol.link import Packet, RadioBudget
 from rokstad.protocol.open_grants import OpenGrants
@@ -116,7 +116,10 @@ class Gateway:
             self._drop_oldest_tick()
         self._unanswered.append(messages.Tick(second, list(arrivals)))
         if self._edge.count_tick():
-            self._switch_collector()
+            self._start_session()
+            if self.uses_edge:
+                # The owner then has a new epoch, and no collector, by the time of the handback.
+                self._discovery.fence_owner()
         self._send_ticks()
 
     def receive_reply(self, node: str, reply: messages.GatewayReply) -> list[Packet]:
@@ -141,7 +144,11 @@ class Gateway:
         if reply.session != self._session:
             return []
         if isinstance(reply, EdgeReport):
+            has_new_collector = self.uses_edge and reply.token != self._edge.token
             self._edge.record_edge_reply(reply)
+            if has_new_collector:
+                self._start_session()
+                self._send_ticks()
             return []
         self._edge.record_edge_reply()
         return self._apply_reply(reply) if self.uses_edge else []
@@ -183,12 +190,9 @@ class Gateway:
             is_stalled = waiting_seconds >= _STALLED_AFTER_SECONDS and not self.uses_edge
             self._send_queries(others, is_stalled=is_stalled)
 
-    def _switch_collector(self) -> None:
-        """Offer the uncommitted ticks to the other side."""
+    def _start_session(self) -> None:
+        """Refuse all outstanding replies, and offer the uncommitted ticks to a new collector."""
         self._session = self._rng.getrandbits(63)
-        if self.uses_edge:
-            # The owner then has a new epoch, and no collector, by the time of the handback.
-            self._discovery.fence_owner()
         self._unanswered.extendleft(reversed(self._answered))
         self._answered.clear()
         self._sent_count = 0
@@ -258,7 +262,7 @@ class Gateway:
             open_grants=self._open_grants,
         )
         if self._send_to_edge and self.uses_edge:
-            self._send_to_edge(batch)
+            self._send_to_edge(EdgeTicks(self._edge.token, batch))
         elif owner := self._discovery.owner:
             self._silent_owners.add(self._discovery.owner_incarnation)
             self._outbox.add_message(owner, self._link, batch)
