@@ -7,6 +7,7 @@ import pytest
 
 from rokstad.collector.link import LinkCollector
 from rokstad.configuration.local_copy import CopyUpdate
+from rokstad.protocol.beacon import Renewal
 from rokstad.protocol.records import Block, SeriesStart
 from rokstad.replication.coverage import count_readings
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND, ClusterOptions
@@ -264,3 +265,19 @@ def test_mispredicted_block_is_collected_although_no_collector_outlasts_its_retr
             cluster.nodes["A"].get_owner(LINK).driver._is_outdated = True
             cluster.run_for(restart_seconds)
         assert cluster.get_owned_link().summary.covered[0][0][1] > START_SECOND + 325
+
+
+def test_sensor_that_missed_the_renewals_of_a_new_owner_is_acknowledged_after_its_last_reading():
+    with run_cluster(sample_count=200, max_age=60) as cluster:
+        cluster.run_for(160)
+        field = cluster.site.fields[LINK]
+        sensor = field.devices[0].sensor
+        update_settings = sensor._update_settings
+        sensor._update_settings = lambda beacon, items: update_settings(
+            beacon, [item for item in items if not isinstance(item, Renewal)]
+        )
+        cluster.coordinator.owners[LINK] = "B"
+        cluster.run_for(220)
+        assert count_delivered_readings(cluster) == 6 * 200 and not field.is_finished
+        del sensor._update_settings
+        cluster.wait_until(lambda: field.is_finished, 60)

@@ -59,11 +59,7 @@ class Acknowledger:
         max_ranges = min(max(builder.max_beacon_size // 4 - 4, 1), _MAX_RANGES)
         if is_due := second >= self._due_second:
             self._renew_reported_admissions(builder.beacon.session)
-        if (
-            is_due
-            and not self._renewals
-            and (self._renewal_count or not self._round % _RENEWAL_PERIOD)
-        ):
+        if is_due and not self._renewals and self._is_renewal_due():
             self._renewals = self._list_renewals(builder.beacon.session, max_ranges)
             self._renewal_count = max(self._renewal_count - 1, 0)
         # The renewals of single addresses recur, so they must not displace those of the link.
@@ -83,6 +79,15 @@ class Acknowledger:
                 # A sensor that has stopped sampling may be waiting for it.
                 is_awaited = any(row.sampled_until is not None for row in self._rows)
                 self._due_second = second + self._period // (1 + 3 * is_awaited)
+
+    def _is_renewal_due(self) -> bool:
+        """A sensor that has missed every renewal of the session ignores its acknowledgements.
+
+        Once no sensor samples, beacons are rare and airtime is free, so each of them has a renewal.
+        """
+        return bool(self._renewal_count or not self._round % _RENEWAL_PERIOD) or all(
+            row.sampled_until is not None or not row.is_reachable for row in self._rows
+        )
 
     def _get_admission_id(self, address: int) -> int:
         rate = self._rows[address].rate
