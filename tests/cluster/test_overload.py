@@ -7,14 +7,19 @@ import pytest
 
 from rokstad.protocol.records import ChunkHeader, LogChunk, LostRange
 from rokstad.replication import frames, messages
+from rokstad.storage.summary import get_newest_second
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND
 from tests.support.simulated_cluster.fixtures import run_cluster, stop_writes
 from tests.support.simulated_cluster.scheduler import CpuCosts
 
-# 20 links then load a node about as much as 725 links load a real one.
+# A slow CPU, on which 20 links suffice to show what hundreds do on a real one.
 CPU_COSTS = CpuCosts(input_seconds=0.0005, byte_seconds=15e-6)
 LINK_COUNT = 20
 HISTORY_SECONDS = 3650 * 86_400
+
+
+def scale_costs(factor):
+    return CpuCosts(factor * CPU_COSTS.input_seconds, factor * CPU_COSTS.byte_seconds)
 
 
 def list_history_seconds(count):
@@ -99,7 +104,7 @@ def test_overload_ends_with_the_slowness_that_caused_it():
         with limit_cpus(cluster):
             cluster.run_for(10)
             for node in cluster.nodes.values():
-                node.cpu_costs = CpuCosts(*(10 * cost for cost in vars(CPU_COSTS).values()))
+                node.cpu_costs = scale_costs(10)
             cluster.kill_nodes("E")
             cluster.start_nodes("E")
             cluster.run_for(30)
@@ -107,6 +112,22 @@ def test_overload_ends_with_the_slowness_that_caused_it():
             for node in cluster.nodes.values():
                 node.cpu_costs = CPU_COSTS
             assert measure_recovery_seconds(cluster, 45) is not None
+
+
+def test_busy_member_of_a_bare_majority_stalls_no_link():
+    with run_cluster(link_count=LINK_COUNT, sensor_count=20, sample_count=200) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.run_for(100)
+        node = cluster.nodes["C"]
+        node.cpu_costs = scale_costs(4)
+        cluster.run_for(20)
+        assert node.busy_seconds > 0.5 * 20
+        cluster.kill_nodes("DE")
+        cluster.run_for(70)
+        second = cluster.site.fields[LINK].second
+        ends = [get_newest_second(cluster.get_owned_link(link).summary) for link in cluster.links]
+        assert second - min(ends) < 20
+        node.cpu_costs = None
 
 
 def test_no_request_to_a_paused_node_is_repeated():
