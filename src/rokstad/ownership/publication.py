@@ -14,6 +14,7 @@ from rokstad.protocol.records import Block, LinkSummary, LogChunk, Record
 from rokstad.replication.coverage import clip_coverage
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import MAX_SECOND, subtract_coverage
+from rokstad.storage.range_list import pack_long_lists
 from rokstad.storage.summary import (
     get_horizon,
     merge_chunks,
@@ -23,6 +24,8 @@ from rokstad.storage.summary import (
 )
 
 _LOCAL_WRITE_TIMEOUT_SECONDS = 2.0
+# A backfill or an expiry unpacks lists of ranges. They are packed again at this interval.
+_PACKING_INTERVAL_SECONDS = 60.0
 
 
 @dataclass(slots=True)
@@ -44,6 +47,7 @@ class Publisher:
         self._clock = context.runtime.clock
         self._unpublished: dict[int, _UnpublishedWrite] = {}
         self._refresh_timer = RetryTimer(self._clock, 0.25)
+        self._packing_timer = RetryTimer(self._clock, _PACKING_INTERVAL_SECONDS)
         self.durable = LinkSummary()
         self.owned = OwnedLink(context.link, epoch, LinkSummary(), gateways=context.gateways)
         self.is_started = False
@@ -102,6 +106,8 @@ class Publisher:
             self.owned.blocked_since = self.owned.second
 
     def advance_time(self) -> None:
+        if self._packing_timer.poll_expiry():
+            self._pack_summaries()
         for sequence, write in list(self._unpublished.items()):
             if self._clock.now >= write.deadline:
                 del self._unpublished[sequence]
@@ -118,6 +124,7 @@ class Publisher:
         verified = replace(added, covered=subtract_coverage(added.covered, unverified.covered))
         merge_summary(self.owned.summary, verified)
         if self._publish_arrivals() or verified != LinkSummary():
+            self._pack_summaries()
             self._emit_records([])
 
     def withdraw_damaged_records(self) -> None:
@@ -136,6 +143,10 @@ class Publisher:
     def end_ownership(self) -> None:
         self.owned.has_read_quorum = False
         self._context.runtime.events.append(OwnershipEnded(self._context.link))
+
+    def _pack_summaries(self) -> None:
+        pack_long_lists(self.owned.summary.covered, self.durable.covered)
+        pack_long_lists(self.owned.summary.lost, self.durable.lost)
 
     def _publish_arrivals(self) -> bool:
         """Publish the withheld blocks that are now stored, and return whether there are any."""
