@@ -125,6 +125,23 @@ def test_packed_summary_depends_only_on_the_set_of_records(seed):
     assert pack_records(*([part] for part in parts)) == packed
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_rewritten_lost_ranges_survive_a_restart(seed):
+    rng = random.Random(seed)
+    horizon = StateRecord(HORIZON_KEY, (1, 1), encode_horizon(START + 5 * PERIOD_SECONDS + 3))
+    with closing(Store(None)) as store:
+        for index in range(4):
+            expiry = [horizon] if index == seed % 5 else []
+            store.write({LINK: [*(draw_record(rng) for _ in range(60)), *expiry]})
+            store.rewrite_metadata(LINK)
+            # Obsolete entries that were not deleted are replayed too.
+            if rng.random() < 0.5:
+                store.erase_released_entries()
+            with closing(Store(None, snapshot=store.take_snapshot())) as restarted:
+                assert restarted.get_packed_summary(LINK) == store.get_packed_summary(LINK)
+        assert store.get_summary(LINK).lost
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_pages_reconstruct_the_other_summary(seed, monkeypatch):
     rng = random.Random(seed)

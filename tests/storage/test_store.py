@@ -219,8 +219,8 @@ def test_directory_is_locked(store):
 def test_other_format_version_is_refused_and_kept(store):
     store.close()
     with closing(sqlite3.connect(store.directory / DATABASE_NAME)) as connection:
-        connection.execute("PRAGMA user_version = 3")
-        connection.execute(f"PRAGMA application_id = {compute_application_id(3)}")
-    with pytest.raises(UnsupportedFormatError, match="must be 2, got 3"):
+        connection.execute("PRAGMA user_version = 4")
+        connection.execute(f"PRAGMA application_id = {compute_application_id(4)}")
+    with pytest.raises(UnsupportedFormatError, match="must be 3, got 4"):
         Store(store.directory)
     assert not (store.directory / "quarantine").exists()

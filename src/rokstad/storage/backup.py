@@ -215,7 +215,7 @@ class _Merge:
                 if isinstance(entry, BlockEntry):
                     merge_records(sources[entry.link], unpack_records([entry.batch]))
                 elif isinstance(entry, MetadataEntry):
-                    merge_records(sources[entry.link], entry.records)
+                    merge_records(sources[entry.link], entry.list_records())
         sealed = read_contents(self._source, [])
         for link, source in sources.items():
             summary, epoch = store.get_summary(link), store.get_epoch(link)
@@ -471,9 +471,10 @@ def _merge_log(
                     if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
                         records.setdefault(entry.link, []).append(entry.chunk)
                 else:
-                    records.setdefault(entry.link, []).extend(entry.records)
+                    listed = entry.list_records()
+                    records.setdefault(entry.link, []).extend(listed)
                     epochs[entry.link] = max(entry.epoch, epochs.get(entry.link, entry.epoch))
-                    merge_records(metadata.summaries[entry.link], entry.records)
+                    merge_records(metadata.summaries[entry.link], listed)
             store.write(records, epochs)
             for link, epoch in epochs.items():
                 metadata.epochs[link] = max(epoch, metadata.epochs.get(link, epoch))

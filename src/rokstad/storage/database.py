@@ -24,8 +24,8 @@ from rokstad.storage.errors import (
 from rokstad.storage.files import evict_cached_pages, sync_path
 
 DATABASE_NAME = "log.sqlite"
-# Version 2 only adds record types, which a reader of version 1 would delete as damage.
-DATABASE_VERSION = 2
+# Versions 2 and 3 only add record types and fields, which an earlier reader would lose.
+DATABASE_VERSION = 3
 
 # The offset of the write version in SQLite's file header.
 _WRITE_VERSION_OFFSET = 18

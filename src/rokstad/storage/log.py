@@ -20,13 +20,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import ChunkHeader, LogChunk, Record
+from rokstad.protocol.records import ChunkHeader, LogChunk, LostRange, Record
 from rokstad.storage.batches import ADDRESS_MASK_BITS, BlockBatch, BlockTable
 from rokstad.storage.checksums import append_checksum, strip_checksum
 from rokstad.storage.compressed_rows import CompressedRows
 from rokstad.storage.coverage import HOUR_SECONDS, MAX_SECOND, MIN_SECOND
 from rokstad.storage.database import Database
 from rokstad.storage.errors import DamagedDataError
+from rokstad.storage.packed_summary import Period
 from rokstad.storage.row_id_set import RowIdSet
 
 _ALL_ADDRESSES = (1 << ADDRESS_MASK_BITS) - 1
@@ -50,6 +51,15 @@ class MetadataEntry(msgspec.Struct, array_like=True, gc=False, tag=1):
     link: str
     epoch: Epoch
     records: list[Record]
+    # Further lost ranges: `Period.lost` by the start of the period.
+    lost_periods: dict[int, bytes] = {}
+
+    def list_records(self) -> list[Record]:
+        """Return `records`, and the ranges of `lost_periods`."""
+        tables = (
+            Period(start, lost=data).decode_lost() for start, data in self.lost_periods.items()
+        )
+        return [*self.records, *(LostRange(*row) for each in tables for row in each.list_ranges())]
 
 
 class ChunkEntry(msgspec.Struct, array_like=True, gc=False, tag=2):

@@ -3,7 +3,7 @@
 A period is as long as the archive's longest segment, and is aligned with it. Its encoding is a
 function of the set of its seconds, so replicas that cut their blocks or segments differently have
 equal digests. A new record replaces only its own period, and an operation decodes only the periods
-that it needs.
+that it needs. The record log stores lost ranges in this encoding.
 """
 
 import functools

@@ -270,11 +270,13 @@ class Store:
                 last_row_id = self.log.get_last_metadata_id(link)
             if last_row_id is None:
                 return
-            records = list_metadata_records(self.get_summary(link))
+            summary = self._build_summary(link)
+            records = list_metadata_records(summary.unpack_metadata())
+            lost = {start: period.lost for start, period in summary.periods.items() if period.lost}
             with self._write_lock:
                 if link not in self._rebuild_entries:
                     return
-                self.log.append_entries([MetadataEntry(link, self.get_epoch(link), records)])
+                self.log.append_entries([MetadataEntry(link, self.get_epoch(link), records, lost)])
             self.log.release_metadata(link, last_row_id)
 
     def delete_released_entries(self) -> bool:

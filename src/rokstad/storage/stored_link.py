@@ -131,9 +131,23 @@ class StoredLink:
             else:
                 self._unmerged_records.append_rows(_encoder.encode(record))
                 self._unmerged_record_count += 1
+        if entry.lost_periods:
+            self._add_lost_periods(entry.lost_periods)
         self._check_backlog(self._unmerged_records.byte_count, _MAX_UNMERGED_RECORD_BYTES)
         if entry.epoch is not NO_EPOCH:
             self.epoch = max(self.epoch, entry.epoch)
+
+    def _add_lost_periods(self, lost_periods: dict[int, bytes]) -> None:
+        """Adopt the encoded ranges. They are decoded only to merge them, or to cut expired ones."""
+        adopted, merged = [], []
+        for start, data in lost_periods.items():
+            period = self._get_period(start)
+            if not period.lost and start >= self._merged_horizon:
+                adopted.append(msgspec.structs.replace(period, lost=data).replace_parts())
+            elif period.lost != data:
+                merged.append(Period(start, lost=data).decode_lost())
+        self._replace_periods(adopted)
+        self._merge_ranges(EMPTY_TABLE, RangeTable.from_tables(merged))
 
     def _check_backlog(self, byte_count: int, max_byte_count: int) -> None:
         if byte_count > _FORCED_MERGE_FACTOR * max_byte_count:
