@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -47,16 +48,21 @@ class Deployment:
         module = "benchmarks.fleet.sensor_changes"
         return self._start_process("field", sys.executable, "-m", module, self.directory)
 
-    def wait_until_recovered(self) -> None:
-        """Wait until every link is available and every replica has recovered."""
+    def wait_until_recovered(self) -> dict[str, float]:
+        """Wait until every link is available and recovered. Return each node's seconds for that."""
+        start_time, durations = time.monotonic(), {}
 
         def is_recovered() -> bool:
             view = self.client.get_cluster()
-            return view.is_healthy and all(
-                node.is_reachable and not node.recovering_links for node in view.nodes
-            )
+            for node in view.nodes:
+                if node.is_reachable and not node.recovering_links:
+                    durations.setdefault(node.name, time.monotonic() - start_time)
+                else:
+                    durations.pop(node.name, None)
+            return view.is_healthy and all(node.name in durations for node in view.nodes)
 
         wait_until(is_recovered, RECOVERY_TIMEOUT_SECONDS)
+        return durations
 
     def finish_field(self, field: subprocess.Popen[bytes]) -> bool:
         """Stop the field. Return whether every reading was acknowledged before a timeout."""
@@ -81,6 +87,7 @@ def create_parser(description: str, **defaults: int) -> argparse.ArgumentParser:
     )
     add_workload_options(parser)
     parser.add_argument("--nodes", type=int, help="number of node processes")
+    parser.add_argument("--zones", type=int, default=1, help="number of zones, filled in turn")
     parser.add_argument(
         "--cores-per-node", type=int, help="pin each node to its own CPUs, and all else to the rest"
     )
@@ -114,8 +121,10 @@ def start_deployment(
         workload = generate_workload(directory / "scenario", options, change_second)
         cluster = stack.enter_context(ProcessCluster(external_cluster or directory / "cluster"))
         if external_cluster is None:
+            zones = (f"zone-{index % options.zones}" for index in range(options.nodes))
             run_command(
                 *("cluster", "init", cluster.directory, f"--nodes={options.nodes}"),
+                f"--zones={','.join(zones)}",
                 f"--sensors={workload.directory / 'initial.csv'}",
                 f"--base-port={options.base_port or reserve_base_port(2 * options.nodes + 1)}",
             )

@@ -15,6 +15,7 @@ from tests.support.cluster import run_command, wait_until
 # Longer than a lease, so the paused node's links get new owners.
 _PAUSE_SECONDS = 15
 _OUTAGE_SECONDS = 60
+_ZONE_OUTAGE_SECONDS = 120
 _REBUILD_AFTER_SECONDS = 20
 # Inventory changes are committed this long before they take effect.
 _CHANGE_LEAD_SECONDS = 40
@@ -50,6 +51,17 @@ def crash_owner(deployment: Deployment) -> set[str]:
     deployment.cluster.kill_nodes(name)
     deployment.cluster.start_nodes(name)
     return {name}
+
+
+def lose_zone(deployment: Deployment) -> set[str]:
+    """Silence every node of the first zone, as a power failure would, and restart them."""
+    nodes = deployment.client.get_cluster().nodes
+    names = {node.name for node in nodes if node.zone == nodes[0].zone}
+    deployment.cluster.signal_nodes(signal.SIGSTOP, *names)
+    time.sleep(_ZONE_OUTAGE_SECONDS)
+    deployment.cluster.kill_nodes(*names)
+    deployment.cluster.start_nodes(*names)
+    return names
 
 
 def pause_owner(deployment: Deployment) -> set[str]:
@@ -177,6 +189,7 @@ def restart_nodes_in_turn(deployment: Deployment) -> set[str]:
 EVENTS: dict[str, Callable[[Deployment], set[str]]] = {
     "combined-faults": inject_combined_faults,
     "crash-owner": crash_owner,
+    "lose-zone": lose_zone,
     "pause-owner": pause_owner,
     "external-fault": observe_external_fault,
     "external-crash": observe_external_fault,

@@ -9,7 +9,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -19,13 +19,14 @@ import pyarrow as pa
 import pyarrow.csv
 
 from benchmarks.fleet import alarms, consumers, report
+from benchmarks.fleet.breakdown import EventRecord, print_breakdown
 from benchmarks.fleet.checker import count_violations
 from benchmarks.fleet.deployment import (
     Deployment,
     create_parser,
     start_deployment,
 )
-from benchmarks.fleet.durability import Audit, audit_cluster, check_acknowledgements
+from benchmarks.fleet.durability import audit_cluster, check_acknowledgements
 from benchmarks.fleet.events import EVENTS, FIELD_PAUSING_EVENTS
 from benchmarks.fleet.monitor import LinkMonitor, MetricsMonitor, ProcessMonitor, run_periodically
 from benchmarks.fleet.report import MAX_AGE, Measurements, print_figures
@@ -37,18 +38,6 @@ _FLEET_STREAM_COUNT, _LINK_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 3, 73, 24
 _LINK_CONSUMER_PROCESS_COUNT = 3
 # The seconds, from an event's start, in which a crossing counts as affected by its owner's loss.
 _FAILOVER_PERIOD = range(-5, 30)
-
-
-@dataclass(frozen=True)
-class EventRecord:
-    """`affected_links` had a replica on a disturbed node, and `orphaned_links` their owner."""
-
-    name: str
-    start: int
-    end: int
-    affected_links: set[str]
-    orphaned_links: set[str]
-    audit: Audit
 
 
 def parse_event(text: str) -> tuple[str, int]:
@@ -93,12 +82,13 @@ def run_event(
 ) -> EventRecord:
     time.sleep(max(0, start_second + second - time.time()))
     links = deployment.client.get_links()
-    start = round(time.time() - start_second)
+    start_time = time.time()
+    start = round(start_time - start_second)
     print(time.strftime("%X"), f"{name} starts at {start} s", flush=True)
     nodes = EVENTS[name](deployment)
     is_paused, pause_second = name in FIELD_PAUSING_EVENTS, int(time.time())
     with pause_process_tree(field_process_id) if is_paused else contextlib.nullcontext():
-        deployment.wait_until_recovered()
+        recovery_seconds = deployment.wait_until_recovered()
         audit = audit_cluster(deployment.workload, deployment.client)
     end = audit.second - start_second
     if is_paused:
@@ -107,7 +97,10 @@ def run_event(
     print(time.strftime("%X"), f"{name}: all replicas have recovered at {end} s", flush=True)
     affected_links = {link.link for link in links if nodes.intersection(link.replicas)}
     orphaned_links = {link.link for link in links if link.owner in nodes}
-    return EventRecord(name, start, end, affected_links, orphaned_links, audit)
+    durations = [recovery_seconds[node] for node in nodes & recovery_seconds.keys()]
+    return EventRecord(
+        name, start, end, affected_links, orphaned_links, audit, start_time, durations
+    )
 
 
 def print_periods(measurements: Measurements, warm_up: int, events: list[EventRecord]) -> None:
@@ -250,6 +243,7 @@ def measure_load(
     alarm_counts = report_alarms(deployment, start_second, limits, webhook)
     if webhook:
         alarm_counts += report_crossings(deployment, start_second, events, webhook)
+    print_breakdown(deployment, measurements, options.warm_up, events)
     deployment.cluster.check_processes()
     all_counts = stream_counts + query_counts + stored_counts + alarm_counts + Counter(acknowledged)
     return count_violations(all_counts) + (not is_acknowledged)

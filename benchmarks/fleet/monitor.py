@@ -69,10 +69,24 @@ def _measure_memory(process: psutil.Process, *, is_forked: bool) -> int:
     return anonymous_bytes + (0 if is_forked else process.memory_info().shared)
 
 
+def _read_resources(process: psutil.Process, *, is_node: bool) -> Counter[str]:
+    """Return a process's cumulative figures. A node's main thread is its event loop."""
+    figures = Counter(
+        system_seconds=process.cpu_times().system, written_bytes=process.io_counters().write_bytes
+    )
+    if is_node:
+        running, queued, _ = Path(f"/proc/{process.pid}/schedstat").read_text().split()
+        figures.update(
+            loop_running_seconds=int(running) / 1e9, loop_queued_seconds=int(queued) / 1e9
+        )
+    return figures
+
+
 class ProcessMonitor:
     """CPU seconds by node name, "etcd" and "field"; resident bytes by node, with its etcd.
 
     A node's figures include its workers. "workers" has the CPU seconds of all those again.
+    `resources` has the sums of `_read_resources` over all processes but the field's.
     """
 
     def __init__(self, deployment: Deployment, field_process_id: int) -> None:
@@ -80,6 +94,8 @@ class ProcessMonitor:
         self._cluster, self._field_process_id = deployment.cluster, field_process_id
         # Includes the processes that have exited.
         self._seconds_by_process: dict[str, dict[int, float]] = defaultdict(dict)
+        self.resources = TimeSeries()
+        self._resources_by_process: dict[int, Counter[str]] = {}
         self._memory_deadline = 0.0
 
     def sample_processes(self) -> None:
@@ -95,9 +111,13 @@ class ProcessMonitor:
                 is_etcd = process.info["name"] == "etcd"
                 is_worker = not (is_etcd or name == "field" or process.pid in names)
                 members.append((process, name, is_worker))
-                with contextlib.suppress(psutil.NoSuchProcess):
+                with contextlib.suppress(psutil.NoSuchProcess, OSError):
                     for key in ["etcd" if is_etcd else name] + ["workers"] * is_worker:
                         self._seconds_by_process[key][process.pid] = sum(process.cpu_times()[:2])
+                    if name != "field":
+                        figures = _read_resources(process, is_node=process.pid in names)
+                        self._resources_by_process[process.pid] = figures
+        self.resources.append_values(sum(self._resources_by_process.values(), Counter()))
         totals = {name: sum(times.values()) for name, times in self._seconds_by_process.items()}
         self.cpu_seconds.append_values(Counter(totals))
         for process, name, is_worker in members if is_memory_due else ():
