@@ -49,6 +49,26 @@ def test_stream_leaves_a_paused_node_with_no_gap_or_repeat(cluster, monkeypatch)
     check_long_series(pa.concat_tables(tables))
 
 
+@pytest.mark.parametrize("is_started", [False, True])
+def test_query_leaves_a_paused_node_before_its_timeout(cluster, monkeypatch, is_started):
+    monkeypatch.setattr("rokstad.client.api._QUERY_TIMEOUT_SECONDS", 3600)
+    cluster.wait_until_healthy()
+    paused = cluster.get_owner("long")
+    with (
+        connect_to_node_first(cluster, paused, monkeypatch) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        client.get_links()
+        result = client.iterate_readings(sensor="long")
+        batches = [next(result)] if is_started else []
+        cluster.signal_nodes(signal.SIGSTOP, paused)
+        try:
+            batches += executor.submit(list, result).result(timeout=60)
+        finally:
+            cluster.signal_nodes(signal.SIGCONT, paused)
+    check_long_series(pa.Table.from_batches([batch.readings for batch in batches]))
+
+
 def test_query_survives_one_killed_node_and_fails_visibly_after_two(cluster, monkeypatch, tmp_path):
     cluster.wait_until_healthy()
     owner = cluster.get_owner("long")

@@ -1,5 +1,6 @@
 """HTTP requests to whichever node answers."""
 
+import contextlib
 import io
 import random
 import re
@@ -11,12 +12,14 @@ from typing import Any, TypeVar
 
 import httpx
 
+from rokstad.client.probes import NodeProber
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.tls import ReloadingContext
 
 _Item = TypeVar("_Item")
 
 _CONNECT_TIMEOUT_SECONDS = 3.0
+_MAX_UNWATCHED_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.5
 # A refusal can take a node 10 s, and asking all nodes of a large cluster would take minutes.
 _MAX_REFUSAL_COUNT = 3
@@ -45,6 +48,7 @@ class NodePool:
         self._http = httpx.Client(
             verify=context, headers={"Authorization": f"Bearer {token}"}, trust_env=False
         )
+        self._prober = NodeProber(self._http, self._urls)
 
     def close(self) -> None:
         self._http.close()
@@ -70,13 +74,22 @@ class NodePool:
         timeout = httpx.Timeout(timeout_seconds, connect=_CONNECT_TIMEOUT_SECONDS)
         failure_count, refusal_count, deadline, message = 0, 0, 0.0, ""
         was_sent = False
+        # A change waits for its answer, and a shorter timeout needs no probes.
+        is_watched = is_idempotent and not is_change and timeout_seconds > _MAX_UNWATCHED_SECONDS
         while True:
             index = self._index
             url = self._urls[index]
+            successors: list[int] = []
+            extensions = self._prober.build_extensions(index)
             try:
-                with self._http.stream(
-                    method, url + path, timeout=timeout, **arguments
-                ) as response:
+                with (
+                    self._prober.watch_node(index, successors)
+                    if is_watched
+                    else contextlib.nullcontext(),
+                    self._http.stream(
+                        method, url + path, timeout=timeout, extensions=extensions, **arguments
+                    ) as response,
+                ):
                     _raise_for_status(response)
                     for item in parse_response(response):
                         failure_count = refusal_count = 0
@@ -91,7 +104,7 @@ class NodePool:
                     ) from error
                 raise
             except (httpx.TransportError, UnavailableError) as error:
-                self._index = (index + 1) % len(self._urls)
+                self._index = successors[0] if successors else (index + 1) % len(self._urls)
                 refusal_count += isinstance(error, UnavailableError)
                 # A node's own explanation says more than another node's refused connection.
                 if failure_count == 0 or isinstance(error, UnavailableError):
@@ -101,6 +114,10 @@ class NodePool:
                     raise UnavailableError(
                         f"{url}: {error}; the request may have taken effect"
                     ) from error
+                if isinstance(error, httpx.TimeoutException) and not successors:
+                    # The next nodes may be in the same site, and would time out one after another.
+                    successor = self._prober.find_successor(index)
+                    self._index = self._index if successor is None else successor
             if failure_count == 0:
                 deadline = time.monotonic() + self._retry_seconds
             failure_count += 1
