@@ -115,6 +115,8 @@ def run_trial(old_source: Path, directory: Path, stages: list[str]) -> int:
         print(f"Restoring the old backup with {source_directory}")
         with closing(restore_backup(directory, name, source_directory)) as site:
             site.start_nodes()
+            if source_directory == NEW_SOURCE:
+                checker.check_restored_tokens(site)
             checker.check_stored_data(site)
     logs = [path for path in directory.rglob("logs/*.log") if "Traceback" in path.read_text()]
     checker.check_equal("no log has a traceback", logs, [])

@@ -46,6 +46,12 @@ class Checker:
             self.failure_count += 1
             print(f"FAILED  {description}: expected {expected!r:.500}, got {actual!r:.2000}")
 
+    def check_restored_tokens(self, site: Site) -> None:
+        """A restore with this release suspends the tokens, until they are reinstated."""
+        accepted = [name for name, each in self._old["secrets"].items() if _is_accepted(site, each)]
+        self.check_equal("accepted tokens after the restore", accepted, [])
+        site.run_command("token", "reinstate", "kari")
+
     def check_stored_data(self, site: Site) -> None:
         old, new = self._old, take_snapshot(site)
         is_converted = old["is_first_release"] and not site.is_first_release

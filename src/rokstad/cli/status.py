@@ -1,7 +1,6 @@
 """The status command."""
 
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -10,7 +9,7 @@ import typer
 
 from rokstad.cli.options import ClusterOption, JsonOption
 from rokstad.cli.output import format_cell, print_json, print_table
-from rokstad.errors import InvalidInputError, RokstadError
+from rokstad.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from rokstad.delivery.views import ClusterView
@@ -24,7 +23,10 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
         try:
             view = client.get_cluster()
         except InvalidInputError as error:
-            raise InvalidInputError(_describe_refusal(cluster, str(error))) from None
+            raise InvalidInputError(
+                f"{error}\nAn administrator without a valid token can run "
+                "`rokstad cluster create-admin-token`."
+            ) from None
     if as_json:
         print_json(msgspec.to_builtins(view))
     else:
@@ -35,28 +37,6 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
         _print_weak_sensors(view)
     _check_authority(cluster)
     raise typer.Exit(0 if view.is_healthy else 1)
-
-
-def _describe_refusal(cluster: Path, message: str) -> str:
-    """Add each node's error that differs from `message`, since only some nodes know of a fork."""
-    from rokstad.client import Client
-    from rokstad.client.settings import load_client_settings
-
-    settings = load_client_settings(cluster)
-
-    def fetch_error(url: str) -> str:
-        with Client([url], settings.token, settings.ca_file, retry_seconds=0) as client:
-            try:
-                client.get_cluster()
-            except RokstadError as error:
-                return str(error).removeprefix(f"no node can answer: {url}: ")
-        return "it accepts the token"
-
-    with ThreadPoolExecutor(len(settings.urls)) as executor:
-        errors = zip(settings.urls, executor.map(fetch_error, settings.urls), strict=True)
-        lines = [f"  {url}: {error}" for url, error in errors if error != message]
-    remedy = "An administrator without a valid token can run `rokstad cluster create-admin-token`."
-    return "\n".join([message, *lines, remedy])
 
 
 def _check_authority(cluster: Path) -> None:

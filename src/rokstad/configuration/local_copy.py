@@ -140,9 +140,10 @@ class ConfigurationCopy:
         own, is_restored = self.configuration.version, self.disk_state is DiskState.RESTORED
         if other.is_pristine or other.disk_state is DiskState.REJOINING or self.may_adopt(other):
             return False
-        if other.disk_state is DiskState.RESTORED:
-            is_comparable = is_restored and other.version.incarnation == own.incarnation
-            return is_comparable and not self.shares_history(other)
+        if other.version.incarnation < own.incarnation:
+            return is_restored and other.disk_state is DiskState.MEMBER
+        if other.disk_state is DiskState.RESTORED and not is_restored:
+            return False
         # A running cluster that lacks the changes of a backup may never have had them.
         lacks_changes = is_restored and other.freshness >= Freshness.CURRENT and other.version < own
         return lacks_changes or not self.shares_history(other)

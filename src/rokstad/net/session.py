@@ -126,10 +126,17 @@ class ClusterSession:
             await asyncio.sleep(_RETRY_SECONDS)
 
     async def _fetch_newest(self, *, needs_majority: bool = True) -> Configuration:
+        def is_sufficient(copies: Mapping[str, Configuration]) -> bool:
+            """A node that the copies do not list may answer with a later incarnation."""
+            listed = {name for copy in copies.values() for name in copy.nodes}
+            return _has_majority(copies) and listed.issuperset(requested)
+
         requested = self.nodes
-        copies = await GET_CONFIGURATION.gather_replies(
-            self.transport, requested, None, timeout_seconds=5, is_sufficient=_has_majority
+        replies = await GET_CONFIGURATION.gather_replies(
+            self.transport, requested, None, timeout_seconds=5, is_sufficient=is_sufficient
         )
+        incarnation = self.transport.hello.incarnation
+        copies = {name: copy for name, copy in replies.items() if copy.incarnation == incarnation}
         if copies:
             self._source = max(
                 copies, key=lambda name: (copies[name].version, -self._failure_counts[name])

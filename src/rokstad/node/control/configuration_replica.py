@@ -258,7 +258,7 @@ class ConfigurationReplica:
                 incomplete_revocations=(),
                 documents={},
                 request_outcomes=(),
-            )
+            ).replace_incarnation(configuration.incarnation)
         return configuration
 
     async def _answer_get_inventory(self, digest: str) -> bytes:

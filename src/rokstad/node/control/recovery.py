@@ -71,7 +71,10 @@ class RecoveryService:
         """Return the problem and its remedy, if the node needs the operator to continue."""
         copy, diverged_peers = self._copy, ", ".join(self._replica.list_diverged_peers())
         if copy.disk_state is DiskState.REJOINING:
-            return "is rejoining, and waits for a majority of the nodes"
+            return (
+                "is rejoining, and waits for a running cluster; if there is none, run "
+                "`rokstad cluster recover`"
+            )
         if copy.disk_state is DiskState.RESTORED and copy.awaited_nodes and not diverged_peers:
             return (
                 f"was restored, and waits for {', '.join(sorted(copy.awaited_nodes))}; start "
@@ -85,15 +88,18 @@ class RecoveryService:
             )
         if copy.disk_state is DiskState.RESTORED:
             return "was restored, and is comparing its configuration with the other nodes'"
-        if any(
-            get_peer_kind(peer) is not PeerKind.NODE
-            and hello.incarnation > copy.configuration.incarnation
-            for peer, hello in self._transport.list_peer_hellos().items()
-        ):
-            return (
-                "is refused by a gateway that has followed a later incarnation; if that no longer "
-                "runs anywhere, run `rokstad cluster recover`"
-            )
+        for peer, hello in sorted(self._transport.list_peer_hellos().items()):
+            is_node, own = get_peer_kind(peer) is PeerKind.NODE, copy.configuration.incarnation
+            if is_node and hello.is_confirmed and hello.incarnation < own:
+                return (
+                    f"refuses {peer}, which runs with a disk of an earlier incarnation; stop that, "
+                    "and run `rokstad rejoin` for it"
+                )
+            if not is_node and hello.incarnation > own:
+                return (
+                    "is refused by a gateway or an edge that has followed a later incarnation; if "
+                    "that no longer runs anywhere, run `rokstad cluster recover`"
+                )
         return None
 
     def _observe_hello(self, peer: str, hello: Hello) -> None:

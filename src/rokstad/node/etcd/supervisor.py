@@ -71,6 +71,7 @@ class EtcdSupervisor:
             tls, lambda: [node for node in self._etcd_nodes if node.name != context.name]
         )
         self._divergence = DivergenceDetector(tls, self._local)
+        self._incarnation = context.configuration.incarnation
         self._bootstrap_token = ""
         self._cluster_id: int | None = None
         self._voter_ids: VoterIds = ()
@@ -208,6 +209,11 @@ class EtcdSupervisor:
             await self._process.follow_revocations()
             await self._process.follow_authorities()
             await self._check_quorum()
+            previous, self._incarnation = self._incarnation, self._context.configuration.incarnation
+            is_stranded = self._cluster_id is None and self._process.has_voter_data
+            if is_stranded and previous != self._incarnation:
+                await self._process.discard_data()
+                return "the cluster has a new incarnation, without this member's quorum"
             # Waiting for a silent node at every check would delay the detection of a stall.
             is_stalled = stall.failed_check_count > 0 and not self._bootstrap_token
             statuses = await self._collect_statuses(is_quorum_sufficient=is_stalled)

@@ -125,9 +125,6 @@ def _build_refusal(request: Request, context: NodeContext) -> Response:
             "the token is suspended, since the cluster was restored or recovered; an administrator "
             f"can run `rokstad token reinstate {token.name}`"
         )
-    # Another history may have created or revoked the token.
-    elif problem := context.check_history():
-        detail += f"; the node {problem}"
     return JSONResponse(
         {"detail": detail},
         status.HTTP_401_UNAUTHORIZED,
