@@ -1,0 +1,1 @@
+"""Measurements of the edge collector. docs/edge.md has the results."""
