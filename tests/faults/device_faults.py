@@ -4,7 +4,7 @@ import random
 import time
 
 from tests.faults.cluster import FIELD, MAX_AGE, NODES, Cluster
-from tests.faults.devices import ADDED_LINKS, GATEWAYS
+from tests.faults.devices import ADDED_LINKS, EDGE, GATEWAYS
 from tests.faults.history import State
 from tests.faults.steps import (
     OUTAGE_SECONDS,
@@ -64,6 +64,58 @@ def stop_and_kill_devices(cluster: Cluster, rng: random.Random) -> None:
         time.sleep(rng.uniform(0, 3))
     for link in devices.links:
         devices.start_gateway(link)
+    devices.wait_for_streams()
+
+
+def cut_backhaul_with_edge(cluster: Cluster, rng: random.Random) -> None:
+    """Cut the dams off in one direction and in both, while one has an edge that loses power.
+
+    An owner fails during the first upload. The second spool never reaches the cluster.
+    """
+    devices, link = cluster.devices, rng.choice(cluster.devices.links)
+
+    def restart_dam(*, provisions: bool) -> None:
+        cluster.processes.kill_process(f"{GATEWAYS}.{link}")
+        devices.start_gateway(link, "--edge", devices.start_edge(link, provisions=provisions))
+
+    def wait_for_takeover(previous_count: int) -> None:
+        cluster.wait_for_response(
+            lambda: devices.count_edge_takeovers() > previous_count, "the edge has taken over"
+        )
+        time.sleep(STOP_SECONDS)
+
+    def wait_for_standby() -> None:
+        devices.wait_for_streams()
+        cluster.wait_for_response(
+            lambda: cluster.api.get_json(NODES[0], "cluster")["edges"][0]["state"] == "standby",
+            "the edge is on standby",
+        )
+
+    restart_dam(provisions=True)
+    wait_for_standby()
+    count = devices.count_edge_takeovers()
+    cluster.network.block_routes(*rng.sample(([GATEWAYS], NODES), 2))
+    wait_for_takeover(count)
+    cluster.network.partition_sides([GATEWAYS], NODES)
+    cluster.processes.kill_process(EDGE)
+    count = devices.count_edge_takeovers()
+    restart_dam(provisions=False)
+    wait_for_takeover(count)
+    owner = _find_owner(cluster, link)
+    cluster.network.heal_routes()
+    time.sleep(rng.uniform(0, 3))
+    kill_until_failover(cluster, [owner])
+    wait_for_standby()
+
+    count = devices.count_edge_takeovers()
+    cluster.network.partition_sides([GATEWAYS], NODES)
+    wait_for_takeover(count)
+    cluster.processes.kill_process(EDGE)
+    cluster.network.heal_routes()
+    devices.wait_for_streams()
+    _wait_for_backlogs(cluster)
+    cluster.processes.run_command("cluster", "revoke-edge", cluster.directory, link, "--keep-keys")
+    _restart_gateway(cluster, link)
     devices.wait_for_streams()
 
 
@@ -143,6 +195,7 @@ FAULTS = (
     skew_gateway_clocks,
     skew_owner_clock,
     stop_and_kill_devices,
+    cut_backhaul_with_edge,
     change_inventory,
     restore_older_inventory,
 )

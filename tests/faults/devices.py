@@ -31,6 +31,7 @@ if TYPE_CHECKING:
 
 # The name of all gateway processes in a partition.
 GATEWAYS = "gateway"
+EDGE = f"{GATEWAYS}.edge"
 # The link of each sensor that is installed from the start.
 INITIAL_LINKS = {f"{link}/{index}": link for link in ("east", "west") for index in range(3)}
 # The link of each sensor that a fault adds.
@@ -69,12 +70,35 @@ class Devices:
             self.start_gateway(link)
         self.wait_for_streams()
 
-    def start_gateway(self, link: str) -> None:
+    def start_gateway(self, link: str, *options: str) -> None:
         self._cluster.launch_process(
             *(f"{GATEWAYS}.{link}", "gateway", self._directory / link / "gateway.toml"),
             *("--cluster", self._cluster.directory, "--listen", self._get_address(link)),
+            *options,
             **{LINK_VARIABLE: str(self._directory / link)},
         )
+
+    def start_edge(self, link: str, *, provisions: bool) -> str:
+        """Provision and start the edge of a link's dam, behind the gateways' backhaul.
+
+        Return its address for gateways.
+        """
+        directory, host = self._directory / f"{link}-edge", self._get_address(link).split(":")[0]
+        if provisions:
+            self._processes.run_command(
+                *("provision", "--edge", "--dam", link, "--output", directory),
+                *("--cluster", self._cluster.directory),
+            )
+        self._cluster.launch_process(
+            *(EDGE, "edge", directory / "edge.toml", "--trust-clock"),
+            *("--listen", f"{host}:8398", "--api", f"{host}:8397"),
+        )
+        return f"{host}:8398"
+
+    def count_edge_takeovers(self) -> int:
+        """Return how often the edge's log shows it collecting without an owner in reach."""
+        log = self._processes.get_log_path(EDGE).read_text()
+        return log.count('"is_collecting": true, "owner": null')
 
     def install_device(self, sensor_id: str, link: str) -> None:
         """Provision and start a device with a new flash file."""
