@@ -1,6 +1,7 @@
 """The gateway's fencing and buffering, with scripted replies."""
 
 import random
+from collections import Counter
 
 import pytest
 
@@ -165,3 +166,17 @@ def test_duplicated_reply_is_transmitted_once(nodes):
     nodes.attach_old_owner(2)
     actual = [nodes.answer_ticks("A", OLD_EPOCH, second, 0) for second in (1, 1, 2)]
     assert actual == [[("link", BEACON)], [], [("link", BEACON)]]
+
+
+def test_silent_nodes_get_one_resend_and_a_query_every_two_seconds(nodes):
+    def count_requests(start, end):
+        for step in range(10 * start, 10 * end):
+            nodes.host.advance_time(step / 10)
+        return Counter((node, type(request)) for node, request in nodes.drain_requests())
+
+    nodes.attach_old_owner(3)
+    nodes.drain_requests()
+    counts = count_requests(0, 10)
+    assert counts["A", messages.TickBatch] == 1 and 4 <= counts["A", messages.OwnerQuery] <= 5
+    nodes.send_report("A", OLD_EPOCH, is_owner=True)
+    assert count_requests(10, 20)["A", messages.TickBatch] == 1

@@ -1,5 +1,6 @@
 """The gateway of one link: it buffers ticks until their records are durable."""
 
+import math
 import random
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -24,6 +25,8 @@ MAX_BUFFERED_TICKS = 900
 _MAX_SILENT_OWNERS = 2
 _QUERY_AFTER_SECONDS = 1.0
 _STALLED_AFTER_SECONDS = 4.0
+# A node that has not answered a query gets no other for this long.
+_QUERY_TIMEOUT_SECONDS = 2.0
 # The interval of the queries to the edge collector, and while that is selected to the nodes.
 _EDGE_QUERY_SECONDS = 1.0
 
@@ -73,6 +76,10 @@ class Gateway:
         self._progress_time = clock.now
         self._resend_timer = RetryTimer(clock, 0.4, 1.6)
         self._query_timer = RetryTimer(clock, 0.25)
+        # When each node got the query that it has yet to answer.
+        self._query_times: dict[str, float] = {}
+        # Whether ticks were sent again, and their recipient has been silent since.
+        self._has_pending_resend = False
         self.dropped_tick_count = self.refused_reply_count = 0
 
     @property
@@ -126,7 +133,9 @@ class Gateway:
         """Return the beacons to transmit."""
         if reply.session != self._session:
             return []
+        self._has_pending_resend &= node != self._discovery.owner or self.uses_edge
         if isinstance(reply, messages.OwnerReport):
+            self._query_times.pop(node, None)
             # No request could carry a higher epoch, so the gateway must not adopt one.
             epochs = filter(None, (reply.promised, reply.owned_epoch))
             if all(epoch.number < messages.GATEWAY_EPOCH_LIMIT for epoch in epochs):
@@ -143,6 +152,7 @@ class Gateway:
         """Return the beacons to transmit."""
         if reply.session != self._session:
             return []
+        self._has_pending_resend &= not self.uses_edge
         if isinstance(reply, EdgeReport):
             has_new_collector = self.uses_edge and reply.token != self._edge.token
             self._edge.record_edge_reply(reply)
@@ -170,8 +180,8 @@ class Gateway:
         """Retry what is overdue. `nodes` are all the nodes of the cluster."""
         is_waiting = bool(self._unanswered or (self._reports_commits and self._answered))
         waiting_seconds = self._clock.now - self._progress_time if is_waiting else 0.0
-        if is_waiting and self._resend_timer.poll_expiry():
-            self._sent_count = 0
+        if is_waiting and not self._has_pending_resend and self._resend_timer.poll_expiry():
+            self._sent_count, self._has_pending_resend = 0, True
             if self._unanswered:
                 self._send_ticks()
             else:
@@ -192,7 +202,8 @@ class Gateway:
 
     def _start_session(self) -> None:
         """Refuse all outstanding replies, and offer the uncommitted ticks to a new collector."""
-        self._session = self._rng.getrandbits(63)
+        self._session, self._has_pending_resend = self._rng.getrandbits(63), False
+        self._query_times.clear()
         self._unanswered.extendleft(reversed(self._answered))
         self._answered.clear()
         self._sent_count = 0
@@ -220,7 +231,7 @@ class Gateway:
                 self._silent_owners.clear()
                 for _ in range(min(messages.TICK_WINDOW, self.uncommitted_count)):
                     self._drop_oldest_tick()
-            self._sent_count = 0
+            self._sent_count, self._has_pending_resend = 0, False
             self._resend_timer.restart_interval()
             self._send_ticks()
 
@@ -238,9 +249,11 @@ class Gateway:
             self._sent_count = max(self._sent_count - 1, 0)
 
     def _send_queries(self, others: Sequence[str], *, is_stalled: bool) -> None:
-        query = messages.OwnerQuery(self._session, self.epoch, is_stalled)
+        query, now = messages.OwnerQuery(self._session, self.epoch, is_stalled), self._clock.now
         for node in dict.fromkeys((*self.replicas, *others)):
-            self._outbox.add_message(node, self._link, query)
+            if now - self._query_times.get(node, -math.inf) >= _QUERY_TIMEOUT_SECONDS:
+                self._query_times[node] = now
+                self._outbox.add_message(node, self._link, query)
 
     def _send_ticks(self) -> None:
         first = self._sent_count
