@@ -85,6 +85,8 @@ def begin_change(cluster: SimulatedCluster, *, writer: str = "", **change: str) 
     coordinator = cluster.coordinator
     current = coordinator.configuration.placements[LINK]
     writer = writer or next(name for name, node in cluster.nodes.items() if node.is_running)
+    # A node drops an edit while its previous one, which may have completed a change, still runs.
+    cluster.wait_until(lambda: "writer" not in cluster.nodes[writer].control._rounds)
     coordinator.submit_placement(writer, LINK, current, current.begin_change(**change))
     cluster.wait_until(lambda: coordinator.configuration.placements[LINK] != current)
 
