@@ -25,7 +25,7 @@ from rokstad.replication.coverage import (
 )
 from rokstad.storage.batches import PackedRecord, count_records
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_coverage
-from rokstad.storage.range_list import unpack_long_lists
+from rokstad.storage.range_list import collapse_history
 from rokstad.storage.summary import get_horizon, list_metadata_records
 
 # Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
@@ -170,16 +170,13 @@ class CollectorDriver:
             return None
         self._repairing = self._reconciler.get_repairing_coverage()
         self._is_rate_table_complete = self._reconciler.has_complete_metadata
+        # A collector requests neither covered nor lost seconds.
+        covered, lost = collapse_history(self._durable.covered, self._durable.lost)
         request = worker_messages.CreateCollector(
             replace(self._config, budget=session.budget),
             predictor.remote.id,
             epoch=self._publisher.owned.epoch,
-            summary=replace(
-                self._durable,
-                covered=unpack_long_lists(self._durable.covered),
-                lost=unpack_long_lists(self._durable.lost),
-                chunks={},
-            ),
+            summary=replace(self._durable, covered=covered, lost=lost, chunks={}),
             repairing=self._repairing,
             is_rate_table_complete=self._is_rate_table_complete,
             second=session.start_second,

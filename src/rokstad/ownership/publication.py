@@ -24,7 +24,7 @@ from rokstad.storage.summary import (
 )
 
 _LOCAL_WRITE_TIMEOUT_SECONDS = 2.0
-# A backfill or an expiry unpacks lists of ranges. They are packed again at this interval.
+# A backfill unpacks lists of ranges. They are packed again at this interval.
 _PACKING_INTERVAL_SECONDS = 60.0
 
 
@@ -107,24 +107,27 @@ class Publisher:
 
     def advance_time(self) -> None:
         if self._packing_timer.poll_expiry():
-            self._pack_summaries()
+            pack_long_lists(self.owned.summary.covered, self.durable.covered)
+            pack_long_lists(self.owned.summary.lost, self.durable.lost)
         for sequence, write in list(self._unpublished.items()):
             if self._clock.now >= write.deadline:
                 del self._unpublished[sequence]
                 added = LinkSummary()
                 merge_records(added, write.records)
-                self.publish_merge(added, unverified=added)
+                self.publish_merge(stored=LinkSummary(), unverified=added)
         if self.is_behind and self._refresh_timer.poll_expiry() and self._publish_arrivals():
             self._emit_records([])
 
-    def publish_merge(self, added: LinkSummary, *, unverified: LinkSummary) -> None:
-        """Publish the durable `added`. Its part `unverified` waits for the local store."""
+    def publish_merge(self, *, stored: LinkSummary, unverified: LinkSummary) -> None:
+        """Publish durable records. The blocks of `unverified` wait for the local store."""
         merge_coverage(self._withheld, unverified.covered)
         merge_chunks(self._withheld, unverified.chunks.values())
-        verified = replace(added, covered=subtract_coverage(added.covered, unverified.covered))
-        merge_summary(self.owned.summary, verified)
-        if self._publish_arrivals() or verified != LinkSummary():
-            self._pack_summaries()
+        parts = [
+            each for each in (stored, replace(unverified, covered={})) if each != LinkSummary()
+        ]
+        for part in parts:
+            merge_summary(self.owned.summary, part)
+        if self._publish_arrivals() or parts:
             self._emit_records([])
 
     def withdraw_damaged_records(self) -> None:
@@ -132,8 +135,9 @@ class Publisher:
         summary, local = self.owned.summary, self._context.get_local_summary()
         missing = subtract_coverage(summary.covered, local.unpack_coverage())
         summary.covered = subtract_coverage(summary.covered, missing)
-        self.publish_merge(LinkSummary(), unverified=LinkSummary(missing, chunks=summary.chunks))
-        if missing:
+        merge_coverage(self._withheld, missing)
+        merge_chunks(self._withheld, summary.chunks.values())
+        if self._publish_arrivals() or missing:
             self._emit_records([])
 
     def announce_ownership(self) -> None:
@@ -143,10 +147,6 @@ class Publisher:
     def end_ownership(self) -> None:
         self.owned.has_read_quorum = False
         self._context.runtime.events.append(OwnershipEnded(self._context.link))
-
-    def _pack_summaries(self) -> None:
-        pack_long_lists(self.owned.summary.covered, self.durable.covered)
-        pack_long_lists(self.owned.summary.lost, self.durable.lost)
 
     def _publish_arrivals(self) -> bool:
         """Publish the withheld blocks that are now stored, and return whether there are any."""

@@ -36,7 +36,13 @@ from rokstad.replication.coverage import (
 )
 from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import Coverage, subtract_coverage
-from rokstad.storage.packed_summary import Period, list_used_periods, unpack_periods
+from rokstad.storage.packed_summary import (
+    PackedSummary,
+    Period,
+    list_used_periods,
+    unpack_history,
+    unpack_periods,
+)
 from rokstad.storage.summary import (
     find_missing_chunks,
     merge_chunks,
@@ -210,6 +216,14 @@ class Reconciler:
             replica_set.joining in reports and not reports[replica_set.joining].is_recovered
         )
         is_quorum = replica_set.is_quorum_without_newcomer if is_copying else replica_set.is_quorum
+        local = self._context.get_local_summary()
+        absent = _list_absent_periods(local, comparison.agreed)
+        absent_starts = {period.start for period in absent}
+        # The long history goes first, so that the rest is merely appended to its lists.
+        stored = self._merge_agreed_periods(
+            [period for period in comparison.agreed if period.start not in absent_starts]
+        )
+        merge_summary(added, self._merge_agreed_periods(absent))
         merge_summary(self._durable, added)
         additions = {node: self._find_additions(s) for node, s in comparison.summaries.items()}
         confirmed = _find_quorum_records(additions, is_quorum)
@@ -226,10 +240,10 @@ class Reconciler:
             if self._find_additions(additions[node]) == LinkSummary():
                 self._writer.mark_reconciled(node, reports[node].token)
         merge_summary(added, confirmed)
-        self._add_agreed_periods(comparison.agreed, added, unverified=confirmed)
         self._update_durable_digests(reports)
-        self._publisher.publish_merge(added, unverified=confirmed)
-        self._on_merge(added)
+        self._publisher.publish_merge(stored=stored, unverified=added)
+        merge_summary(stored, added)
+        self._on_merge(stored)
 
     def _find_additions(self, summary: LinkSummary) -> LinkSummary:
         """Return the blocks and chunks of `summary` that are not known to be durable."""
@@ -237,22 +251,14 @@ class Reconciler:
         covered = find_missing_coverage(self._durable, summary.covered)
         return LinkSummary(covered, chunks={header.key: header for header in chunks})
 
-    def _add_agreed_periods(
-        self, periods: list[Period], added: LinkSummary, *, unverified: LinkSummary
-    ) -> None:
-        """Add what is new to `added`, and also to `unverified` unless the local store has it."""
-        local = self._context.get_local_summary()
-        groups: dict[bool, list[Period]] = defaultdict(list)
-        for period in periods:
-            groups[period.digest == local.get_period(period.start).digest].append(period)
-        for is_local, group in groups.items():
-            content = unpack_periods(group)
-            additions = self._find_additions(content)
-            if not is_local:
-                merge_summary(unverified, additions)
-            additions.lost = subtract_coverage(content.lost, self._durable.lost)
-            merge_summary(added, additions)
-            merge_summary(self._durable, additions)
+    def _merge_agreed_periods(self, periods: list[Period]) -> LinkSummary:
+        """Make `periods` durable, and return the part of them that is new."""
+        added, durable = unpack_history(periods), self._durable
+        if durable.covered or durable.lost or durable.chunks:
+            lost = subtract_coverage(added.lost, durable.lost)
+            added = replace(self._find_additions(added), lost=lost)
+        merge_summary(durable, added)
+        return added
 
     def _update_durable_digests(self, reports: dict[str, Report]) -> None:
         pending = list_used_periods(self._repairing) | list_used_periods(self._uncopied)
@@ -279,7 +285,7 @@ class Reconciler:
                 subtract_coverage(union.lost, summary.lost),
                 chunks={c.key: c for c in find_missing_chunks(summary, union.chunks.values())},
             )
-            periods = _list_absent_periods(comparison.reports[node], comparison.agreed)
+            periods = _list_absent_periods(comparison.reports[node].summary, comparison.agreed)
             sources = []
             for source, held in summaries.items():
                 remainder = LinkSummary(
@@ -287,7 +293,7 @@ class Reconciler:
                     subtract_coverage(missing.lost, held.lost),
                     chunks={c.key: c for c in find_missing_chunks(held, missing.chunks.values())},
                 )
-                other_periods = _list_absent_periods(comparison.reports[source], periods)
+                other_periods = _list_absent_periods(comparison.reports[source].summary, periods)
                 if source != node and (remainder, other_periods) != (missing, periods):
                     sources.append(source)
                     missing, periods = remainder, other_periods
@@ -295,8 +301,8 @@ class Reconciler:
                 self._context.send_message(node, messages.RepairHint(sources))
 
 
-def _list_absent_periods(report: Report, periods: list[Period]) -> list[Period]:
-    return [each for each in periods if report.summary.get_period(each.start).digest != each.digest]
+def _list_absent_periods(summary: PackedSummary, periods: list[Period]) -> list[Period]:
+    return [each for each in periods if summary.get_period(each.start).digest != each.digest]
 
 
 def _find_quorum_records(

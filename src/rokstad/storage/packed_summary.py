@@ -9,7 +9,7 @@ that it needs. The record log stores lost ranges in this encoding.
 import functools
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -152,6 +152,14 @@ def unpack_periods(periods: Iterable[Period], tables: SensorTables | None = None
     return summary
 
 
+def unpack_history(periods: Sequence[Period]) -> LinkSummary:
+    """Like `unpack_periods`, for an owner: the long lists stay packed."""
+    covered = _decode_tables({each.start: each.covered for each in periods})
+    lost = _decode_tables({each.start: each.lost for each in periods})
+    coverages = covered.build_packed_coverage(), lost.build_packed_coverage()
+    return LinkSummary(*coverages, chunks=_index_chunks(periods))
+
+
 def group_chunks(headers: Iterable[ChunkHeader]) -> dict[int, tuple[ChunkHeader, ...]]:
     """Return `headers` by the start of their period, in the order of their keys."""
     groups = defaultdict(list)
@@ -216,4 +224,4 @@ def _decode_tables(parts: Mapping[int, bytes]) -> RangeTable:
         else:
             continue
         continuation = start + PERIOD_SECONDS, data
-    return RangeTable.from_tables(tables)
+    return RangeTable.from_periods(tables)

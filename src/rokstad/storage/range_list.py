@@ -8,7 +8,7 @@ import numpy as np
 
 from rokstad.arrays import IntArray
 from rokstad.protocol.ranges import Range
-from rokstad.storage.coverage import Coverage
+from rokstad.storage.coverage import MAX_SECOND, Coverage, clip_ranges
 
 # A list is packed once it has more than twice this many tuples. As many of the newest stay tuples.
 _TAIL_LENGTH = 16
@@ -18,7 +18,7 @@ class RangeList(MutableSequence[Range]):
     """An immutable array of the older ranges, which copies share, and a list of the newer ones.
 
     A change of an older range moves it and all later ones to the list. A slice is a plain list.
-    It replaces a `list` in a `Coverage`, except that an encoder needs `unpack_long_lists`.
+    It replaces a `list` in a `Coverage`, except that no encoder takes it.
     """
 
     __slots__ = ("head", "tail")
@@ -94,26 +94,58 @@ class RangeList(MutableSequence[Range]):
         return slice(first - length, max(indices.stop, first) - length)
 
 
-def unpack_long_lists(coverage: Coverage) -> Coverage:
-    """Return a copy of `coverage` that has only plain lists."""
-    return {address: ranges[:] for address, ranges in coverage.items()}
+def create_range_list(rows: IntArray) -> list[Range]:
+    """Return the ranges of an array of shape [count, 2], packed if they are many."""
+    if len(rows) <= 2 * _TAIL_LENGTH:
+        return _list_rows(rows)
+    head = rows[:-_TAIL_LENGTH]
+    head = head.astype(np.uint32 if head[0, 0] >= 0 and head[-1, 1] < 1 << 32 else np.int64)
+    return cast(list[Range], RangeList(head, _list_rows(rows[-_TAIL_LENGTH:])))
 
 
 def pack_long_lists(coverage: Coverage, twin: Coverage) -> None:
     """Pack the long lists of `coverage` in place. An equal list of `twin` then shares its array."""
     for address, ranges in coverage.items():
         if len(ranges.tail if isinstance(ranges, RangeList) else ranges) > 2 * _TAIL_LENGTH:
-            rows = list(ranges)
-            split = len(rows) - _TAIL_LENGTH
-            head = np.fromiter(chain.from_iterable(rows[:split]), np.int64).reshape(-1, 2)
-            head = head.astype(np.uint32 if head.min() >= 0 and head.max() < 1 << 32 else np.int64)
-            coverage[address] = _create_list(head, rows[split:])
-            if (other := twin.get(address)) and other[:split] == rows[:split]:
-                twin[address] = _create_list(head, other[split:])
+            coverage[address] = create_range_list(_build_rows(ranges))
+            if twin.get(address) == ranges:
+                twin[address] = coverage[address].copy()
 
 
-def _create_list(head: IntArray, tail: list[Range]) -> list[Range]:
-    return cast(list[Range], RangeList(head, tail))
+def remove_seconds_before(ranges: list[Range], second: int) -> None:
+    """Remove the seconds before `second` in place. A packed list stays packed."""
+    if not ranges or ranges[0][0] >= second:
+        return
+    packed: object = ranges
+    if isinstance(packed, RangeList) and len(packed.head) and packed.head[-1, 1] > second:
+        head = packed.head = packed.head[packed.head[:, 1] > second]
+        head[0, 0] = max(head.item(0, 0), second)
+    else:
+        ranges[:] = clip_ranges(ranges, second, MAX_SECOND)
+
+
+def collapse_history(covered: Coverage, lost: Coverage) -> tuple[Coverage, Coverage]:
+    """Return plain lists with the same union, in which old covered ranges count as lost.
+
+    A series with many lost ranges then has a few. Its newest covered ranges remain.
+    """
+    covered, lost = covered.copy(), lost.copy()
+    for address in covered.keys() | lost.keys():
+        lists = covered.get(address, []), lost.get(address, [])
+        if any(isinstance(each, RangeList) for each in lists):
+            starts, ends = np.sort(np.concatenate(list(map(_build_rows, lists))), axis=0).T
+            is_gap = starts[1:] > ends[:-1]
+            bounds = starts[np.append(True, is_gap)], ends[np.append(is_gap, True)]
+            lost[address] = _list_rows(np.column_stack(bounds))
+            if address in covered:
+                covered[address] = covered[address][-_TAIL_LENGTH:]
+    return covered, lost
+
+
+def _build_rows(ranges: Sequence[Range]) -> IntArray:
+    if isinstance(ranges, RangeList):
+        return np.concatenate([ranges.head, _build_rows(ranges.tail)])
+    return np.fromiter(chain.from_iterable(ranges), np.int64).reshape(-1, 2)
 
 
 def _list_rows(rows: IntArray) -> list[Range]:

@@ -8,6 +8,7 @@ import numpy as np
 
 from rokstad.arrays import IntArray
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange, expand_runs
+from rokstad.storage.range_list import create_range_list
 
 # The distance between two streams on the common axis of `_flatten_bounds`.
 _STREAM_STRIDE = 2 * (MAX_SECOND - MIN_SECOND)
@@ -25,7 +26,19 @@ class RangeTable(NamedTuple):
         """Return the union of ranges that may be empty, unordered or overlapping."""
         order = np.lexsort((starts, streams))
         order = order[(starts < ends)[order]]
-        streams, starts, ends = streams[order], starts[order], ends[order]
+        return cls._from_sorted(streams[order], starts[order], ends[order])
+
+    @classmethod
+    def from_periods(cls, tables: Sequence["RangeTable"]) -> "RangeTable":
+        """Return the union of `tables`, each of which ends by the start of the next."""
+        if len(tables) <= 1:
+            return tables[0] if tables else EMPTY_TABLE
+        streams, starts, ends = map(np.concatenate, zip(*tables, strict=True))
+        order = np.argsort(streams, kind="stable")
+        return cls._from_sorted(streams[order], starts[order], ends[order])
+
+    @classmethod
+    def _from_sorted(cls, streams: IntArray, starts: IntArray, ends: IntArray) -> "RangeTable":
         offsets = np.cumsum(_mark_changes(streams)) * _STREAM_STRIDE
         ends = np.maximum.accumulate(ends + offsets)
         is_boundary = np.ones(streams.size + 1, np.bool_)
@@ -109,6 +122,11 @@ class RangeTable(NamedTuple):
         """Return the same set as lists."""
         ranges = list(zip(self.starts.tolist(), self.ends.tolist(), strict=True))
         return {stream: ranges[part] for stream, part in _list_groups(self.streams)}
+
+    def build_packed_coverage(self) -> Coverage:
+        """Return the same set, with long lists as `RangeList`."""
+        rows = np.column_stack([self.starts, self.ends])
+        return {key: create_range_list(rows[part]) for key, part in _list_groups(self.streams)}
 
     def _flatten_bounds(self, streams: IntArray) -> IntArray:
         """Return the starts and ends in ascending order, with the sorted `streams` on one axis."""

@@ -29,6 +29,7 @@ from rokstad.storage.coverage import (
     SensorRange,
     clip_ranges,
 )
+from rokstad.storage.range_list import remove_seconds_before
 
 HORIZON_KEY = "retention/horizon/1"
 # Marks a link that has been restored, so that a change of a device can repeat an undone one.
@@ -249,8 +250,12 @@ def _merge_range(coverage: Coverage, address: int, start: int, end: int) -> None
 
 def _merge_ranges(coverage: Coverage, added: Coverage, horizon: int) -> None:
     for address, ranges in added.items():
-        if unexpired := clip_ranges(ranges, horizon, MAX_SECOND):
-            add_ranges(coverage.setdefault(address, []), unexpired)
+        is_expired = ranges and ranges[0][0] < horizon
+        if unexpired := clip_ranges(ranges, horizon, MAX_SECOND) if is_expired else ranges:
+            if present := coverage.get(address):
+                add_ranges(present, unexpired)
+            else:
+                coverage[address] = unexpired.copy()
 
 
 def _merge_state(summary: LinkSummary, record: StateRecord) -> None:
@@ -272,7 +277,7 @@ def _rank_state(record: StateRecord) -> tuple[int, ...]:
 def _expire_seconds(summary: LinkSummary, horizon: int) -> None:
     for coverage in (summary.covered, summary.lost):
         for address, ranges in list(coverage.items()):
-            ranges[:] = clip_ranges(ranges, horizon, MAX_SECOND)
+            remove_seconds_before(ranges, horizon)
             if not ranges:
                 del coverage[address]
     for address, start in summary.series_starts.items():
