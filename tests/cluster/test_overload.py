@@ -11,7 +11,12 @@ from rokstad.replication import frames, messages
 from rokstad.storage.range_list import RangeList
 from rokstad.storage.summary import get_newest_second
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND
-from tests.support.simulated_cluster.fixtures import build_block, run_cluster, stop_writes
+from tests.support.simulated_cluster.fixtures import (
+    build_block,
+    complete_change,
+    run_cluster,
+    stop_writes,
+)
 from tests.support.simulated_cluster.scheduler import CpuCosts
 
 # A slow CPU, on which 20 links suffice to show what hundreds do on a real one.
@@ -201,16 +206,21 @@ def test_empty_replica_copies_the_history_that_its_owner_does_not_write_back():
 
 def test_new_owner_collects_and_serves_a_link_with_many_lost_ranges():
     archived_count = 400
-    with run_cluster(archived_count=archived_count, has_gateway=False) as cluster:
+    with run_cluster(node_count=6, archived_count=archived_count, has_gateway=False) as cluster:
         cluster.clients.is_enabled = False
         cluster.kill_nodes("ABCDE")
         records = [SeriesStart(address, START_SECOND - archived_count) for address in range(6)]
         for address, row in product(range(6), range(-archived_count, 0, 4)):
             records.append(LostRange(address, START_SECOND + row, START_SECOND + row + 1))
             records.append(build_block(cluster, address, row + 1, row + 4))
-        write_history(cluster, records)
+        for name in "ABCDE":
+            cluster.nodes[name].write_records(LINK, records)
         cluster.heal_faults()
         cluster.run_for(40)
+        collector = cluster.get_owned_link().collector
+        complete_change(cluster, joining="F", leaving="E")
+        cluster.run_for(5)
+        assert cluster.get_owned_link().collector is collector
         cluster.kill_nodes("A")
         cluster.run_for(20)
         summary = cluster.get_owned_link().summary

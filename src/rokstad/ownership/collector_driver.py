@@ -143,8 +143,9 @@ class CollectorDriver:
         if collector is None:
             self.process_ticks()
             return
-        collector.confirm_coverage(added.covered)
-        bounds = LinkSummary(lost=added.lost, series_starts=added.series_starts)
+        covered, lost = collapse_history(added.covered, added.lost)
+        collector.confirm_coverage(covered)
+        bounds = LinkSummary(lost=lost, series_starts=added.series_starts)
         collector.confirm_records(list_metadata_records(bounds))
         self._declare_losses(collector)
         self._repairing = find_missing_coverage(self._durable, self._repairing)
