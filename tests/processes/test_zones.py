@@ -37,4 +37,6 @@ def test_lost_zone_is_rebuilt_only_once_it_is_given_up(tmp_path):
         cluster.wait_until_healthy()
         status = run_command("status", "--cluster", directory).stdout
         assert "DEGRADED" in status and "6 of 6 links have no majority without zone 'a'" in status
-        assert "node-02" not in status and "node-05" not in status
+        cluster.wait_until(
+            lambda: cluster.read_configuration("node-00").removed_nodes == set(LOST_NODES)
+        )

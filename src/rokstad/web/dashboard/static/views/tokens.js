@@ -73,7 +73,8 @@ function confirmRevocation({ name }) {
 }
 
 function confirmReinstatement({ name }) {
-  const text = "A restore or a recovery suspended it. Reinstate it only if it had not been revoked.";
+  const text =
+    "A restore or a recovery suspended it. Reinstate it only if it had not been revoked.";
   return openDialog(`Reinstate ${name}`, createElement("p", {}, text), "Reinstate", async () => {
     await sendRequest("POST", formatUrl(`tokens/${encodeURIComponent(name)}/reinstatement`));
     requestRefresh();
