@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -202,3 +203,39 @@ def test_removal_does_not_apply_to_a_later_incarnation(directory, number, is_tol
                 assert client.is_removed == is_told
 
     uvloop.run(exchange_frames())
+
+
+def test_full_bulk_connection_delays_no_other_message(directory):
+    async def exchange() -> list[bytes]:
+        received: asyncio.Queue[bytes] = asyncio.Queue()
+        async with start_server(directory) as server:
+            server.register_message_handler("data", lambda _, each: received.put_nowait(each[:4]))
+            with create_transport(directory, "node-01") as client:
+                sent_count = 0
+                while client.send_message("node-00", "data", b"bulk" * (1 << 18), is_bulk=True):
+                    sent_count += 1
+                assert client.send_message("node-00", "data", b"vote")
+                return [await received.get() for _ in range(sent_count + 1)]
+
+    payloads = uvloop.run(asyncio.wait_for(exchange(), 30))
+    assert payloads.index(b"vote") < len(payloads) - 1 <= 17
+
+
+def test_expired_bulk_request_is_cancelled_and_running_requests_are_bounded(directory, monkeypatch):
+    monkeypatch.setattr("rokstad.net.transport._MAX_RUNNING_REQUESTS", 2)
+
+    async def exchange() -> None:
+        async with start_server(directory):
+            with create_transport(directory, "node-01") as client:
+                send_query = partial(client.send_request, "node-00", "echo", is_bulk=True)
+                await send_query(b"")
+                queries = [send_query(b"hang", timeout_seconds=1.0) for _ in range(3)]
+                errors = await asyncio.gather(*queries, return_exceptions=True)
+                assert list(map(str, errors)) == [
+                    *["node-00 did not respond in 1 s"] * 2,
+                    "node-00 is busy with 2 requests",
+                ]
+                await asyncio.sleep(0.5)
+                assert await send_query(b"") == b"node-01"
+
+    uvloop.run(asyncio.wait_for(exchange(), 30))
