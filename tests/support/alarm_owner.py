@@ -98,7 +98,7 @@ class AlarmOwner:
         await self.is_sending.wait()
         self.received += events
 
-    async def write_state(self, link, key, value):
+    async def write_state(self, link, key, value, *, may_wait=False):
         revision = self.owned_links[link].epoch.number, len(self.records)
         self._store_records([StateRecord(key, revision, value)])
 

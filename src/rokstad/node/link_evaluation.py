@@ -175,12 +175,14 @@ class Checkpoint:
         # None while the replicated value is unknown.
         self._value: bytes | None = None
 
-    async def write_value(self, value: bytes) -> None:
-        """Sync `value` on a majority, unless it is there."""
+    async def write_value(self, value: bytes, *, may_wait: bool = False) -> None:
+        """Sync `value` on a majority, unless it is there. See `DataPlaneService.write_state`."""
         if value != self._value:
             self._value = None
             require_ownership(self._data_plane, self._owned)
-            await self._data_plane.write_state(self._owned.link, self._key, value)
+            await self._data_plane.write_state(
+                self._owned.link, self._key, value, may_wait=may_wait
+            )
             self._value = value
 
 

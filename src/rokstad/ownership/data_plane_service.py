@@ -109,9 +109,15 @@ class DataPlaneService:
         owner = self._plane.get_owner(link)
         return owner.writer.get_reachable_replicas() if owner else {}
 
-    async def write_state(self, link: str, key: str, value: bytes) -> None:
-        """Sync a `StateRecord` on a majority. After `UnavailableError` it may still commit."""
-        await self._run_request(link, partial(self._get_owner(link).write_state, key, value))
+    async def write_state(
+        self, link: str, key: str, value: bytes, *, may_wait: bool = False
+    ) -> None:
+        """Sync a `StateRecord` on a majority. After `UnavailableError` it may still commit.
+
+        With `may_wait`, it waits for a batch, or for the link's next urgent write.
+        """
+        owner = self._get_owner(link)
+        await self._run_request(link, partial(owner.write_state, key, value, may_wait=may_wait))
 
     async def write_records(self, link: str, records: list[Record]) -> None:
         """Sync `records` on a majority. After `UnavailableError` they may still commit."""

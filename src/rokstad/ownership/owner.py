@@ -46,18 +46,25 @@ class Owner:
         driver.begin_epoch(self.writer, self.publisher, self._reconciler)
         self._reconciler.request_reports()
 
-    def write_state(self, key: str, value: bytes, on_success: Callable[[], None]) -> None:
+    def write_state(
+        self, key: str, value: bytes, on_success: Callable[[], None], *, may_wait: bool = False
+    ) -> None:
         """Replicate a `StateRecord`, and call `on_success` if a quorum syncs it."""
         self._state_sequence += 1
         # A bare majority with an old disk can repeat an epoch number; the nonce breaks the tie.
         revision = (self.epoch.number, self._state_sequence << 32 | self.epoch.nonce)
-        self.write_records([StateRecord(key, revision, value)], on_success)
+        self.write_records([StateRecord(key, revision, value)], on_success, may_wait=may_wait)
 
-    def write_records(self, records: list[Record], on_success: Callable[[], None]) -> None:
-        """Replicate `records`, and call `on_success` if a quorum syncs them."""
+    def write_records(
+        self, records: list[Record], on_success: Callable[[], None], *, may_wait: bool = False
+    ) -> None:
+        """Replicate `records`, and call `on_success` if a quorum syncs them.
+
+        See `QuorumWriter.submit_write` for `may_wait`.
+        """
         if self.writer.is_congested:
             raise UnavailableError(f"link {self._context.link!r} has too many pending writes")
-        self.writer.submit_write(records, on_success)
+        self.writer.submit_write(records, on_success, may_wait=may_wait)
 
     def confirm_ownership(
         self, on_success: Callable[[], None], *, needs_newcomer: bool = False

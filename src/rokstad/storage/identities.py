@@ -135,7 +135,12 @@ class IdentityTable:
     def extend_link(self, link: str, identities: Identities) -> None:
         """Sync the addresses that `identities` adds. Raise `StorageError` if it reassigns one."""
         stored = self.links.get(link, ())
-        if stored is identities or is_prefix(identities, stored):
+        if stored is identities:
+            return
+        if is_prefix(identities, stored):
+            if identities and len(identities) == len(stored):
+                # Every later write of the link then skips the comparison.
+                self.links[link] = identities
             return
         if not is_prefix(stored, identities):
             address = count_common_addresses(stored, identities)

@@ -1,5 +1,6 @@
 """Replication of one link's alarm state and log."""
 
+import math
 import secrets
 import time
 from collections.abc import Callable, Sequence
@@ -47,17 +48,20 @@ class StateCommitter:
 
     def request_commit(self) -> None:
         """Make the next `commit_if_due` commit."""
-        self._deadline = time.monotonic()
+        self._deadline = -math.inf
 
     async def commit_if_due(self) -> None:
         """Commit new log entries at once, and other changes after their delays."""
         now, log = time.monotonic(), self._state.log
         if self._state.table.get_open_alarms() != self.open_alarms:
             self._deadline = min(self._deadline, now + _REVISION_DELAY_SECONDS)
-        if self.is_failing or log.archived_sequence < log.next_sequence or now >= self._deadline:
+        has_entries = log.archived_sequence < log.next_sequence
+        if self.is_failing or has_entries or self._deadline == -math.inf:
             await self.commit_state()
+        elif now >= self._deadline:
+            await self.commit_state(may_wait=True)
 
-    async def commit_state(self) -> None:
+    async def commit_state(self, *, may_wait: bool = False) -> None:
         """Write the checkpoint, the chunks of its new entries, and the full pages of the log.
 
         The checkpoint has those entries too, so a successor completes an interrupted commit.
@@ -71,7 +75,7 @@ class StateCommitter:
             checkpoint, sequence = state.encode_checkpoint(), log.next_sequence
             open_alarms, action_id = state.table.get_open_alarms(), state.progress.action_id
             try:
-                await self._checkpoint.write_value(checkpoint)
+                await self._checkpoint.write_value(checkpoint, may_wait=may_wait)
                 await self._write_chunks(sequence)
             except UnavailableError:
                 self.is_failing = True
