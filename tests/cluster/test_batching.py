@@ -4,6 +4,7 @@ from collections import Counter
 
 import numpy as np
 
+from rokstad.collector.link import LinkCollector
 from rokstad.ownership.quorum import QuorumWriter
 from rokstad.protocol.records import Block, RateRecord
 from rokstad.replication import messages
@@ -75,16 +76,28 @@ def test_critical_reading_does_not_wait_for_a_batch(monkeypatch):
         assert 0.15 < np.median(list(delays.values())) <= max(delays.values()) < 0.45
 
 
-def test_rate_command_does_not_wait_for_a_batch(monkeypatch):
+def test_batch_delays_no_rate_command(monkeypatch):
+    """Each is confirmed before the tick after its own, even with round trips of 100 ms."""
+    advance, confirm_records = LinkCollector.advance, LinkCollector.confirm_records
+    decided, confirmed = {}, {}
+
+    def advance_and_record(collector, second, *arguments, **options):
+        step = advance(collector, second, *arguments, **options)
+        decided.update({each: second for each in step.records if type(each) is RateRecord})
+        return step
+
+    def confirm_and_record(collector, records):
+        confirmed.update({each: collector.second for each in records if type(each) is RateRecord})
+        confirm_records(collector, records)
+
     with run_cluster(sample_count=260, has_varying_noise=True) as cluster:
-        commits = record_commit_delays(cluster, monkeypatch)
+        cluster.run_for(2)
+        monkeypatch.setattr(LinkCollector, "advance", advance_and_record)
+        monkeypatch.setattr(LinkCollector, "confirm_records", confirm_and_record)
+        cluster.network.mean_delay_seconds = 0.05
         cluster.wait_for_rate_command()
-        delays = [
-            delay
-            for records, delay in commits
-            if any(type(each) is RateRecord and each.pending for each in records)
-        ]
-        assert max(delays) < IMMEDIATE_SECONDS
+    assert any(each.pending for each in decided)
+    assert {each: confirmed[each] for each in decided} == decided
 
 
 def test_read_barrier_waits_for_no_batch():

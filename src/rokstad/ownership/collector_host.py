@@ -24,13 +24,14 @@ def describe_exception(error: Exception) -> messages.Failure:
 
 
 def is_urgent_record(record: Record) -> bool:
-    """Return whether `record` must not wait for a batch, as a critical reading or rate command."""
+    """Return whether `record` must not wait for a batch.
+
+    A batch is durable before the next tick, which is the first that could send a rate command.
+    """
     if type(record) is Block:
         # A critical reading is a block of its own.
         return record.end - record.start == 1
-    if type(record) is RateRecord:
-        return record.pending is not None
-    return type(record) not in (SeriesStart, StateRecord)
+    return type(record) not in (RateRecord, SeriesStart, StateRecord)
 
 
 @dataclass(slots=True)
