@@ -52,7 +52,8 @@ def test_parsers_accept_or_reject_mutations_of_every_message_type(cluster):
     cluster.start_nodes("E")
     cluster.run_for(10)
     cluster.coordinator.disconnected.add("A")
-    cluster.network.block_routes([(GATEWAY_NAME, "B")])
+    # D misses the last writes of A, so the next owner sends it a hint.
+    cluster.network.block_routes([(GATEWAY_NAME, "B"), ("A", "D")])
     cluster.run_for(15)
     assert set(corpus) == set(get_args(messages.Message))
     rng = random.Random(0)

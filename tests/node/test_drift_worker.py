@@ -18,7 +18,7 @@ from tests.support.drift import create_sensors
 def test_successor_logs_the_interrupted_acceptance_of_an_owner_with_a_slow_clock():
     sensors, summary = create_sensors(2), LinkSummary()
 
-    async def write_value(value):
+    async def write_value(value, *, may_wait=False):
         summary.states[STATE_KEY] = StateRecord(STATE_KEY, (1, 1), value)
 
     def create_worker(record_action):

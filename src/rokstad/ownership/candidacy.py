@@ -31,8 +31,6 @@ _FENCED_DELAY_SECONDS = 1.0
 _FENCED_DELAY_WITHOUT_LEASE_SECONDS = 10.0
 _RESIGNATION_TIMEOUT_SECONDS = 8.0
 _STALL_TIMEOUT_SECONDS = 5.0
-# An established owner has no short timeouts, so its timers run less often.
-_STEADY_INTERVAL_SECONDS = 0.45
 
 
 class Candidacy:
@@ -54,9 +52,13 @@ class Candidacy:
         self._claim_time = self._healthy_time = self._clock.now
         self._query_timer = RetryTimer(self._clock, 0.25, 1.0)
         self._queries = OutstandingRequests(context.runtime.probes)
-        self._steady_timer = RetryTimer(self._clock, _STEADY_INTERVAL_SECONDS)
         self._restart_query()
         self.advance_time()
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether the owner is established, and so has no short timeouts."""
+        return self.owner is not None and self.owner.publisher.has_read_quorum
 
     def get_started_owner(self) -> Owner | None:
         """Return the owner if a quorum has synced its epoch."""
@@ -134,9 +136,6 @@ class Candidacy:
             self._request_resignation("gateway_unreachable")
 
     def advance_time(self) -> None:
-        is_steady = self.owner is not None and self.owner.publisher.has_read_quorum
-        if is_steady and not self._steady_timer.poll_expiry():
-            return
         if self.owner and self.owner.driver.needs_new_epoch:
             self.end_epoch()
         if self.owner:

@@ -20,8 +20,14 @@ from rokstad.protocol.records import UNVERIFIED_RATES_KEY, StateRecord
 from rokstad.replication import messages
 from rokstad.replication.disk import DiskOperation, WriteOperation
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, NODE_DECODER, decode_frame
+from rokstad.replication.timers import RetryTimer
 from rokstad.replication.transfers import TransferScheduler
 from rokstad.storage.identities import Identities, IdentityMap, is_prefix, list_identities
+
+# The timers of an idle link run only at this interval.
+_IDLE_INTERVAL_SECONDS = 0.45
+# A timer that one of these starts, as after a missed write, can wait that long.
+_ROUTINE_MESSAGES = {messages.Write, messages.WriteVote, messages.Heartbeat, messages.HeartbeatVote}
 
 
 @dataclass(slots=True)
@@ -43,6 +49,9 @@ class DataPlane:
         self._radio_key = radio_key
         self._incarnation = runtime.rng.getrandbits(63)
         self._shards: dict[str, Shard] = {}
+        # The links whose timers run at every step, as an ordered set.
+        self._active_links: dict[str, None] = {}
+        self._idle_timer = RetryTimer(runtime.clock, _IDLE_INTERVAL_SECONDS)
         self._placements = configuration.placements
         self._cluster_incarnation = configuration.incarnation
         # The configured identities of the links whose stored addresses denote other installations.
@@ -127,16 +136,22 @@ class DataPlane:
             if owners.get(link) == runtime.name and runtime.name in replica_set.nodes:
                 config = configuration.build_link_config(link, self._radio_key, RadioBudget())
             self._shards[link].assign_roles(replica_set, config)
+            self._wake_shard(link, self._shards[link])
 
     def advance_time(self, now: float) -> None:
         """Run the timers. `now` is the machine's monotonic time in seconds."""
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._side_information.advance_time()
-        for link, shard in list(self._shards.items()):
-            shard.advance_time()
-            if shard.is_finished:
-                del self._shards[link]
+        links = list(self._shards if self._idle_timer.poll_expiry() else self._active_links)
+        self._active_links.clear()
+        for link in links:
+            if shard := self._shards.get(link):
+                shard.advance_time()
+                if not shard.is_idle:
+                    self._active_links[link] = None
+                    if shard.is_finished:
+                        del self._shards[link]
 
     def receive_node_frame(self, node: str, frame: bytes) -> None:
         entries = decode_frame(frame, NODE_DECODER)
@@ -153,6 +168,8 @@ class DataPlane:
             shard = self._shards.get(link)
             if not (shard and shard.receive_gateway_request(peer, request)):
                 self._send_owner_report(peer, link, request.session)
+                if shard:
+                    self._wake_shard(link, shard)
 
     def finish_disk_operation(self, operation: DiskOperation) -> None:
         if type(operation) is WriteOperation and operation.records:
@@ -165,6 +182,7 @@ class DataPlane:
         """Account for blocks of `link` that the store has lost."""
         if shard := self._shards.get(link):
             shard.report_damage()
+            self._wake_shard(link, shard)
 
     def start_disk_operations(self) -> list[DiskOperation]:
         """Return the disk operations of the next `drain_output`, which then omits them."""
@@ -188,6 +206,10 @@ class DataPlane:
                 )
                 record = StateRecord(UNVERIFIED_RATES_KEY, revision, b"")
                 self._runtime.disk.submit_write(link, [record], None, lambda _: None)
+
+    def _wake_shard(self, link: str, shard: Shard) -> None:
+        if not shard.is_idle:
+            self._active_links[link] = None
 
     def _get_identities(self, link: str, sensors: Sequence[SensorInfo]) -> Identities:
         cached = self._identity_cache.get(link)
@@ -222,6 +244,8 @@ class DataPlane:
             self._side_information.receive_history(link, node, message)
         elif shard := self._shards.get(link):
             shard.receive_node_message(node, fingerprint, message)
+            if type(message) not in _ROUTINE_MESSAGES:
+                self._wake_shard(link, shard)
         elif type(message) is messages.SummaryRequest:
             self._report_absent_link(node, link, fingerprint, message)
         elif isinstance(message, messages.Probe):

@@ -153,7 +153,8 @@ class QuorumWriter:
             write = self._pending.get(vote.sequence)
             if write and vote.round_number == self.round_number:
                 write.voters.add(node)
-                self._commit_writes()
+                if vote.sequence == self.committed_sequence + 1:
+                    self._commit_writes()
             elif node == self._context.runtime.name:
                 self._publisher.confirm_local_write(vote.sequence)
         elif isinstance(vote, messages.HeartbeatVote):

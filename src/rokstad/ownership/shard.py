@@ -39,6 +39,13 @@ class Shard:
         """Whether the node has left the set and deleted its copy."""
         return self._removal is not None and self._removal.is_finished
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether `advance_time` has no short timeout to run."""
+        if self.replica is None or not self.replica.repairer.is_idle:
+            return False
+        return self._candidacy is None or self._candidacy.is_steady
+
     def get_owner(self) -> Owner | None:
         """Return the local owner if a quorum has synced its epoch."""
         return self._candidacy.get_started_owner() if self._candidacy else None
@@ -159,10 +166,10 @@ class Shard:
     def _route_member_message(
         self, replica: Replica, node: str, message: messages.NodeMessage
     ) -> None:
-        # Almost all messages are of these two kinds, and a class pattern is slow.
-        if isinstance(message, messages.OwnerRequest):
-            replica.receive_owner_request(node, message)
-            if self._standby and type(message) is messages.Write and not self.get_owner():
+        # Almost all messages are writes and their votes, and a failing `isinstance` is slow.
+        if type(message) is messages.Write:
+            replica.receive_write(node, message)
+            if self._standby and not self.get_owner():
                 self._standby.observe_write(message.records)
             return
         if isinstance(message, messages.Vote):
@@ -171,6 +178,8 @@ class Shard:
                 owner.receive_vote(node, message)
             return
         match message:
+            case messages.OwnerRequest():
+                replica.receive_owner_request(node, message)
             case messages.EpochQuery():
                 replica.receive_epoch_query(node, message)
             case messages.SummaryRequest():

@@ -94,29 +94,40 @@ class Replica:
                 self.repairer.start_merges(peer)
         answer_summary_request(self._context, peer, request, self)
 
+    def receive_write(self, owner: str, write: messages.Write) -> None:
+        if not self._admit_request(owner, write):
+            return
+        self._detect_missed_writes(owner, write.sequence - 1)
+        if write.sequence > self._received_sequence:
+            self._received_sequence = write.sequence
+        delay_seconds = 0.0
+        if write.may_wait:
+            # The writes of other owners, which can share the fsync, first wait for a frame.
+            delay_seconds = BATCH_DELAY_SECONDS * (2 if owner == self._context.runtime.name else 1)
+        send_vote = partial(self._send_vote, owner, write)
+        self.promise.sync_records(write.records, send_vote, delay_seconds)
+
     def receive_owner_request(self, owner: str, request: messages.OwnerRequest) -> None:
+        """Answer a claim or a heartbeat."""
+        if not self._admit_request(owner, request):
+            return
+        if type(request) is messages.Heartbeat and self.promise.is_synced:
+            self._detect_missed_writes(owner, request.committed_sequence)
+            self._send_vote(owner, request, True)
+        else:
+            self.promise.sync_records((), partial(self._send_vote, owner, request))
+
+    def _admit_request(self, owner: str, request: messages.OwnerRequest) -> bool:
+        """Follow the epoch of `request`, or refuse it and return False."""
         if not admits_epoch(self.promise.epoch, request.epoch):
             self._context.runtime.counters["refused_requests"] += 1
             self._context.send_message(owner, messages.Refusal(self.promise.epoch))
-            return
+            return False
         if request.epoch != self._owner_epoch:
             self.promise.merge_epoch(request.epoch)
             self._owner, self._owner_epoch, self._received_sequence = owner, request.epoch, 0
         self._owner_contact_time = self._clock.now
-        send_vote = partial(self._send_vote, owner, request)
-        if type(request) is messages.Write:
-            self._detect_missed_writes(owner, request.sequence - 1)
-            self._received_sequence = max(self._received_sequence, request.sequence)
-            delay_seconds = BATCH_DELAY_SECONDS if request.may_wait else 0.0
-            if owner == self._context.runtime.name:
-                # The writes of other owners, which can share the fsync, first wait for a frame.
-                delay_seconds *= 2
-            self.promise.sync_records(request.records, send_vote, delay_seconds)
-        elif isinstance(request, messages.Heartbeat) and self.promise.is_synced:
-            self._detect_missed_writes(owner, request.committed_sequence)
-            send_vote(True)
-        else:
-            self.promise.sync_records((), send_vote)
+        return True
 
     def _detect_missed_writes(self, owner: str, sent_sequence: int) -> None:
         if sent_sequence > self._received_sequence:

@@ -55,7 +55,7 @@ def pack_records(records: Iterable[PackedRecord]) -> list[PackedRecord]:
     packed: list[PackedRecord] = []
     blocks_by_hour: dict[int, list[Block]] = defaultdict(list)
     for record in records:
-        if not isinstance(record, Block):
+        if type(record) is not Block:
             packed.append(record)
             continue
         address, start, end = record.address, record.start, record.end

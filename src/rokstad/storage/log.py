@@ -221,18 +221,18 @@ class RecordLog:
         return self._indexes.get(link, {}).get(hour)
 
     def _index_entry(self, row_id: int, entry: Entry, byte_count: int) -> None:
-        if isinstance(entry, ChunkEntry):
-            self._index_chunk(entry.link, row_id, entry.chunk.header)
-            return
         hour: int | None
-        if isinstance(entry, MetadataEntry):
-            self._metadata_bytes[entry.link] += byte_count
-            hour, row = _METADATA, _INDEX_ROW.pack(row_id, 0, 0, 0)
-        else:
+        if isinstance(entry, BlockEntry):
             batch, hour = entry.batch, entry.batch.hour
             start = batch.start - hour if batch.start > hour else 0
             end = batch.end - hour if batch.end - hour < HOUR_SECONDS else HOUR_SECONDS
             row = _INDEX_ROW.pack(row_id, batch.address_mask, start, end)
+        elif isinstance(entry, MetadataEntry):
+            self._metadata_bytes[entry.link] += byte_count
+            hour, row = _METADATA, _INDEX_ROW.pack(row_id, 0, 0, 0)
+        else:
+            self._index_chunk(entry.link, row_id, entry.chunk.header)
+            return
         indexes = self._indexes[entry.link]
         if hour not in indexes:
             indexes[hour] = CompressedRows(_INDEX_ROW.size)

@@ -160,7 +160,8 @@ class DriftWorker(LinkEvaluator):
         unlogged = [each for each in departures if each.acceptance not in self._logged_acceptances]
         acceptances = list(dict.fromkeys(each.acceptance for each in unlogged if each.acceptance))
         if (departures, retained) != (self.departures, self._retained):
-            await self._checkpoint.write_value(encode_state(departures, retained, acceptances))
+            value = encode_state(departures, retained, acceptances)
+            await self._checkpoint.write_value(value, may_wait=True)
             self._retained = retained
         if departures is self.departures:
             return
