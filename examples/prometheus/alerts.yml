@@ -82,6 +82,8 @@ groups:
       - alert: RokstadGatewayOffline
         expr: min by (link) (rokstad_link_gateway_idle_seconds) > 60
         for: 1m
+        # A link has no sample while it changes its owner.
+        keep_firing_for: 3m
         labels: {severity: critical}
         annotations:
           summary: "The gateway of {{ $labels.link }} is offline."
@@ -121,6 +123,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Channel {{ $labels.channel }} does not accept alarm notifications."
+      - alert: RokstadMqttFeedLate
+        expr: max by (link) (rokstad_mqtt_lag_seconds) > 300
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The broker gets the readings of {{ $labels.link }} late."
       - alert: RokstadMqttFeedFailing
         expr: max by (link) (rokstad_mqtt_consecutive_failures) > 0
         for: 5m

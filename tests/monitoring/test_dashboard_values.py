@@ -67,7 +67,10 @@ def replace_alarms(page, sensor_ids, unavailable_links=()):
             "counts": dict.fromkeys(("critical", "unacknowledged"), len(alarms)),
             "unavailable_links": unavailable_links,
         }
-        route.fulfill(json=body | {"dam_counts": {}, "link_counts": {}, "failing_channels": []})
+        route.fulfill(
+            json=body
+            | {"dam_counts": {}, "active_dam_counts": {}, "link_counts": {}, "failing_channels": []}
+        )
 
     page.route(re.compile(r"/alarms\?"), list_alarms)
 

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import math
 import socket
+from datetime import datetime
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.codec.quantizer import quantize_values
 from rokstad.delivery.batches import LOST, RowOptions, build_reading_batch
@@ -23,11 +25,11 @@ FEED_OPTIONS = RowOptions(FEED_SCHEMA)
 DISCONNECT = bytes.fromhex("e000")
 
 
-def publish_symbols(symbols, **settings):
+def publish_symbols(symbols, sensor=SENSOR, **settings):
     async def publish():
-        readings = build_reading_batch([(SENSOR, 0, len(symbols))], np.array(symbols), FEED_OPTIONS)
+        readings = build_reading_batch([(sensor, 0, len(symbols))], np.array(symbols), FEED_OPTIONS)
         async with BrokerConnection(BrokerSettings(host=HOST, **settings), "test") as connection:
-            await connection.publish_readings(readings, {SENSOR.sensor_id: SENSOR})
+            await connection.publish_readings(readings, {sensor.sensor_id: sensor})
 
     asyncio.run(publish())
 
@@ -46,6 +48,36 @@ def test_readings_are_split_by_state_and_size_under_one_escaped_topic(tmp_path):
         ("1970-01-01T00:10:03Z", "lost", [None, None]),
     ]
     assert [body["is_invalid"] for _, body in messages] == [False, False, True, False, False]
+
+
+@pytest.mark.parametrize(
+    ("interval_seconds", "max_packet_size", "message_count"),
+    [(5, 100_000, 4), (5, 600, 21), (3600, 100_000, 55)],
+)
+def test_slow_sensor_has_no_message_for_the_seconds_between_its_samples(
+    tmp_path, interval_seconds, max_packet_size, message_count
+):
+    values = np.full(55 * interval_seconds, math.nan)
+    values[::interval_seconds] = 0
+    values[10 * interval_seconds] = -7999
+    symbols = quantize_values(values)
+    symbols[-interval_seconds] = LOST
+    sensor = replace(SENSOR, interval_seconds=interval_seconds)
+    with (
+        start_broker(tmp_path, f"max_packet_size {max_packet_size}") as port,
+        subscribe_to_feed(port) as messages,
+    ):
+        publish_symbols(symbols, sensor, port=port, tls=False)
+        wait_until(lambda: messages and messages[-1][1]["state"] == "lost")
+    actual = [
+        (datetime.fromisoformat(body["start"]).timestamp() + index, body["is_invalid"])
+        for _, body in messages
+        for index, value in enumerate(body["values"])
+        if value is not None
+    ]
+    assert actual == [(index * interval_seconds, index == 10) for index in range(54)]
+    assert {body["state"] for _, body in messages[:-1]} == {"ok"}
+    assert len(messages) == message_count
 
 
 def test_messages_fit_the_maximum_packet_size_of_the_broker(tmp_path):

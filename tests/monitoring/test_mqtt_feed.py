@@ -26,7 +26,9 @@ CONNECT, PUBLISH = 1, 3
 UNSPECIFIED_ERROR, QUOTA_EXCEEDED = 0x80, 0x97
 
 
-def run_feed(links, second_count, *, get_reason=lambda _: 0, create_settings=None):
+def run_feed(
+    links, second_count, *, get_reason=lambda _: 0, create_settings=None, check_service=id
+):
     """Feed one batch to a broker that answers its n-th message with `get_reason(n)`.
 
     Return the accepted messages, and the cursor from which each connection read the stream.
@@ -54,7 +56,10 @@ def run_feed(links, second_count, *, get_reason=lambda _: 0, create_settings=Non
             cursors.append(cursor)
             runs, symbols = [(SENSOR, 0, second_count)], np.zeros(second_count, int)
             readings = build_reading_batch(runs, symbols, RowOptions(schema))
-            yield Mock(readings=readings, checkpoint=Mock(cursor=encode_cursor(cursor)))
+            yield Mock(
+                readings=readings, checkpoint=Mock(cursor=encode_cursor(cursor), waiting_count=0)
+            )
+            check_service(service)
             task.cancel()
             await asyncio.Future()
 
@@ -71,6 +76,7 @@ def run_feed(links, second_count, *, get_reason=lambda _: 0, create_settings=Non
                 Mock(
                     get_catalog=AsyncMock(return_value=Catalog(links, 1)),
                     follow_stream=follow_stream,
+                    served=Mock(links={"a": Mock(source=Mock(get_link_end=lambda: 4000))}),
                 ),
             )
             task = asyncio.create_task(service.run())
@@ -102,6 +108,19 @@ def test_feed_continues_within_a_batch_after_a_refusal(reason, connection_count)
     )
     assert [body["start"] for _, body in messages] == [f"1970-01-01T00:{n}0:00Z" for n in range(6)]
     assert len(cursors) == connection_count
+
+
+@pytest.mark.parametrize(
+    ("second_count", "expected"),
+    [(3990, (10, None)), (3000, (1000, "publishes readings to the MQTT broker 1,000 s late"))],
+)
+def test_feed_reports_its_lag(second_count, expected):
+    def record_lag(service):
+        reports.append((service.measure_lag("a"), service.describe_problem()))
+
+    reports = []
+    run_feed({"a": [SENSOR]}, second_count, check_service=record_lag)
+    assert reports == [expected]
 
 
 @pytest.mark.parametrize("start", ["latest", "1970-01-01T00:16:41Z"])

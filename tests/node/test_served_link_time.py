@@ -66,3 +66,12 @@ def test_slow_clock_clears_no_reported_backlog(is_reported, is_abandoned):
     findings = service.list_overdue_backlogs(owned, [sensor.valid_until] * is_reported)
     expected = [sensor.valid_until] if is_reported and not is_abandoned else []
     assert [finding.start for finding in findings] == expected
+
+
+@pytest.mark.parametrize(("second", "expected"), [(None, 600), (1, 0)])
+def test_new_owner_continues_the_idle_time_of_a_dead_gateway(second, expected):
+    harness = DeliveryHarness([create_sensor("sensor", "a", 0)])
+    harness.commit_records("a", create_block(0, int(time.time()) - 600, [1]))
+    source = harness.sources["a"]
+    served = ServedLink(SimpleNamespace(second=second), source, LatestSamples(source))
+    assert served.estimate_gateway_idle_seconds() == pytest.approx(expected, abs=10)

@@ -34,6 +34,9 @@ class ListAlarms(msgspec.Struct, tag=0):
     selection: Selection
     limit: int
     ended_by: tuple[Rule, ...] | None = None
+    # See `list_alarms`.
+    search: str = ""
+    visible_dams: tuple[str, ...] = ()
 
 
 class AcknowledgeAlarms(msgspec.Struct, tag=2):

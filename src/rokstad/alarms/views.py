@@ -104,7 +104,8 @@ class ActionView:
 class AlarmList:
     """The most urgent open alarms, and counts of all by severity and as `unacknowledged`.
 
-    A shelved alarm is counted only as `shelved`.
+    A shelved alarm is counted only as `shelved`. `active_dam_counts` omits those that have ended.
+    A search selects `alarms` and `match_count`, but not the other counts.
     `failing_channels` are those whose pending notification has failed more than once.
     """
 
@@ -114,6 +115,8 @@ class AlarmList:
     link_counts: dict[str, dict[str, int]] = field(default_factory=dict)
     failing_channels: list[str] = field(default_factory=list)
     unavailable_links: list[str] = field(default_factory=list)
+    active_dam_counts: dict[str, dict[str, int]] = field(default_factory=dict)
+    match_count: int = 0
 
 
 @dataclass(slots=True)

@@ -32,7 +32,6 @@ class HealthReporter:
         self._context = context
         self._data_plane = data_plane
         self._alarms = alarms
-        self._mqtt = mqtt
         # Read once, because an upgrade replaces the files before the process restarts.
         self._version = version("rokstad")
         self._etcd_version = ".".join(map(str, find_etcd().version))
@@ -43,7 +42,7 @@ class HealthReporter:
             "replicas": self._check_replicas,
             "etcd_lease": self._check_lease,
             "notifications": self._check_notifications,
-            "mqtt": self._check_feed,
+            "mqtt": mqtt.describe_problem,
         }
         NODE_HEALTH.register_handler(context.transport, self._answer_request)
 
@@ -95,11 +94,6 @@ class HealthReporter:
         workers = (worker for worker in self._alarms.workers.values() if worker.is_loaded)
         if names := {name for worker in workers for name in worker.notifier.failing_channels}:
             return f"cannot send alarms to the channel(s) {', '.join(sorted(names))}"
-        return None
-
-    def _check_feed(self) -> str | None:
-        if any(feed.failure_count for feed in self._mqtt.statuses.values()):
-            return "cannot publish readings to the MQTT broker"
         return None
 
 

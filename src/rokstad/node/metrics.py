@@ -258,3 +258,6 @@ def _collect_feeds(service: MqttService) -> Iterator[Metric]:
     failures = (([link], feed.failure_count) for link, feed in feeds)
     description = "Failures since the broker last accepted readings."
     yield _create_family("mqtt_consecutive_failures", description, ["link"], failures)
+    lags = (([link], service.measure_lag(link)) for link in service.statuses)
+    description = "Time from the newest published reading to the newest stored one."
+    yield _create_family("mqtt_lag_seconds", description, ["link"], lags)

@@ -179,7 +179,7 @@ class GatherHandlers:
             epoch=owned.epoch.number,
             is_recovered=owned.has_read_quorum,
             status=owned.collector.get_status() if owned.collector else None,
-            gateway_idle_seconds=served.sample_idle_seconds(),
+            gateway_idle_seconds=served.estimate_gateway_idle_seconds(),
             age=max((delay for delay in delays if delay is not None), default=None),
             drifting_count=len(addresses.intersection(drift.drifting_since)) if drift else None,
             paths=summarize_paths(owned.sensors, statuses, addresses, now) if statuses else None,

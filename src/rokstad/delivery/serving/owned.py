@@ -61,6 +61,13 @@ class ServedLink:
             self._sampled_second, self._sampled_at = self.owned.second, now
         return now - self._sampled_at
 
+    def estimate_gateway_idle_seconds(self) -> float:
+        """Return the time since the gateway's last tick, which may have gone to a former owner."""
+        idle_seconds, end = self.sample_idle_seconds(), self.source.get_link_end()
+        if self.owned.second is None and end > MIN_SECOND:
+            return max(idle_seconds, time.time() - end)
+        return idle_seconds
+
     def estimate_second(self) -> int:
         """Return the extrapolated link time.
 

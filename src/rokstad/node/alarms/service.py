@@ -178,7 +178,14 @@ class AlarmService:
             if operation.ended_by is not None and alarms[link]:
                 alarms[link] = await worker.find_ending_alarms(operation.ended_by, alarms[link])
         inventory = self._context.configuration.links
-        result = list_alarms(alarms, inventory, operation.selection, operation.limit)
+        result = list_alarms(
+            alarms,
+            inventory,
+            operation.selection,
+            operation.limit,
+            operation.search,
+            operation.visible_dams,
+        )
         for worker in workers.values():
             result.failing_channels += worker.notifier.failing_channels
         return result

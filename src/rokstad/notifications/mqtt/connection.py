@@ -8,12 +8,11 @@ import pyarrow as pa
 
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.notifications.mqtt.messages import PayloadEncoder, format_topic
-from rokstad.notifications.mqtt.session import BrokerError, BrokerSession
+from rokstad.notifications.mqtt.session import MAX_IN_FLIGHT, BrokerError, BrokerSession
 from rokstad.notifications.mqtt.settings import BrokerSettings
 from rokstad.processes import run_concurrently
 from rokstad.protocol.inventory import SensorInfo
 
-_MAX_IN_FLIGHT = 8
 _MAX_PACKET_BYTES = 1 << 28
 # A PUBLISH packet without its topic and payload.
 _PACKET_HEADER_BYTES = 10
@@ -34,7 +33,7 @@ class BrokerConnection:
         self._accepted_ends = {} if accepted_ends is None else accepted_ends
         self._session = BrokerSession(broker, client_id)
         self._topic_prefix = broker.topic_prefix
-        self._max_in_flight = _MAX_IN_FLIGHT
+        self._max_in_flight = MAX_IN_FLIGHT
         self._max_packet_bytes = _MAX_PACKET_BYTES
 
     async def __aenter__(self) -> Self:
@@ -44,8 +43,8 @@ class BrokerConnection:
             # paho ignores these limits, and a broker refuses messages beyond them.
             if getattr(properties, "MaximumQoS", 1) < 1:
                 raise BrokerError("the broker's Maximum QoS must be at least 1, got 0")
-            receive_maximum = getattr(properties, "ReceiveMaximum", _MAX_IN_FLIGHT)
-            self._max_in_flight = min(_MAX_IN_FLIGHT, receive_maximum)
+            receive_maximum = getattr(properties, "ReceiveMaximum", MAX_IN_FLIGHT)
+            self._max_in_flight = min(MAX_IN_FLIGHT, receive_maximum)
             self._max_packet_bytes = getattr(properties, "MaximumPacketSize", _MAX_PACKET_BYTES)
             stack.pop_all()
         return self
@@ -75,10 +74,14 @@ class BrokerConnection:
     ) -> None:
         for chain in chains:
             first_second = self._accepted_ends.get(chain[0].sensor_id, MIN_SECOND)
-            for sensor, rows in encoder.split_rows(chain, first_second):
-                topic = format_topic(self._topic_prefix, sensor)
-                max_bytes = self._max_packet_bytes - _PACKET_HEADER_BYTES - len(topic)
-                for payload, seconds in encoder.encode_payloads(sensor, rows, max_bytes):
-                    await self._session.publish_message(topic, payload)
-                    self._accepted_ends[sensor.sensor_id] = seconds.stop
-                    self.reading_count += len(seconds)
+            payloads = encoder.encode_payloads(chain, first_second, self._get_max_payload_bytes)
+            for sensor, payload, seconds in payloads:
+                await self._session.publish_message(
+                    format_topic(self._topic_prefix, sensor), payload
+                )
+                self._accepted_ends[sensor.sensor_id] = seconds.stop
+                self.reading_count += len(seconds)
+
+    def _get_max_payload_bytes(self, sensor: SensorInfo) -> int:
+        topic = format_topic(self._topic_prefix, sensor)
+        return self._max_packet_bytes - _PACKET_HEADER_BYTES - len(topic)

@@ -1,10 +1,12 @@
 """Topics and payloads of the MQTT feed."""
 
+import math
 import string
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import groupby, pairwise
+from operator import itemgetter
 from urllib.parse import quote
 
 import msgspec
@@ -23,10 +25,12 @@ MAX_MESSAGE_READINGS = 600
 # The columns that `PayloadEncoder` reads.
 FEED_SCHEMA = get_stream_schema(["is_invalid"])
 
+# The longest gap of a slow sensor that a message spans. Its nulls are as large as a header.
+_MAX_GAP_SECONDS = 30
 # An upper bound for a value with its comma.
 _MAX_VALUE_BYTES = 25
 # An upper bound for a payload without its id, unit and values.
-_MAX_FIXED_BYTES = 120
+_MAX_FIXED_BYTES = 150
 _SAFE_PUNCTUATION = "".join(set(string.punctuation) - set("/+#%"))
 
 
@@ -44,6 +48,8 @@ class PayloadEncoder:
         self._seconds = readings["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS
         self._values = readings["value"].to_numpy(zero_copy_only=False)
         self._is_invalid = readings["is_invalid"].to_numpy(zero_copy_only=False)
+        is_gap_state = [each == "no_reading" for each in self._states.dictionary.to_pylist()]
+        self._is_gap = np.array(is_gap_state)[self._states.indices.to_numpy()]
         is_boundary = np.ones(readings.num_rows + 1, np.bool_)
         is_boundary[1:-1] = (np.diff(self._seconds) != 1) | np.diff(self._is_invalid)
         for column in (sensor_ids, self._states):
@@ -52,13 +58,50 @@ class PayloadEncoder:
         for start, end in pairwise(np.flatnonzero(is_boundary).tolist()):
             self.row_ranges[sensor_ids[start].as_py()].append((start, end))
 
-    def split_rows(
-        self, installations: Sequence[SensorInfo], first_second: int
-    ) -> Iterator[tuple[SensorInfo, range]]:
-        """Yield a sensor's runs from `first_second` on, each with the installation of its time.
+    def encode_payloads(
+        self,
+        installations: Sequence[SensorInfo],
+        first_second: int,
+        get_max_bytes: Callable[[SensorInfo], int],
+    ) -> Iterator[tuple[SensorInfo, bytes, range]]:
+        """Yield a sensor's JSON payloads from `first_second` on, with installation and seconds.
 
         `installations` are all of that sensor, in time order.
         """
+        for sensor, runs in groupby(self._split_rows(installations, first_second), itemgetter(0)):
+            names = msgspec.json.encode((sensor.sensor_id, sensor.unit))
+            count = (get_max_bytes(sensor) - _MAX_FIXED_BYTES - len(names)) // _MAX_VALUE_BYTES
+            count = max(1, min(count, MAX_MESSAGE_READINGS))
+            row_ranges: Iterable[range] = map(itemgetter(1), runs)
+            if sensor.interval_seconds > 1:
+                row_ranges = self._join_runs(row_ranges, count)
+            for rows in row_ranges:
+                for index in rows[::count]:
+                    yield sensor, *self._encode_rows(sensor, index, min(rows.stop, index + count))
+
+    def _join_runs(self, runs: Iterable[range], max_count: int) -> Iterator[range]:
+        """Omit the runs without a sample, except the short ones between two like samples."""
+        joined = range(0)
+        for rows in (each for each in runs if not self._is_gap[each.start]):
+            first, last = joined.start, rows.start
+            if (
+                joined
+                and 0 < last - joined.stop <= _MAX_GAP_SECONDS
+                and rows.stop - first <= max_count
+                and self._seconds[last] - self._seconds[first] == last - first
+                and self._is_invalid[first] == self._is_invalid[last]
+                and not (math.isnan(self._values[first]) or math.isnan(self._values[last]))
+            ):
+                joined = range(first, rows.stop)
+                continue
+            yield joined
+            joined = rows
+        yield joined
+
+    def _split_rows(
+        self, installations: Sequence[SensorInfo], first_second: int
+    ) -> Iterator[tuple[SensorInfo, range]]:
+        """Yield the runs from `first_second` on, each with the installation of its time."""
         ends = [*(get_installed_range(each)[0] for each in installations[1:]), MAX_SECOND]
         for start, end in self.row_ranges[installations[0].sensor_id]:
             offset = int(self._seconds[start]) - start
@@ -69,24 +112,19 @@ class PayloadEncoder:
                 yield installations[index], rows
                 row = rows.stop
 
-    def encode_payloads(
-        self, sensor: SensorInfo, rows: range, max_bytes: int
-    ) -> Iterator[tuple[bytes, range]]:
-        """Yield the JSON payloads of a run in time order, each with its seconds."""
-        header_bytes = _MAX_FIXED_BYTES + len(msgspec.json.encode((sensor.sensor_id, sensor.unit)))
-        count = max(1, min((max_bytes - header_bytes) // _MAX_VALUE_BYTES, MAX_MESSAGE_READINGS))
-        for index in rows[::count]:
-            values = self._values[index : min(rows.stop, index + count)]
-            second, elements = int(self._seconds[index]), values.tolist()
-            for offset in np.flatnonzero(np.isinf(values)):
-                elements[offset] = convert_to_json_float(values[offset])
-            payload = {
-                "version": PAYLOAD_VERSION,
-                "sensor_id": sensor.sensor_id,
-                "unit": sensor.unit,
-                "start": convert_to_datetime(second),
-                "state": self._states[index].as_py(),
-                "is_invalid": bool(self._is_invalid[index]),
-                "values": elements,
-            }
-            yield msgspec.json.encode(payload), range(second, second + len(elements))
+    def _encode_rows(self, sensor: SensorInfo, start: int, end: int) -> tuple[bytes, range]:
+        values = self._values[start:end]
+        second, elements = int(self._seconds[start]), values.tolist()
+        for offset in np.flatnonzero(np.isinf(values)):
+            elements[offset] = convert_to_json_float(values[offset])
+        payload = {
+            "version": PAYLOAD_VERSION,
+            "sensor_id": sensor.sensor_id,
+            "unit": sensor.unit,
+            "interval_seconds": sensor.interval_seconds,
+            "start": convert_to_datetime(second),
+            "state": self._states[start].as_py(),
+            "is_invalid": bool(self._is_invalid[start]),
+            "values": elements,
+        }
+        return msgspec.json.encode(payload), range(second, second + len(elements))

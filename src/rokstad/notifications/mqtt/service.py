@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
+import pyarrow.compute as pc
 import structlog
 
 from rokstad.context.documents import DocumentHandle
@@ -38,6 +39,8 @@ _STATE_KEY = "mqtt/cursor"
 _CHECKPOINT_SECONDS = 10.0
 # An owner that resolves "latest" after this delay assumes that newer readings have been stored.
 _MAX_START_DELAY_SECONDS = 5.0
+# A lag of this many times `max_age` is a problem in the node's health.
+_MAX_LAG_FACTOR = 5
 
 _logger = structlog.get_logger()
 
@@ -48,6 +51,8 @@ class FeedPosition(msgspec.Struct, array_like=True):
     feed_number: int
     cursor: str
     version: Literal[1] = 1
+    # The second after the newest reading that the broker has accepted, if any.
+    end: int | None = None
 
 
 @dataclass
@@ -58,6 +63,10 @@ class FeedStatus:
     reading_count: int = 0
     # See `BrokerConnection`.
     accepted_ends: dict[str, int] = field(default_factory=dict)
+    # `FeedPosition.end`, or else the end of the link's readings when this owner's feed began.
+    end: int = MIN_SECOND
+    # Whether most sensors wait at an undecoded reading, so that the broker is not the cause of lag.
+    is_waiting: bool = False
 
     def take_progress(self, connection: BrokerConnection) -> None:
         """Count the readings that `connection` has published since the last call."""
@@ -85,6 +94,24 @@ class MqttService:
         """Run the feeds until cancelled."""
         await self._tasks.run()
 
+    def measure_lag(self, link: str) -> int:
+        """Return the seconds from the newest published reading of `link` to its newest stored."""
+        end = self.statuses[link].end
+        return max(self._get_link_end(link) - end, 0) if end > MIN_SECOND else 0
+
+    def describe_problem(self) -> str | None:
+        """Return why the broker lacks readings that the feeds could publish, if it does."""
+        if any(status.failure_count for status in self.statuses.values()):
+            return "cannot publish readings to the MQTT broker"
+        lags = (self.measure_lag(link) for link, e in self.statuses.items() if not e.is_waiting)
+        if (lag := max(lags, default=0)) > _MAX_LAG_FACTOR * self._context.configuration.max_age:
+            return f"publishes readings to the MQTT broker {lag:,} s late"
+        return None
+
+    def _get_link_end(self, link: str) -> int:
+        served = self._delivery.served.links.get(link)
+        return served.source.get_link_end() if served else MIN_SECOND
+
     def _apply_settings(self) -> None:
         if (settings := self.settings.get_value()) is not self._applied_settings:
             self._applied_settings = settings
@@ -94,12 +121,13 @@ class MqttService:
         settings, link = self._applied_settings, owned.link
         if settings.broker is None:
             return
-        status = self.statuses[link] = FeedStatus()
+        status = self.statuses[link] = FeedStatus(end=self._get_link_end(link))
         position = None
         try:
             while True:
                 try:
                     position = position or await self._load_position(owned, settings)
+                    status.end = status.end if position.end is None else position.end
                     await self._publish_stream(owned, settings.broker, position, status)
                 except RokstadError as error:
                     status.failure_count += 1
@@ -163,13 +191,23 @@ class MqttService:
                 await stack.enter_async_context(connection)
             batches = self._delivery.follow_stream(decode_cursor(position.cursor), FEED_SCHEMA)
             stack.push_async_callback(batches.aclose)
-            stored_cursor, deadline = position.cursor, time.monotonic()
+            stored_cursor, deadline, is_polled = position.cursor, time.monotonic(), False
             async for batch in batches:
+                catalog, waiting_count = (
+                    await self._delivery.get_catalog(),
+                    batch.checkpoint.waiting_count,
+                )
+                status.is_waiting = 2 * waiting_count > len(catalog.links[owned.link])
                 if batch.readings.num_rows:
-                    catalog = await self._delivery.get_catalog()
                     sensors = {sensor.sensor_id: sensor for sensor in catalog.links[owned.link]}
                     await connection.publish_readings(batch.readings, sensors, catalog.chains)
                     status.take_progress(connection)
+                    end = int(pc.max(batch.readings["timestamp"]).as_py().timestamp()) + 1
+                    status.end = position.end = max(end, position.end or end)
+                elif is_polled and not (waiting_count or batch.checkpoint.unavailable_links):
+                    # The link's other readings are in the feeds of the links that they came from.
+                    status.end = self._get_link_end(owned.link)
+                is_polled = True
                 position.cursor = batch.checkpoint.cursor
                 if position.cursor != stored_cursor and time.monotonic() >= deadline:
                     await self._store_position(owned, position)

@@ -18,6 +18,8 @@ from rokstad.net.outbound import get_tls_context
 from rokstad.notifications.mqtt.settings import BrokerSettings
 from rokstad.threads import start_daemon_thread
 
+# The unacknowledged messages of a connection. At a round trip of 100 ms, that is 640 a second.
+MAX_IN_FLIGHT = 64
 # The time that the broker has for each acknowledgement.
 _TIMEOUT_SECONDS = 10
 # The interval at which paho checks whether a keep-alive is due.
@@ -45,6 +47,7 @@ class BrokerSession:
         self._broker = broker
         self._loop = asyncio.get_running_loop()
         self._client = Client(CallbackAPIVersion.VERSION2, client_id, protocol=MQTTv5)
+        self._client.max_inflight_messages = MAX_IN_FLIGHT
         if broker.username is not None:
             self._client.username_pw_set(broker.username, broker.password)
         if broker.tls:

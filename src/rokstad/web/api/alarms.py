@@ -37,9 +37,17 @@ MAX_CONCURRENT_LISTINGS = 64
 
 
 class ListingParameters(LatestParameters):
-    """Parameters of /alarms."""
+    """Parameters of both listings."""
 
     limit: int = Field(1000, ge=0, le=MAX_LISTED_COUNT)
+
+
+class AlarmParameters(ListingParameters):
+    """Parameters of /alarms."""
+
+    search: str = Field(
+        "", max_length=200, description="Words of an alarm's source, message, rule or state."
+    )
 
 
 class LogParameters(ListingParameters, ExportParameters):
@@ -112,11 +120,14 @@ def create_alarm_router(
 
     @router.get("", response_model=AlarmList)
     async def list_alarms(
-        parameters: Annotated[ListingParameters, Query()], scope: CallerScope
+        parameters: Annotated[AlarmParameters, Query()], scope: CallerScope
     ) -> Response:
         """The alarms that are active or unacknowledged, most urgent first."""
         operation = ListAlarms(
-            scope.restrict_selection(parameters.build_selection()), parameters.limit
+            scope.restrict_selection(parameters.build_selection()),
+            parameters.limit,
+            search=parameters.search,
+            visible_dams=scope.dams,
         )
         alarms = ScopedAlarms(context, settings, scope)
         with quota.reserve_units():

@@ -21,6 +21,7 @@ import { formatTime } from "./time.js";
 export const SEVERITIES = ["critical", "warning", "advisory"];
 // An open alarm is counted in exactly one of these.
 const CATEGORIES = [...SEVERITIES, "shelved"];
+const MAX_SEARCH_LENGTH = 200;
 
 export const ALARM_COLUMNS = [
   {
@@ -46,10 +47,13 @@ export function countAlarms(counts) {
   return CATEGORIES.reduce((sum, category) => sum + (counts[category] ?? 0), 0);
 }
 
-// `isComplete` is false if the alarms of some link could not be read.
-export function createAlarmBadges(counts = {}, isComplete = true) {
-  const badges = CATEGORIES.filter((category) => counts[category]).map((category) =>
-    createBadge(`${formatCount(counts[category])} ${category}`, category)
+// `isComplete` is false if the alarms of some link could not be read. Only the alarms of
+// `activeCounts` get the colour of their severity.
+export function createAlarmBadges(counts = {}, isComplete = true, activeCounts = counts) {
+  const shown = { ...activeCounts, shelved: counts.shelved };
+  shown.ended = countAlarms(counts) - countAlarms(shown);
+  const badges = [...SEVERITIES, "ended", "shelved"].filter((name) => shown[name]).map((name) =>
+    createBadge(`${formatCount(shown[name])} ${name}`, name)
   );
   if (!isComplete) badges.push(createBadge("Alarms unavailable", "warning"));
   return createElement("span.badges", {}, badges.length > 0 ? badges : "No alarms");
@@ -124,31 +128,44 @@ export function createAlarmList(pageSize) {
   const table = createTable("alarms", columns, (alarm) => alarm.id, { pageSize });
   const caption = createCaption();
   const bulkButton = createButton("", () => openAcknowledgement(unacknowledged), { hidden: true });
-  const filter = createFilter("alarms-filter", "Filter alarms", () => showAlarms(list));
+  const filter = createFilter("alarms-filter", "Filter alarms", () => {
+    // A failure is reported by the view's next refresh, which repeats the request.
+    if (list) showAlarms(list, selectors).catch(() => {});
+  });
+  filter.element.maxLength = MAX_SEARCH_LENGTH;
   let list;
+  let selectors;
   let unacknowledged = [];
+  let requestNumber = 0;
 
-  function showAlarms(newList) {
-    list = newList;
-    const { alarms, counts, unavailable_links: links } = list;
+  // `newList` has only the most urgent alarms of `newSelectors`, so the nodes apply the filter.
+  async function showAlarms(newList, newSelectors = {}) {
+    [list, selectors] = [newList, newSelectors];
+    const number = ++requestNumber;
+    const search = filter.element.value.trim().slice(0, MAX_SEARCH_LENGTH);
+    const matches = search
+      ? await getResource("alarms", { ...selectors, search, partial: true })
+      : list;
+    if (number !== requestNumber) return;
+    const { alarms, counts, unavailable_links: links } = matches;
     const total = countAlarms(counts);
-    const shown = total > alarms.length
-      ? `, the ${formatCount(alarms.length)} most urgent shown`
-      : "";
-    caption.textContent = total > 0 ? `${formatCount(total)} open${shown}` : "";
-    const rows = alarms.filter((
-      { severity, dams, link, sensor_id: id, message, rule, description },
-    ) => filter.isMatch(severity, ...dams, link, id, message, rule, description));
-    unacknowledged = rows.filter((alarm) => alarm.acknowledged_by === null);
+    const matchCount = search ? matches.match_count : total;
+    caption.textContent = total === 0 ? "" : [
+      `${formatCount(total)} open`,
+      search && `${formatCount(matchCount)} matching`,
+      matchCount > alarms.length && `the ${formatCount(alarms.length)} most urgent shown`,
+    ].filter(Boolean).join(", ");
+    unacknowledged = alarms.filter((alarm) => alarm.acknowledged_by === null);
     bulkButton.hidden = !isOperator || unacknowledged.length < 2;
     bulkButton.textContent = `Acknowledge ${formatCount(unacknowledged.length)} listed`;
     const emptyText = total > 0 ? "No alarm matches the filter." : "No open alarms.";
-    table.setRows(rows, links.length > 0 ? "Alarms are unavailable." : emptyText);
+    table.setRows(alarms, links.length > 0 ? "Alarms are unavailable." : emptyText);
   }
 
-  async function loadAlarms(selectors) {
-    showAlarms(await getResource("alarms", { ...selectors, partial: true }));
-    return list;
+  async function loadAlarms(newSelectors) {
+    const newList = await getResource("alarms", { ...newSelectors, partial: true });
+    await showAlarms(newList, newSelectors);
+    return newList;
   }
 
   const element = createPanel("Open alarms", [caption, filter.element, bulkButton], table.element);

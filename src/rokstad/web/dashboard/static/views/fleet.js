@@ -8,8 +8,9 @@ import { formatRoute } from "../route.js";
 function createDamCard(dam, { cluster, alarms }) {
   const links = cluster.links.filter((link) => link.dams.includes(dam));
   const counts = alarms.dam_counts[dam] ?? {};
+  const active = alarms.active_dam_counts[dam] ?? {};
   const downCount = links.filter(isLinkDown).length;
-  const severity = downCount > 0 ? "critical" : (SEVERITIES.find((name) => counts[name]) ?? "");
+  const severity = downCount > 0 ? "critical" : (SEVERITIES.find((name) => active[name]) ?? "");
   const isComplete = !links.some(({ link }) => alarms.unavailable_links.includes(link));
   return createElement(`a.card.${severity}`, { href: formatRoute("dam", dam) }, [
     createElement("h2", {}, dam),
@@ -17,7 +18,7 @@ function createDamCard(dam, { cluster, alarms }) {
       `${formatCount(links.length, "link")} `,
       downCount > 0 && createBadge(`${downCount} down`, "critical"),
     ),
-    createAlarmBadges(counts, isComplete),
+    createAlarmBadges(counts, isComplete, active),
   ]);
 }
 
@@ -68,12 +69,12 @@ export function createFleetView() {
   const linkList = createLinkList(10);
   return {
     elements: [createElement("h1", {}, "Fleet"), tiles, cards, alarmList.element, linkList.element],
-    refresh(fleet) {
+    async refresh(fleet) {
       const dams = listDams(fleet.cluster);
       patchChildren(tiles, createTiles(fleet, dams.length));
       patchChildren(cards, dams.map((dam) => createDamCard(dam, fleet)));
-      alarmList.showAlarms(fleet.alarms);
       linkList.showLinks(fleet.cluster.links, fleet);
+      await alarmList.showAlarms(fleet.alarms);
     },
   };
 }
