@@ -296,9 +296,14 @@ class _Feed:
         if effect is Effect.REFUSED:
             self._report_refusal(event, reply.reason)
         elif effect is Effect.BLOCKED:
-            newest = next(reversed(self._events.get(alarm_id, {}).values()), None)
-            if newest and needs_reminder(newest.alarm):
-                self._queue_reminder(AlarmEvent(0, "reminder", event.wall_time, newest.alarm))
+            # The log can have events of the alarm that are not queued yet.
+            later = [
+                *self._events[alarm_id].values(),
+                *self._log.get_committed_events(event.sequence),
+            ]
+            alarm = next(each.alarm for each in reversed(later) if each.alarm.id == alarm_id)
+            if needs_reminder(alarm):
+                self._queue_reminder(AlarmEvent(0, "reminder", event.wall_time, alarm))
         elif event.type == "reminder":
             self._settle_event(self._destination, self._reminders.pop(alarm_id), reply)
         else:
