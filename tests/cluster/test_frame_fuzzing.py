@@ -10,6 +10,7 @@ from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import StateRecord
 from rokstad.replication import frames, messages
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
+from tests.support.simulated_cluster.fixtures import build_block
 from tests.support.simulated_cluster.node import GATEWAY_NAME
 
 DECODERS = (frames.NODE_DECODER, frames.GATEWAY_REQUEST_DECODER, frames.GATEWAY_REPLY_DECODER)
@@ -52,8 +53,9 @@ def test_parsers_accept_or_reject_mutations_of_every_message_type(cluster):
     cluster.start_nodes("E")
     cluster.run_for(10)
     cluster.coordinator.disconnected.add("A")
-    # D misses the last writes of A, so the next owner sends it a hint.
-    cluster.network.block_routes([(GATEWAY_NAME, "B"), ("A", "D")])
+    cluster.network.block_routes([(GATEWAY_NAME, "B")])
+    # Only C has this block, so the next owner sends hints to the other replicas.
+    cluster.nodes["C"].write_records(LINK, [build_block(cluster, 0, 110, 120)])
     cluster.run_for(15)
     assert set(corpus) == set(get_args(messages.Message))
     rng = random.Random(0)
