@@ -3,6 +3,7 @@
 import random
 from contextlib import closing
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -18,12 +19,14 @@ from rokstad.protocol.records import (
     StateRecord,
 )
 from rokstad.replication import comparison
-from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
+from rokstad.storage.checksums import write_document
+from rokstad.storage.coverage import HOUR_SECONDS, MAX_SECOND, MIN_SECOND
 from rokstad.storage.packed_summary import PERIOD_SECONDS
 from rokstad.storage.range_table import RangeTable
 from rokstad.storage.store import Store
 from rokstad.storage.stored_link import StoredLink
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon, merge_records
+from tests.support import storage
 
 LINK = "link"
 START = 2000 * PERIOD_SECONDS
@@ -161,3 +164,30 @@ def test_pages_have_only_the_period_that_differs(period_index, page_count):
     starts = [period.start for page in pages for period in page.periods]
     assert (starts, len(pages)) == ([START + period_index * PERIOD_SECONDS], page_count)
     assert not any(page.tables or page.states for page in pages)
+
+
+@pytest.mark.parametrize("is_released_format", [False, True])
+def test_fragmented_segments_keep_their_coverage_encoded(store, is_released_format):
+    symbols = storage.generate_symbols(3, 2 * HOUR_SECONDS)
+    blocks = [
+        storage.create_block(
+            address, storage.START + offset, symbols[address, offset : offset + 50]
+        )
+        for address in range(3)
+        for offset in range(address, 2 * HOUR_SECONDS - 100, 100)
+    ]
+    store.write({storage.LINK: blocks})
+    expected = store.get_packed_summary(storage.LINK)
+    storage.run_maintenance(store)
+    segments = store.archive.list_segments()
+    assert [type(each.stored_coverage) for each in segments] == [bytes, bytes]
+    store.close()
+    if is_released_format:
+        rows = [list(msgspec.structs.astuple(each)) for each in segments]
+        for row, segment in zip(rows, segments, strict=True):
+            row[4] = segment.coverage
+        write_document(next(store.directory.glob("archive/*/manifest")), 1, rows)
+    with closing(Store(store.directory)) as restarted:
+        assert sorted(restarted.archive.list_segments(), key=str) == sorted(segments, key=str)
+        assert restarted.get_packed_summary(storage.LINK) == expected
+        assert storage.check_covered_symbols(restarted, symbols) == 50 * len(blocks)

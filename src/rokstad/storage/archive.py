@@ -69,9 +69,12 @@ class Archive:
 
     def get_coverage(self, link: str) -> Coverage:
         """Return the sealed seconds of `link` that are not known to be damaged."""
+        return unpack_coverage(*(segment.coverage for segment in self.list_link_segments(link)))
+
+    def list_link_segments(self, link: str) -> list[Segment]:
+        """Return the segments of `link`."""
         catalog = self._catalogs.get(link)
-        segments = catalog.segments.values() if catalog else ()
-        return unpack_coverage(*(segment.coverage for segment in segments))
+        return list(catalog.segments.values()) if catalog else []
 
     def detach_link(self, link: str) -> None:
         """Remove `link` from the archive, in a time that does not depend on its size."""
@@ -169,4 +172,6 @@ def _remove_tiles(segment: Segment, tiles: Iterable[Tile]) -> Segment:
     for tile in tiles:
         for address, start, end in list_tile_runs(coverage, tile):
             coverage[address] = subtract_ranges(coverage[address], [(start, end)])
-    return msgspec.structs.replace(segment, coverage=pack_coverage(coverage), is_damaged=True)
+    return msgspec.structs.replace(
+        segment, stored_coverage=pack_coverage(coverage), is_damaged=True
+    )

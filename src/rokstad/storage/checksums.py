@@ -60,12 +60,12 @@ def write_document(path: Path, version: int, value: object) -> None:
 
 
 def read_document(path: Path, expected_version: int, value_type: type[_Value]) -> _Value:
-    """Return the value that `write_document` wrote."""
+    """Return the value that `write_document` wrote. `value_type` must fit earlier versions too."""
     with open_stored_file(path) as file:
         frame = file.read()
     try:
         version, value = msgspec.msgpack.decode(strip_checksum(frame), type=tuple[int, msgspec.Raw])
-        if version != expected_version:
+        if not 1 <= version <= expected_version:
             raise UnsupportedFormatError(path, version, expected_version)
         return msgspec.msgpack.decode(value, type=value_type)
     except (DamagedDataError, msgspec.DecodeError, UnicodeDecodeError) as error:

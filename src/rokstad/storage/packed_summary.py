@@ -3,10 +3,9 @@
 A period is as long as the archive's longest segment, and is aligned with it. Its encoding is a
 function of the set of its seconds, so replicas that cut their blocks or segments differently have
 equal digests. A new record replaces only its own period, and an operation decodes only the periods
-that it needs. The record log stores lost ranges in this encoding.
+that it needs.
 """
 
-import functools
 import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -14,18 +13,14 @@ from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
-from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.protocol.records import ChunkHeader, LinkSummary, StateRecord
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, list_periods
 from rokstad.storage.policy import SEGMENT_PERIODS
-from rokstad.storage.range_table import EMPTY_TABLE, RangeTable
+from rokstad.storage.range_table import RangeTable, decode_table, encode_table
 from rokstad.storage.summary import find_missing_chunks, get_horizon
 
 PERIOD_SECONDS = SEGMENT_PERIODS[-1]
-# The distance between two streams in an encoded table. A period's end is a valid offset.
-_STREAM_STRIDE = PERIOD_SECONDS + 1
 # The approximate size of an encoded `ChunkHeader`.
 _CHUNK_HEADER_BYTES = 80
 
@@ -49,11 +44,11 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def decode_covered(self) -> RangeTable:
         """Return the seconds that have a block."""
-        return _decode_table(self.covered, self.start)
+        return decode_table(self.covered, self.start)
 
     def decode_lost(self) -> RangeTable:
         """Return the seconds that are recorded as lost."""
-        return _decode_table(self.lost, self.start)
+        return decode_table(self.lost, self.start)
 
     def replace_parts(
         self,
@@ -63,8 +58,8 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ) -> "Period":
         """Return a period with the parts that are not None, which must be within this one."""
         parts = (
-            self.covered if covered is None else _encode_table(covered, self.start),
-            self.lost if lost is None else _encode_table(lost, self.start),
+            self.covered if covered is None else encode_table(covered, self.start),
+            self.lost if lost is None else encode_table(lost, self.start),
             self.chunks if chunks is None else chunks,
         )
         versions = [(header.key, header.end) for header in parts[2]]
@@ -185,30 +180,6 @@ def _compute_digest(data: bytes) -> int:
     return int.from_bytes(hashlib.blake2b(data, digest_size=8).digest())
 
 
-def _encode_table(table: RangeTable, start: int) -> bytes:
-    """Return the stream count, the streams and the bounds, as differences of variable length."""
-    if not table.range_count:
-        return b""
-    streams = table.list_streams()
-    offsets = streams.searchsorted(table.streams) * _STREAM_STRIDE - start
-    bounds = np.column_stack([table.starts + offsets, table.ends + offsets]).ravel()
-    return _intern_bytes(pack_symbols(np.concatenate([[streams.size], streams, bounds])))
-
-
-@functools.lru_cache(maxsize=16)
-def _intern_bytes(data: bytes) -> bytes:
-    """Periods without a gap have equal encodings, which then share their memory."""
-    return data
-
-
-def _decode_table(data: bytes, start: int) -> RangeTable:
-    if not data:
-        return EMPTY_TABLE
-    values = unpack_symbols([data])
-    indices, offsets = np.divmod(values[1 + values[0] :], _STREAM_STRIDE)
-    return RangeTable(values[1 + indices[0::2]], start + offsets[0::2], start + offsets[1::2])
-
-
 def _decode_tables(parts: Mapping[int, bytes]) -> RangeTable:
     """Return the union of `parts`, by period start. A run of full periods is decoded once."""
     tables: list[RangeTable] = []
@@ -218,7 +189,7 @@ def _decode_tables(parts: Mapping[int, bytes]) -> RangeTable:
         if (start, data) == continuation:
             tables[-1].ends[:] = start + PERIOD_SECONDS
         elif data:
-            tables.append(table := _decode_table(data, start))
+            tables.append(table := decode_table(data, start))
             if table.count_seconds() != table.range_count * PERIOD_SECONDS:
                 continue
         else:

@@ -1,5 +1,6 @@
 """Sets of (stream, second) pairs in arrays, for sets that are too large for Python loops."""
 
+import functools
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
@@ -7,11 +8,22 @@ from typing import NamedTuple
 import numpy as np
 
 from rokstad.arrays import IntArray
-from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange, expand_runs
+from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.storage.coverage import (
+    DAY_SECONDS,
+    MAX_SECOND,
+    MIN_SECOND,
+    Coverage,
+    SensorRange,
+    expand_runs,
+)
 from rokstad.storage.range_list import create_range_list
 
 # The distance between two streams on the common axis of `_flatten_bounds`.
 _STREAM_STRIDE = 2 * (MAX_SECOND - MIN_SECOND)
+
+# The same in an encoded table, where the end of ten days is a valid offset.
+_ENCODED_STRIDE = 10 * DAY_SECONDS + 1
 
 
 class RangeTable(NamedTuple):
@@ -135,6 +147,34 @@ class RangeTable(NamedTuple):
 
 
 EMPTY_TABLE = RangeTable(*np.empty((3, 0), np.int64))
+
+
+def encode_table(table: RangeTable, start: int) -> bytes:
+    """Return the stream count, the streams and the bounds, as differences of variable length.
+
+    The seconds of `table` must be within the ten days from `start` on. This is a stored format.
+    """
+    if not table.range_count:
+        return b""
+    streams = table.list_streams()
+    offsets = streams.searchsorted(table.streams) * _ENCODED_STRIDE - start
+    bounds = np.column_stack([table.starts + offsets, table.ends + offsets]).ravel()
+    return _intern_bytes(pack_symbols(np.concatenate([[streams.size], streams, bounds])))
+
+
+@functools.lru_cache(maxsize=16)
+def _intern_bytes(data: bytes) -> bytes:
+    """Periods without a gap have equal encodings, which then share their memory."""
+    return data
+
+
+def decode_table(data: bytes, start: int) -> RangeTable:
+    """Return the table for which `encode_table` has returned `data`."""
+    if not data:
+        return EMPTY_TABLE
+    values = unpack_symbols([data])
+    indices, offsets = np.divmod(values[1 + values[0] :], _ENCODED_STRIDE)
+    return RangeTable(values[1 + indices[0::2]], start + offsets[0::2], start + offsets[1::2])
 
 
 def _mark_changes(values: IntArray) -> np.ndarray[tuple[int], np.dtype[np.bool_]]:

@@ -6,6 +6,7 @@ hour, in pages of `PAGE_ROWS`. `NAME.rollups.parquet` has the rollups, sorted by
 the segment.
 """
 
+import functools
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -21,10 +22,13 @@ from rokstad.storage.coverage import (
     SensorRange,
     clip_ranges,
     list_periods,
+    pack_coverage,
+    unpack_coverage,
 )
+from rokstad.storage.range_table import RangeTable, decode_table, encode_table
 
-# The version of a segment's index and of a link's manifest.
-ARCHIVE_VERSION = 1
+# The version of a segment's index and of a link's manifest. Version 1 encodes no coverage.
+ARCHIVE_VERSION = 2
 # The version of the Parquet files. Version 1 lacks `error_bound`, which only other tools read.
 PARQUET_VERSION = 2
 TILE_ADDRESSES = 32
@@ -37,6 +41,8 @@ READINGS_SUFFIX = ".readings.parquet"
 ROLLUPS_SUFFIX = ".rollups.parquet"
 # The suffix of its file of coverage, page offsets and checksums.
 INDEX_SUFFIX = ".index"
+# A coverage with more time ranges than this is kept encoded.
+_MAX_PLAIN_RANGES = 32
 
 # (first address, first second)
 Tile = tuple[int, int]
@@ -71,15 +77,30 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     link: str
     start: int
     end: int
-    coverage: PackedCoverage
+    # With many ranges, the result of `encode_table`, which takes 5 bytes a range instead of 200.
+    stored_coverage: PackedCoverage | bytes
     byte_count: int
     written_at: float
     verified_at: float
     is_damaged: bool = False
 
+    def __post_init__(self) -> None:
+        stored = self.stored_coverage
+        if isinstance(stored, tuple) and sum(len(each[1]) for each in stored) > _MAX_PLAIN_RANGES:
+            data = encode_table(RangeTable.from_coverage(unpack_coverage(stored)), self.start)
+            msgspec.structs.force_setattr(self, "stored_coverage", data)
+
+    @property
+    def coverage(self) -> PackedCoverage:
+        """The seconds that can be read."""
+        stored = self.stored_coverage
+        return _decode_coverage(stored, self.start) if isinstance(stored, bytes) else stored
+
     @property
     def address_limit(self) -> int:
         """The least address above all those of `coverage`."""
+        if isinstance(self.stored_coverage, bytes):
+            return int(decode_table(self.stored_coverage, self.start).streams[-1]) + 1
         return max((addresses[-1][1] for addresses, _ in self.coverage), default=0)
 
     def has_tile(self, tile: Tile) -> bool:
@@ -103,6 +124,11 @@ class SegmentIndex(msgspec.Struct, frozen=True):
     page_offsets: dict[int, dict[int, bytes]]
     rollup_addresses: list[Range]
     checksums: dict[str, FileChecksums]
+
+
+@functools.lru_cache(maxsize=32)
+def _decode_coverage(data: bytes, start: int) -> PackedCoverage:
+    return pack_coverage(decode_table(data, start).build_coverage())
 
 
 def list_segment_paths(directory: Path, name: str) -> list[Path]:

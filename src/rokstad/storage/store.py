@@ -85,7 +85,7 @@ class Store:
             self.archive = Archive(directory)
             self.identities = IdentityTable(directory)
             for link in self.archive.get_links():
-                self._links[link] = StoredLink(LinkSummary(self.archive.get_coverage(link)))
+                self._links[link] = StoredLink.from_segments(self.archive.list_link_segments(link))
             self._apply_entries(self.log.replay_entries())
             if directory is not None:
                 for path in self.import_segment_files(directory):
@@ -202,7 +202,7 @@ class Store:
             self.log.release_chunks(link, [chunk.header for chunk in removed_chunks])
             for hour, last_row_id in self.log.list_hours(link).items():
                 self.log.release_hour(link, hour, last_row_id)
-            replacement = StoredLink(LinkSummary(self.archive.get_coverage(link)))
+            replacement = StoredLink.from_segments(self.archive.list_link_segments(link))
             replacement.add_entry(entry)
             with self._state_lock:
                 self._links[link] = replacement

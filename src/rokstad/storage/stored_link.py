@@ -9,7 +9,7 @@ from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import ChunkHeader, LinkSummary, LostRange, Record, StateRecord
 from rokstad.storage.batches import HEADER_BYTES, BlockBatch, BlockTable
 from rokstad.storage.compressed_rows import CompressedRows
-from rokstad.storage.coverage import HOUR_SECONDS, MIN_SECOND
+from rokstad.storage.coverage import HOUR_SECONDS, MIN_SECOND, unpack_coverage
 from rokstad.storage.log import BlockEntry, Entry, MetadataEntry
 from rokstad.storage.packed_summary import (
     PERIOD_SECONDS,
@@ -18,7 +18,8 @@ from rokstad.storage.packed_summary import (
     SensorTables,
     group_chunks,
 )
-from rokstad.storage.range_table import EMPTY_TABLE, RangeTable
+from rokstad.storage.range_table import EMPTY_TABLE, RangeTable, decode_table
+from rokstad.storage.segment import Segment
 from rokstad.storage.summary import get_horizon, get_newest_second, merge_records
 
 # The block headers of about 11 minutes of a link of 300 sensors.
@@ -70,6 +71,24 @@ class StoredLink:
         self.newest_second = get_newest_second(summary) if summary else MIN_SECOND
         if summary:
             self._merge_ranges(*map(RangeTable.from_coverage, (summary.covered, summary.lost)))
+
+    @classmethod
+    def from_segments(cls, segments: Sequence[Segment]) -> "StoredLink":
+        """Return a link that has the coverage of `segments`."""
+        plain = (each.coverage for each in segments if not isinstance(each.stored_coverage, bytes))
+        link = cls(LinkSummary(unpack_coverage(*plain)))
+        tables = []
+        for segment in segments:
+            if isinstance(data := segment.stored_coverage, bytes):
+                start, table = segment.start, decode_table(data, segment.start)
+                link.newest_second = max(link.newest_second, int(table.ends.max()))
+                if start % PERIOD_SECONDS or start in link._periods:
+                    tables.append(table)
+                else:
+                    period = Period(start, covered=data, reading_count=table.count_seconds())
+                    link._periods[start] = period.replace_parts()
+        link._merge_ranges(RangeTable.from_tables(tables), EMPTY_TABLE)
+        return link
 
     def get_horizon(self) -> int:
         """Return the first second that has not expired."""
