@@ -1,6 +1,6 @@
 """The findings and logged actions that follow from a link's drift state."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS, Condition
@@ -12,18 +12,29 @@ from rokstad.protocol.inventory import SensorInfo
 DRIFT_CONDITIONS: tuple[Condition, ...] = ("drift", "link_change")
 
 
-def list_drift_findings(departures: Iterable[Departure]) -> dict[Condition, list[Finding]]:
-    """Return the findings of each of `DRIFT_CONDITIONS`."""
-    active = [departure for departure in departures if departure.end is None]
+def list_drift_findings(
+    departures: Iterable[Departure], replayed: Container[int] = ()
+) -> dict[Condition, list[Finding]]:
+    """Return the findings of each of `DRIFT_CONDITIONS`.
+
+    They include the departures that ended in the `replayed` seconds of an edge collector's upload,
+    which is judged so quickly that no alarm may have seen them last.
+    """
+    listed = [each for each in departures if each.end is None or each.end in replayed]
     findings = [
-        Finding(departure.address, departure.start, "Departs from its expected value")
-        for departure in active
+        Finding(
+            departure.address, departure.start, "Departs from its expected value", departure.end
+        )
+        for departure in listed
         if not departure.is_link_wide
     ]
-    link_findings = []
-    if starts := [departure.start for departure in active if departure.is_link_wide]:
-        message = f"Link-wide change: {len(starts)} sensor(s) depart from their expected values"
-        link_findings.append(Finding(LINK_ADDRESS, min(starts), message))
+    link_findings, link_wide = [], [each for each in listed if each.is_link_wide]
+    if changes := [each for each in link_wide if each.end is None] or link_wide:
+        message = f"Link-wide change: {len(changes)} sensor(s) depart from their expected values"
+        end = max((each.end for each in changes if each.end is not None), default=None)
+        link_findings.append(
+            Finding(LINK_ADDRESS, min(each.start for each in changes), message, end)
+        )
     return dict(zip(DRIFT_CONDITIONS, (findings, link_findings), strict=True))
 
 

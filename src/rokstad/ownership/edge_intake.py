@@ -19,6 +19,7 @@ from rokstad.ownership.edge_uploads import create_risk_record, select_new_record
 from rokstad.ownership.events import OwnedLink
 from rokstad.ownership.remote_collector import RemoteCollector
 from rokstad.ownership.spool_chunks import Chunk
+from rokstad.ownership.upload_replay import create_replay_start
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
@@ -196,6 +197,9 @@ class EdgeIntake:
             self.counters["invalid_uploads"] += 1
             return send_result(False)
         records = select_new_records(chunk, owned.sensors, owned.summary)
+        subscription = self.get_subscription(link)
+        if subscription and (start := subscription.report.status.backlog_start) is not None:
+            records += filter(None, [create_replay_start(owned.summary, start)])
         if chunk.risk_balance is not None:
             arguments = len(owned.sensors), owned.summary, owned.epoch, self._rng
             records += filter(None, [create_risk_record(chunk.risk_balance, *arguments)])

@@ -1,6 +1,7 @@
 """Drift surveillance of a simulated run, and the history of its verdicts."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
 from operator import attrgetter
 from typing import Any
 
@@ -33,8 +34,11 @@ class DriftLog:
             self._evaluate_records(link, second, records)
             return
         self._waiting.setdefault(link, []).extend(each for each in records if type(each) is Block)
-        for block in () if is_uploading else sorted(self._waiting.pop(link), key=attrgetter("end")):
-            self._evaluate_records(link, second, [block])
+        if not is_uploading and (blocks := sorted(self._waiting.pop(link), key=attrgetter("end"))):
+            for block in blocks:
+                self._evaluate_records(link, second, [block])
+            replayed = range(blocks[0].start, blocks[-1].end + 1)
+            self.findings[link] = list_drift_findings(self._monitors[link].departures, replayed)
 
     def _evaluate_records(self, link: str, second: int, records: Iterable[Record]) -> None:
         monitor = self._monitors[link]
@@ -59,4 +63,5 @@ class DriftLog:
         return {"drift_reports": self._reports, "link_changes": self._link_changes}
 
     def _list_addresses(self, link: str) -> set[int]:
-        return {each.address for findings in self.findings[link].values() for each in findings}
+        findings = chain.from_iterable(self.findings[link].values())
+        return {each.address for each in findings if each.end is None}

@@ -1,6 +1,7 @@
 """The driver of one link's drift monitor during one ownership."""
 
 import asyncio
+import time
 from collections.abc import Callable, Collection
 
 from rokstad.alarms.drift import list_acceptance_actions, list_drift_findings
@@ -23,12 +24,15 @@ from rokstad.node.alarms.service import AlarmService
 from rokstad.node.link_evaluation import LinkEvaluator
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.edge_messages import SpoolStatus
+from rokstad.ownership.upload_replay import create_replay_progress, get_replay_position
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.storage.coverage import MAX_SECOND, subtract_coverage
 from rokstad.storage.summary import copy_summary, get_newest_second
 
 # The readings of an upload that one step evaluates.
 _REPLAYED_READINGS = 100_000
+# A new owner waits this long for an edge's report, before it takes an upload as ended.
+_REPORT_TIMEOUT_SECONDS = 30.0
 
 
 class DriftWorker(LinkEvaluator):
@@ -55,7 +59,10 @@ class DriftWorker(LinkEvaluator):
         self._installations: dict[int, list[SensorInfo]] = {}
         self._inventory, self._get_spool_status = context.configuration.links, get_spool_status
         # While an edge's upload is evaluated in order, the end of the evaluated seconds.
-        self._replay_second: int | None = None
+        self._replay_position: int | None = None
+        # The seconds of this ownership's latest replay.
+        self._replayed = range(0)
+        self._data_plane, self._start_time = data_plane, time.monotonic()
 
     def get_score(self, address: int) -> float | None:
         """Return a sensor's recent residual in standard deviations, if it is being judged."""
@@ -89,24 +96,20 @@ class DriftWorker(LinkEvaluator):
 
     async def _evaluate_readings(self) -> bool:
         sensors, monitor = self._get_sensors(), self.monitor
-        status = self._get_spool_status(self.owned.link)
-        backlog_start = status.backlog_start if status else None
-        if has_new_backlog := backlog_start is not None and self._replay_second is None:
-            self._replay_second = backlog_start
-        if monitor is None or sensors != self._sensors or has_new_backlog:
+        if monitor is None or sensors != self._sensors:
             async with self._load_lock, self._checkpoint.lock:
                 retained = monitor.list_retained_references() if monitor else self._retained
                 monitor = DriftMonitor(sensors, (self.monitor or self).departures, retained)
                 covered = copy_summary(self.owned.summary).covered
-                if (end := self._replay_second) is not None:
+                if (end := get_replay_position(self.owned.summary)) is not None:
                     covered = subtract_coverage(
                         covered, {key: [(end, MAX_SECOND)] for key in covered}
                     )
                 await asyncio.to_thread(monitor.load_history, self._context.store, covered)
                 self.monitor = monitor
         self._sensors = sensors
-        if self._replay_second is not None:
-            await self._replay_upload(monitor, self._replay_second, backlog_start)
+        if (position := get_replay_position(self.owned.summary)) is not None:
+            await self._replay_upload(monitor, position)
             return False
         monitor.receive_records(records := self.feed.take_records())
         if self.feed.is_behind or not records:
@@ -119,24 +122,31 @@ class DriftWorker(LinkEvaluator):
             monitor.drop_retired_sensors(second, lambda sensor: self._has_moved(sensor, second))
         return not has_more
 
-    async def _replay_upload(
-        self, monitor: DriftMonitor, start: int, backlog_start: int | None
-    ) -> None:
-        """Evaluate the next seconds from the store, but none that an edge has yet to upload.
-
-        An upload begins with its newest readings, and the monitor judges only in time order.
-        """
+    async def _replay_upload(self, monitor: DriftMonitor, saved_position: int) -> None:
+        """Evaluate the next seconds from the store, but none that an edge has yet to upload."""
+        link, summary = self.owned.link, self.owned.summary
         self.feed.take_records()
-        limit = get_newest_second(self.owned.summary) if backlog_start is None else backlog_start
-        end = min(start + max(_REPLAYED_READINGS // len(self._sensors), 1), limit)
-        if start < end:
+        # The blocks that preceded the upload ended at different seconds.
+        start = self._replay_position or saved_position - 2 * self._context.configuration.max_age
+        status = self._get_spool_status(link)
+        if status is None and time.monotonic() - self._start_time < _REPORT_TIMEOUT_SECONDS:
+            return
+        backlog_start = status.backlog_start if status else None
+        limit = get_newest_second(summary) if backlog_start is None else backlog_start
+        if backlog_start is None and start >= limit:
+            await self._data_plane.write_records(link, [create_replay_progress(summary)])
+            self._replay_position, self.feed.is_behind = None, True
+        elif start < limit:
+            # The results up to `start` were committed after the previous step.
+            if start > saved_position:
+                await self._data_plane.write_records(link, [create_replay_progress(summary, start)])
+            end = min(start + max(_REPLAYED_READINGS // len(self._sensors), 1), limit)
             ranges = [(sensor.address, start, end) for sensor in self._sensors]
             monitor.receive_records(await self.feed.read_blocks(ranges))
             monitor.evaluate_blocks()
-            self._replay_second = end
+            first = self._replayed.start if self._replay_position else start
+            self._replay_position, self._replayed = end, range(first, end + 1)
             self.feed.wakeup.set()
-        if backlog_start is None and end >= limit:
-            self._replay_second, self.feed.is_behind = None, True
 
     def _has_moved(self, sensor: SensorInfo, second: int) -> bool:
         """Return whether the series of the ended `sensor` continues on another link at `second`."""
@@ -172,8 +182,8 @@ class DriftWorker(LinkEvaluator):
         self._publish_departures(departures)
 
     def _publish_departures(self, departures: list[Departure]) -> None:
-        self.departures, self.findings = departures, list_drift_findings(departures)
-        starts = {each.address: each.start for each in self.findings["drift"]}
+        self.departures, self.findings = departures, list_drift_findings(departures, self._replayed)
+        starts = {each.address: each.start for each in self.findings["drift"] if each.end is None}
         self.drifting_since = {
             sensor.address: starts[departed.address]
             for series in group_series(self._sensors)
