@@ -22,7 +22,7 @@ def test_secrets_are_private_and_only_where_they_are_needed(tmp_path):
     assert token not in configuration.tokens
     assert {path.stat().st_mode & 0o077 for path in tmp_path.rglob("*") if path.is_file()} == {0}
     gateway_files = {path.name for path in (tmp_path / "gateway").iterdir()}
-    assert gateway_files == {"ca.pem", "identity.pem", "nodes.json"}
+    assert gateway_files == {"ca.pem", "client-ca.pem", "identity.pem", "nodes.json"}
 
 
 def test_hosts_listen_on_all_interfaces_and_share_a_machine_without_conflict(tmp_path):

@@ -158,7 +158,7 @@ def test_a_foreign_airtime_file_is_refused_and_unchanged(tmp_path):
 )
 def test_provision_refuses_an_impossible_radio(tmp_path, options, message):
     with pytest.raises(InvalidInputError, match=message):
-        provision_link(tmp_path, "l", tmp_path, **options)
+        provision_link(tmp_path, tmp_path, ["l"], **options)
 
 
 @pytest.mark.parametrize("file_type", [GatewayFile, SensorFile])

@@ -60,8 +60,9 @@ class DriftWorker(LinkEvaluator):
         self._inventory, self._get_spool_status = context.configuration.links, get_spool_status
         # While an edge's upload is evaluated in order, the end of the evaluated seconds.
         self._replay_position: int | None = None
-        # The seconds of this ownership's latest replay.
+        # The seconds of this ownership's latest replay, and the departures that ended in them.
         self._replayed = range(0)
+        self._replayed_departures: dict[tuple[int, bool, int], Departure] = {}
         self._data_plane, self._start_time = data_plane, time.monotonic()
 
     def get_score(self, address: int) -> float | None:
@@ -182,7 +183,14 @@ class DriftWorker(LinkEvaluator):
         self._publish_departures(departures)
 
     def _publish_departures(self, departures: list[Departure]) -> None:
-        self.departures, self.findings = departures, list_drift_findings(departures, self._replayed)
+        current = {(each.address, each.is_link_wide, each.start): each for each in departures}
+        listed = self._replayed_departures | current
+        # The monitor forgets a departure after days, which a replay can pass within a second.
+        self._replayed_departures = {
+            key: each for key, each in listed.items() if each.end and each.end in self._replayed
+        }
+        self.departures = departures
+        self.findings = list_drift_findings(listed.values(), self._replayed)
         starts = {each.address: each.start for each in self.findings["drift"] if each.end is None}
         self.drifting_since = {
             sensor.address: starts[departed.address]
