@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 
 from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
+from benchmarks.fleet.sensor_changes import INSTALLATION_ID
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.formats.inventory_file import write_inventory
 from tests.support.cluster import run_command, wait_until
@@ -154,10 +155,12 @@ def change_sensors(deployment: Deployment) -> set[str]:
     time.sleep(changes.second - _CHANGE_LEAD_SECONDS - time.time())
     write_inventory(added_path, changes.added)
     at_option = f"--at={convert_to_datetime(changes.second).isoformat()}"
+    id_option = f"--installation-id={INSTALLATION_ID:016x}"
+    link_option = f"--link={changes.destination_link}"
     for command, *arguments in (
-        ("add-sensors", f"--sensors={added_path}"),
-        ("replace-sensors", *changes.replaced_ids, at_option),
-        ("move-sensors", *changes.moved_ids, f"--link={changes.destination_link}", at_option),
+        ("add-sensors", f"--sensors={added_path}", id_option),
+        ("replace-sensors", *changes.replaced_ids, at_option, id_option),
+        ("move-sensors", *changes.moved_ids, link_option, at_option, id_option),
         ("retire-sensors", *changes.retired_ids, at_option),
     ):
         run_command("cluster", command, deployment.cluster.directory, *arguments)

@@ -19,6 +19,8 @@ from rokstad.simulation.live.provisioning import build_link_configs
 from rokstad.simulation.live.workers import FieldOptions, run_links
 
 _LINKS_PER_SOURCE, _SENSORS_PER_LINK = 40, 4
+# The field derives the future devices' keys before the commands run.
+INSTALLATION_ID = 1
 
 
 class SensorChanges(msgspec.Struct):
@@ -34,10 +36,16 @@ class SensorChanges(msgspec.Struct):
 
     def apply_to(self, configuration: Configuration) -> Configuration:
         """Return the configuration after the `change-sensors` event."""
-        configuration = sensor_changes.add_sensors(configuration, self.added)
+        configuration = sensor_changes.add_sensors(
+            configuration, self.added, installation_id=INSTALLATION_ID
+        )
         for ids, link in (self.replaced_ids, None), (self.moved_ids, self.destination_link):
             configuration = sensor_changes.reinstall_sensors(
-                configuration, ids, self.second, SensorFields(link=link) if link else None
+                configuration,
+                ids,
+                self.second,
+                SensorFields(link=link) if link else None,
+                installation_id=INSTALLATION_ID,
             )
         return sensor_changes.retire_sensors(configuration, self.retired_ids, self.second)
 

@@ -170,19 +170,17 @@ def test_shelved_alarm_is_raised_silently():
     assert events == [("raised", True), ("shelved", False)]
 
 
-def create_silent_links(move_second, *, is_provisional=False, link_end=None):
+def create_silent_links(move_second, *, is_unsealed=False, link_end=None):
     """Sensor 0 has its last value at second 99. Sensor 1 keeps each link alive."""
     old, new = (MonitorHarness([NO_DATA], 2) for _ in range(2))
     old.retire_sensor(0, move_second)
-    new.sensors[0] = replace(
-        new.sensors[0], valid_from=move_second, is_start_provisional=is_provisional
-    )
+    new.sensors[0] = replace(new.sensors[0], valid_from=move_second, is_start_unsealed=is_unsealed)
     new.predecessors = {0: [Predecessor(old.sensors[0])]}
     new.fail_over()
     old.add_values(0, [0] * 100)
     advance_link(old, 0, link_end or move_second - 10)
     advance_link(new, 0, move_second)
-    old.state.waiting_addresses = frozenset([0] if is_provisional else [])
+    old.state.waiting_addresses = frozenset([0] if is_unsealed else [])
     return old, new
 
 
@@ -202,10 +200,10 @@ def transfer_silence(old, new):
     new.fail_over()
 
 
-@pytest.mark.parametrize("is_provisional", [False, True])
+@pytest.mark.parametrize("is_unsealed", [False, True])
 @pytest.mark.parametrize("is_acknowledged", [False, True])
-def test_no_data_continues_on_the_new_link(is_acknowledged, is_provisional):
-    old, new = create_silent_links(900, is_provisional=is_provisional)
+def test_no_data_continues_on_the_new_link(is_acknowledged, is_unsealed):
+    old, new = create_silent_links(900, is_unsealed=is_unsealed)
     if is_acknowledged:
         old.acknowledge_alarms()
     new.add_values(900, [np.nan] * 5)

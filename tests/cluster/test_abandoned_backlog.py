@@ -2,9 +2,9 @@
 
 from contextlib import closing
 
-import pytest
 from msgspec.structs import replace
 
+from rokstad.series.seals import compute_seals
 from rokstad.series.stored import StoredSeries
 from tests.support.simulated_cluster.cluster import (
     LINK,
@@ -15,9 +15,6 @@ from tests.support.simulated_cluster.cluster import (
 from tests.support.simulated_cluster.fixtures import build_block
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N144: repair spreads blocks that were given up"
-)
 def test_lost_seconds_stay_lost_when_a_replica_returns_with_unacknowledged_blocks():
     with closing(SimulatedCluster(ClusterOptions(node_count=3, replica_count=3))) as cluster:
         cluster.site.kill_process()
@@ -28,13 +25,13 @@ def test_lost_seconds_stay_lost_when_a_replica_returns_with_unacknowledged_block
         cluster.run_for(5)
         installed = cluster.initial_configuration.links[LINK][0]
         sensor = replace(installed, valid_until=START_SECOND + 10, is_abandoned=True)
-
-        def list_lost_ranges():
-            cluster.wait_until(lambda: cluster.get_owned_link().has_read_quorum)
-            series = StoredSeries(sensor, cluster.get_owned_link().summary)
-            return series.plan_span(START_SECOND, sensor.valid_until).lost
-
-        delivered = list_lost_ranges()
+        cluster.wait_until(lambda: cluster.get_owned_link().has_read_quorum)
+        [seal] = compute_seals([sensor], cluster.get_owned_link().summary)
+        sensor = replace(sensor, sealed_gaps=seal.gaps)
+        series = StoredSeries(sensor, cluster.get_owned_link().summary)
+        delivered = series.plan_span(START_SECOND, sensor.valid_until).lost
         cluster.start_nodes("C")
         cluster.run_for(20)
-        assert list_lost_ranges() == delivered
+        series = StoredSeries(sensor, cluster.get_owned_link().summary)
+        assert series.plan_span(START_SECOND, sensor.valid_until).lost == delivered != []
+        assert series.list_excluded() == [(START_SECOND, START_SECOND + 4)]

@@ -3,13 +3,11 @@
 from contextlib import closing
 
 import pytest
-from msgspec.structs import replace
 
-from rokstad.collector.inventory_guard import collect_ends, decode_ends, get_saved_ends
 from rokstad.configuration.sensor_changes import abandon_backlogs, retire_sensors
-from rokstad.delivery.source import LinkSource
-from rokstad.protocol.ranges import find_gaps
+from rokstad.series.register import needs_seal
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
+from tests.support.simulated_cluster.register_run import seal_installations
 
 
 @pytest.fixture
@@ -21,17 +19,20 @@ def cluster():
 
 
 def abandon_sensor(cluster):
-    """Retire the sensor at address 0, give up its backlog, and return the first lost second."""
-    second = cluster.site.fields[LINK].second
+    """Retire the sensor at address 0, give up its backlog, and return it once that is sealed."""
+    second, node = cluster.site.fields[LINK].second, cluster.nodes["A"]
 
     def edit_configuration(base):
         retired = retire_sensors(base, [f"{LINK}/0"], second)
         return abandon_backlogs(retired, retired.links[LINK][:1], None)
 
     cluster.coordinator.submit_edit("A", edit_configuration)
-    cluster.wait_until(lambda: cluster.nodes["A"].configuration.links[LINK][0].is_abandoned)
-    cluster.run_for(30)
-    return cluster.get_owned_link().summary.covered[0][-1][1]
+    cluster.run_for(5)
+    seal_installations(cluster, node, LINK)
+    cluster.run_for(25)
+    sensor = node.configuration.links[LINK][0]
+    assert not needs_seal(sensor) and sensor.is_abandoned
+    return sensor
 
 
 def restart_gateway(cluster):
@@ -39,8 +40,18 @@ def restart_gateway(cluster):
     cluster.site.start_process()
 
 
-@pytest.mark.parametrize("evidence", ["gateway", "other_sensors"])
-def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(cluster, evidence):
+def get_source(cluster):
+    node = cluster.nodes[cluster.coordinator.owners[LINK]]
+    return node.sources[LINK], node.configuration
+
+
+def serves_rows(cluster):
+    source, configuration = get_source(cluster)
+    return source.has_all_seals(configuration)
+
+
+def hide_abandonment(cluster, *, has_gateway_restarted):
+    """Return the sealed installation, whose device returns while B and C lack the change."""
     # Clocks in 1970 would let the rollback repeat an epoch number, which sensors may refuse.
     for node in cluster.nodes.values():
         node.clock_offset = 1.8e9
@@ -50,48 +61,44 @@ def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(clust
     cluster.run_for(15)
     cluster.kill_nodes("B")
     snapshot = cluster.nodes["C"].take_snapshot()
-    lost_start = abandon_sensor(cluster)
-
+    sealed = abandon_sensor(cluster)
     cluster.kill_nodes("A")
     cluster.nodes["C"].replace_disk(snapshot)
-    if evidence != "gateway":
+    if has_gateway_restarted:
         restart_gateway(cluster)
-    for _ in range(2):
-        cluster.start_nodes("BC")
-        cluster.run_for(60)
-        owned = cluster.get_owned_link()
-        assert not owned.sensors[0].is_abandoned
-        assert find_gaps(owned.summary.covered[0], lost_start, lost_start + 1)
-        assert owned.blocked_since is not None
-        abandoned = decode_ends(get_saved_ends(owned.summary)).abandoned
-        assert abandoned == ({0} if evidence == "gateway" else set())
-        cluster.kill_nodes("BC")
-        restart_gateway(cluster)
-
-
-def test_gateway_shows_a_rollback_past_the_advance_of_a_scheduled_end(cluster):
-    def retire_sensor(second):
-        def edit_configuration(base):
-            first, *others = base.links[LINK]
-            return replace(base, links={LINK: (replace(first, valid_until=second), *others)})
-
-        cluster.coordinator.submit_edit("A", edit_configuration)
-        cluster.wait_until(
-            lambda: cluster.nodes["A"].configuration.links[LINK][0].valid_until == second
-        )
-        cluster.run_for(30)
-
-    cluster.run_for(60)
-    retire_sensor(cluster.site.fields[LINK].second + 10_000)
-    cluster.kill_nodes("B")
-    snapshot = cluster.nodes["C"].take_snapshot()
-    retire_sensor(end := cluster.site.fields[LINK].second)
-    cluster.kill_nodes("A")
-    cluster.nodes["C"].replace_disk(snapshot)
     cluster.start_nodes("BC")
     cluster.run_for(60)
-    owned = cluster.get_owned_link()
-    assert LinkSource(owned.summary, owned.sensors).find_hidden_ends() == {0: end}
+    assert not cluster.get_owned_link().sensors[0].is_abandoned
+    return sealed
+
+
+UNSHOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N77: nothing that is reachable shows the seal"
+)
+
+
+@pytest.mark.parametrize("has_gateway_restarted", [False, pytest.param(True, marks=UNSHOWN)])
+def test_no_row_is_served_while_a_rollback_hides_a_seal(cluster, has_gateway_restarted):
+    hide_abandonment(cluster, has_gateway_restarted=has_gateway_restarted)
+    assert not serves_rows(cluster)
+    cluster.kill_nodes("BC")
+    restart_gateway(cluster)
+    cluster.start_nodes("BC")
+    cluster.run_for(60)
+    assert not serves_rows(cluster)
+
+
+@pytest.mark.parametrize("has_gateway_restarted", [False, True])
+def test_readings_that_are_collected_during_the_rollback_stay_excluded(
+    cluster, has_gateway_restarted
+):
+    sealed = hide_abandonment(cluster, has_gateway_restarted=has_gateway_restarted)
+    cluster.start_nodes("A")
+    cluster.run_for(60)
+    assert serves_rows(cluster)
+    series, lost = get_source(cluster)[0].get_series(0), sealed.sealed_gaps.ranges[-1]
+    assert series.plan_span(*lost).lost == [lost]
+    assert series.list_excluded()
 
 
 @pytest.mark.parametrize("has_gateway_restarted", [False, True])
@@ -105,6 +112,5 @@ def test_restart_without_one_node_after_an_end_is_no_rollback(cluster, has_gatew
     cluster.start_nodes("BC")
     cluster.run_for(80)
     owned = cluster.get_owned_link()
-    assert owned.blocked_since is None
-    assert decode_ends(get_saved_ends(owned.summary)) == collect_ends(owned.sensors)
+    assert owned.blocked_since is None and serves_rows(cluster)
     assert len(owned.summary.covered[1]) == 1

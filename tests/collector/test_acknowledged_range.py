@@ -95,15 +95,6 @@ def test_installation_that_ends_before_the_first_reading_of_its_link_is_collecte
     assert get_acknowledged_until(run) == START + valid_until
 
 
-def test_gap_before_a_reading_that_was_stored_after_the_end_is_collected():
-    run = LinkRun(create_values(3, 300), max_age=20, radio=LOSSLESS).run_until(150)
-    [(_, stored_end)] = run.summary.covered[0]
-    run.summary.covered[0] = [(START, START + 100), (START + 110, stored_end)]
-    run.ages[100:110, 0] = -1
-    change_installation(run, valid_until=START + 100)
-    assert run.run_until(250).summary.covered[0] == [(START, stored_end)]
-
-
 def test_ended_installation_is_acknowledged_although_a_failover_interrupted_its_admission():
     run = LinkRun(create_values(3, 600), max_age=20, radio=LOSSLESS)
     change_installation(run, valid_until=START + 5)

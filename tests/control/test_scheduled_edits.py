@@ -15,7 +15,6 @@ SERIAL = (("serial", "B"),)
         ({}, 500, (9, ())),
         ({"action": "moved"}, 500, (9, SERIAL)),
         ({"action": "moved"}, 1000, (None, ())),
-        ({"is_provisional": True}, 500, (None, ())),
         ({"fields": SensorFields(unit="mm")}, 500, (None, ())),
     ],
 )

@@ -32,32 +32,20 @@ def test_retired_id_continues_where_it_ended_on_a_new_link():
     assert added.placements == BASE.placements | {"new": added.placements["new"]}
 
 
-@pytest.mark.parametrize("is_provisional", [False, True])
-def test_start_of_a_retired_id_is_provisional_only_if_its_end_was(is_provisional):
-    command = EndInstallations("retired", ("0/0",), 1000, AUTHOR, is_provisional=is_provisional)
-    edited = sensor_changes.edit_sensors(
-        command.apply_to(BASE), ["0/0"], SensorFields(unit="mm"), AUTHOR
-    )
-    added = sensor_changes.add_sensors(edited, [SensorInfo("0/0", "dam", "new", "strain")])
-    links = sensor_changes.redate_installation(added, "new", 0, 400, AUTHOR).links
-    expected = 400 if is_provisional else 1000
-    assert links["link-0"][0].valid_until == links["new"][0].valid_from == expected
-
-
 @pytest.mark.parametrize("scheduled_action", ["retired", "replaced", "moved"])
 @pytest.mark.parametrize("action", ["retired", "replaced"])
 def test_failed_device_ends_before_its_scheduled_change(scheduled_action, action):
     fields = SensorFields(link="link-1") if scheduled_action == "moved" else None
     scheduled = EndInstallations(scheduled_action, ("0/0",), 1000, AUTHOR, fields).apply_to(BASE)
     ended = EndInstallations(
-        action, ("0/0",), 400, AUTHOR, is_provisional=True, abandons_backlog=True
+        action, ("0/0",), 400, AUTHOR, is_explicit=False, abandons_backlog=True
     ).apply_to(scheduled)
     if action == "retired":
         ended = sensor_changes.add_sensors(ended, [SensorInfo("0/0", "dam", "link-0", "strain")])
     old, *unused, new = sensor_changes.index_installations(ended, ["0/0"])["0/0"]
-    assert (old.valid_until, old.is_abandoned, old.is_end_redated) == (400, True, False)
+    assert (old.valid_until, old.is_abandoned, old.is_end_unsealed) == (400, True, True)
     assert all(each.valid_from == each.valid_until == 400 for each in unused)
-    assert (new.valid_from, new.valid_until, new.is_start_provisional) == (400, None, True)
+    assert (new.valid_from, new.valid_until, new.is_start_unsealed) == (400, None, True)
 
 
 def retire_as_earlier_release(changes):
@@ -70,33 +58,18 @@ def retire_as_earlier_release(changes):
 @pytest.mark.parametrize("action", ["retired", "replaced"])
 def test_retirement_that_an_earlier_release_scheduled_can_be_advanced(changes, action):
     scheduled = retire_as_earlier_release(changes)
-    ended = EndInstallations(action, ("0/0",), 400, AUTHOR, is_provisional=True).apply_to(scheduled)
+    ended = EndInstallations(action, ("0/0",), 400, AUTHOR, is_explicit=False).apply_to(scheduled)
     assert list_installations(ended)[0].valid_until == 400
     with pytest.raises(InvalidInputError, match="already retired"):
         EndInstallations(action, ("0/0",), 1001, AUTHOR).apply_to(scheduled)
-
-
-@pytest.mark.parametrize(("recorded_at", "is_provisional"), [(5, False), (990, True)])
-def test_start_after_a_retirement_of_an_earlier_release_is_fixed_if_that_was_scheduled(
-    recorded_at, is_provisional
-):
-    retired = retire_as_earlier_release((Change("retired", "kari", recorded_at),))
-    added = sensor_changes.add_sensors(retired, [SensorInfo("0/0", "dam", "new", "strain")])
-    assert added.links["new"][0].is_start_provisional == is_provisional
 
 
 @pytest.mark.parametrize("action", ["retired", "replaced"])
 def test_start_after_a_future_end_without_a_log_entry_can_be_advanced(action):
     sensors = [SensorInfo("0/0", "dam", "link-0", "strain")]
     added = sensor_changes.add_sensors(retire_as_earlier_release(()), sensors, Author("kari", 300))
-    ended = EndInstallations(action, ("0/0",), 400, AUTHOR, is_provisional=True).apply_to(added)
+    ended = EndInstallations(action, ("0/0",), 400, AUTHOR, is_explicit=False).apply_to(added)
     assert [each.valid_until for each in list_installations(ended)[:2]] == [400, 400]
-
-
-def test_start_after_a_past_end_without_a_log_entry_is_provisional():
-    sensors = [SensorInfo("0/0", "dam", "new", "strain")]
-    added = sensor_changes.add_sensors(retire_as_earlier_release(()), sensors, Author("kari", 1000))
-    assert added.links["new"][0].is_start_provisional
 
 
 def test_invalid_changes_name_the_value():
@@ -133,32 +106,6 @@ def test_bound_of_an_installation_never_changes():
     edited = sensor_changes.edit_sensors(BASE, ["0/0"], SensorFields(error_bound=1), AUTHOR)
     with pytest.raises(InvalidInputError, match="must keep its error_bound"):
         validate_successor(BASE, edited)
-
-
-@pytest.mark.parametrize(
-    ("is_provisional", "second", "expected"),
-    [
-        (True, 150, (100, 150)),
-        (True, 50, (50, 50)),
-        (True, 300, (100, 200)),
-        (False, 50, (100, 200)),
-    ],
-)
-def test_provisional_start_moves_back_with_its_predecessors(is_provisional, second, expected):
-    replaced = sensor_changes.reinstall_sensors(BASE, ["0/0"], 100)
-    replaced = sensor_changes.reinstall_sensors(
-        replaced, ["0/0"], 200, is_provisional=is_provisional
-    )
-    newest = list_installations(replaced)[-1]
-    redated = sensor_changes.redate_installation(
-        replaced, newest.link, newest.address, second, AUTHOR
-    )
-    installations = list_installations(redated)
-    actual = [(each.valid_from, each.valid_until) for each in installations]
-    assert actual == [(None, expected[0]), expected, (expected[1], None)]
-    assert not installations[-1].is_start_provisional
-    is_redated = [expected[0] < 100, expected[1] < 200, False]
-    assert [each.is_end_redated for each in installations] == is_redated
 
 
 def test_new_link_uses_the_newest_radio_key_in_use():

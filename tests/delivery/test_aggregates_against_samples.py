@@ -80,7 +80,7 @@ class History:
         self.sensors = [
             create_sensor("plain", "x", 0),
             create_sensor("limited", "x", 1, error_bound=0.003, valid_min=-20.0, valid_max=30.0),
-            create_sensor("changed", "x", 2, valid_until=change, is_end_redated=True),
+            create_sensor("changed", "x", 2, valid_until=change),
             create_sensor("changed", "x", 3, valid_from=change, error_bound=0.5),
         ]
         self.symbols = [self.generate_symbols(sensor) for sensor in self.sensors]

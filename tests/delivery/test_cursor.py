@@ -66,10 +66,14 @@ def test_cursor_of_the_fleet_round_trips_in_under_two_bytes_per_sensor(changes):
 )
 def test_released_cursor_resumes_also_after_its_conversion(version, seconds, expected):
     harness = DeliveryHarness(
-        [create_sensor("a", "x", 0, valid_until=10), create_sensor("a", "x", 1, valid_from=10)]
+        [
+            create_sensor("a", "x", 0, valid_until=10, is_end_unsealed=True),
+            create_sensor("a", "x", 1, valid_from=10),
+        ]
     )
     harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 12))
     harness.commit_records("x", SeriesStart(1, 12), create_block(1, 12, [2] * 8))
+    harness.seal_installations()
     fields = (
         [["a"], [], [], None],
         MIN_SECOND,

@@ -8,7 +8,7 @@ from rokstad.delivery.cursor import LATEST, Cursor
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.stream import OrderedStream
-from rokstad.protocol.inventory import Change
+from rokstad.protocol.inventory import Change, Correction
 from rokstad.protocol.records import NewestReading, SeriesStart
 from tests.delivery.test_instruments import read_latest
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
@@ -76,16 +76,12 @@ def test_latest_keeps_a_reading_that_was_stored_before_an_earlier_end_was_commit
     assert (reading.age, reading.value) == (5, pytest.approx(30, abs=0.05))
 
 
-@pytest.mark.parametrize("is_repaired", [False, True])
-def test_retired_sensor_is_collected_up_to_its_latest_reading(is_repaired):
-    harness = create_backlog(valid_until=290, changes=(Change("retired", "kari", 0),))
+def test_retired_sensor_is_collected_up_to_its_latest_reading():
+    changes = (Change("retired", "kari", 0),)
+    harness = create_backlog(valid_until=290, is_end_unsealed=True, changes=changes)
     reading = read_latest(harness, LatestSamples(harness.sources["x"]), 305)
     assert harness.read_rows()[-1][1] == 305 - reading.age == 300
-    summary = harness.store.get_summary("x")
-    late = summary.newest.pop(0) if is_repaired else None
-    series = Series(harness.sources["x"].sensors[0], summary, ())
-    if late:
-        series.confirm_newest(late)
+    series = Series(harness.sources["x"].sensors[0], harness.store.get_summary("x"), ())
     harness.commit_records("x", *series.record_symbols(0, 10, np.full(400, 300)))
     rows = harness.drain_stream(OrderedStream(Cursor(Selection(), 0), harness.catalog))
     assert rows == harness.read_rows()
@@ -93,5 +89,10 @@ def test_retired_sensor_is_collected_up_to_its_latest_reading(is_repaired):
 
 
 def test_latest_omits_an_installation_that_was_emptied_before_it_began():
-    harness = create_backlog(valid_from=290, valid_until=290, is_end_redated=True)
+    harness = create_backlog(valid_from=290, valid_until=290, scheduled_start=1000)
     assert LatestSamples(harness.sources["x"]).plan_reads([0], 305) == ({}, [])
+
+
+def test_latest_omits_a_reading_that_a_correction_has_excluded():
+    harness = create_backlog(valid_until=10, corrections=(Correction(1, 10, 400),))
+    assert read_latest(harness, LatestSamples(harness.sources["x"]), 305).age == 296

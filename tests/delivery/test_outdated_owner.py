@@ -10,6 +10,7 @@ from rokstad.delivery.messages import LatestReport
 from rokstad.delivery.overview import build_latest_list
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.selection import select_device
+from rokstad.protocol.inventory import SealedGaps
 from tests.delivery.test_polling import SENSORS, Node
 from tests.delivery.test_stream import MOVED
 from tests.support.delivery import create_block, list_rows
@@ -28,7 +29,8 @@ def test_aggregate_applies_a_valid_range_that_the_owner_lacks():
 
 def test_query_waits_for_an_owner_that_lacks_an_abandonment():
     async def run_test():
-        sensors = [replace(SENSORS[0], valid_until=5, is_abandoned=True)]
+        gaps = SealedGaps(0, ((1, 5),))
+        sensors = [replace(SENSORS[0], valid_until=5, is_abandoned=True, sealed_gaps=gaps)]
         service = Node({"x": "live"}, sensors).service
         plan = asyncio.create_task(service.plan_query(sensors, 0, 1, None))
         await asyncio.wait([plan], timeout=0.5)
@@ -43,7 +45,7 @@ async def read_states(service, plan):
     return [row[3] for row in list_rows([batch async for batch in service.execute_query(plan)])]
 
 
-def test_query_keeps_the_inventory_of_its_plan_during_a_redating():
+def test_query_of_a_device_has_no_undecoded_second_after_its_end():
     async def run_test():
         sensors = [replace(SENSORS[0], valid_until=5)]
         node = Node({"x": "live"}, sensors)
@@ -51,11 +53,11 @@ def test_query_keeps_the_inventory_of_its_plan_during_a_redating():
         source.sensors, service.served.links["x"].owned.has_read_quorum = sensors, True
         node.harness.commit_records("x", create_block(0, 2, [1]))
         plan = QueryPlan(sensors, {"x": {0: (0, 3)}}, (0, 3), None)
-        redated = [replace(sensors[0], valid_until=1, is_end_redated=True)]
-        node.configuration.links, source.sensors = {"x": redated}, redated
         assert await read_states(service, plan) == ["ok", "undecoded", "ok"]
+        ended = [replace(sensors[0], valid_until=1)]
+        node.configuration.links, source.sensors = {"x": ended}, ended
         # The successor provides the gap, so this device will never send it.
-        plan = QueryPlan(select_device(redated, 0), {"x": {0: (0, 3)}}, (0, 3), None)
+        plan = QueryPlan(select_device(ended, 0), {"x": {0: (0, 3)}}, (0, 3), None)
         assert await read_states(service, plan) == ["ok", "lost", "ok"]
 
     asyncio.run(run_test())

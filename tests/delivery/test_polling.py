@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from rokstad.configuration.model import Incarnation
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
@@ -28,6 +29,8 @@ class Node:
             links=group_by_link(sensors),
             placements=dict.fromkeys("xy", ReplicaSet(("live",))),
             generation=1,
+            register_revision=0,
+            incarnation=Incarnation(),
             max_age=60,
             documents={},
         )

@@ -17,7 +17,6 @@ from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time, parse_tim
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.records import LostRange, SeriesStart
-from rokstad.series.stored import report_gaps
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 # The first second of the series.
@@ -127,7 +126,7 @@ def test_query_fails_while_it_depends_on_an_unknown_series_start():
         with pytest.raises(UnavailableError, match=r"sensor 'a' .* before 1970-01-01T00:00:10"):
             harness.plan_query(start, end)
     assert harness.plan_query(10).count_rows() == 10
-    reports = {"x": report_gaps([harness.get_series(SENSORS[0])], MIN_SECOND, MAX_SECOND, 0)}
+    reports = {"x": harness.get_series(SENSORS[0]).list_gaps(MIN_SECOND, MAX_SECOND)}
     [gap] = build_gap_list(SENSORS, reports).gaps
     assert (gap.start, gap.end.timestamp(), gap.state) == (None, 10, "undecoded")
 
@@ -202,18 +201,21 @@ def test_aggregates_over_many_gaps_take_one_read_and_omit_uncommitted_blocks():
 
 
 @pytest.mark.parametrize("stored_end", [10, 15, 20, 25])
-@pytest.mark.parametrize("is_redated", [False, True])
-def test_gaps_omit_the_seconds_that_a_predecessor_provides(stored_end, is_redated):
+@pytest.mark.parametrize("is_unsealed", [False, True])
+def test_gaps_omit_the_seconds_that_a_predecessor_provides(stored_end, is_unsealed):
     sensors = [
-        create_sensor("a", "y", 0, valid_until=10, is_end_redated=is_redated),
+        create_sensor("a", "y", 0, valid_until=10, is_end_unsealed=is_unsealed),
         create_sensor("a", "x", 0, valid_from=10, valid_until=20, is_abandoned=True),
         create_sensor("a", "x", 1, valid_from=20),
     ]
     harness = DeliveryHarness(sensors)
     harness.commit_records("y", SeriesStart(0, 0), create_block(0, 0, [1] * stored_end))
     harness.commit_records("x", SeriesStart(1, 20), create_block(1, 30, [2] * 5))
+    harness.seal_installations()
     reports = {
-        link: report_gaps(list(map(harness.get_series, installations)), 0, MAX_SECOND, now=40)
+        link: [
+            gap for each in installations for gap in harness.get_series(each).list_gaps(0, 99, 40)
+        ]
         for link, installations in harness.catalog.links.items()
     }
     assert [
@@ -223,10 +225,9 @@ def test_gaps_omit_the_seconds_that_a_predecessor_provides(stored_end, is_redate
     ] == [(row[1], row[3]) for row in harness.read_rows() if row[3] != "ok"]
 
 
-@pytest.mark.parametrize("is_redated", [False, True])
-def test_range_across_a_change_of_device_is_fully_covered_once_the_end_is_fixed(is_redated):
+def test_range_across_a_change_of_device_needs_no_read_barrier():
     sensors = [
-        create_sensor("a", "x", 0, valid_until=10, is_end_redated=is_redated),
+        create_sensor("a", "x", 0, valid_until=10),
         create_sensor("a", "x", 1, valid_from=10),
     ]
     harness = DeliveryHarness(sensors)
@@ -238,24 +239,7 @@ def test_range_across_a_change_of_device_is_fully_covered_once_the_end_is_fixed(
     def is_covered(start, end):
         return all(harness.get_series(each).is_fully_covered(start, end) for each in sensors)
 
-    if not is_redated:
-        assert not is_covered(12, 15)
-        harness.commit_records("x", harness.get_series(sensors[0]).build_final_end(1))
     assert is_covered(12, 15)
     assert is_covered(0, 20)
     assert not is_covered(12, 21)
-    assert not harness.get_series(sensors[0]).is_fully_covered(12, 15, is_device_query=True)
-
-
-def test_range_after_a_retirement_needs_no_read_barrier():
-    sensor = create_sensor("a", "x", 0, valid_until=10)
-    harness = DeliveryHarness([sensor])
-    harness.commit_records("x", SeriesStart(0, 0), create_block(0, 0, [1] * 10))
-    assert not harness.get_series(sensor).is_fully_covered(100, 110)
-    harness.commit_records("x", harness.get_series(sensor).build_confirmed_end())
-    assert harness.get_series(sensor).is_fully_covered(100, 110)
-    assert harness.get_series(sensor).is_fully_covered(5, 110)
-    # An owner with an earlier configuration has collected the device again.
-    harness.commit_records("x", create_block(0, 10, [1] * 5))
-    assert not harness.get_series(sensor).is_fully_covered(100, 110)
-    assert len(harness.read_rows()) == 15
+    assert not harness.sources["x"].get_series(0, is_device_query=True).is_fully_covered(12, 15)

@@ -5,7 +5,6 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from rokstad.configuration import sensor_changes
 from rokstad.configuration.register import Author, SensorFields
 from rokstad.configuration.sensor_commands import AddSensors, EndInstallations
 from rokstad.delivery import selection
@@ -28,7 +27,7 @@ def build_command(sensor_id, second, link="link-0", **options):
     if sensor_id.startswith("new"):
         return AddSensors((create_sensor(sensor_id, link, -1),), AUTHOR)
     fields = SensorFields(link=link)
-    return EndInstallations("replaced", (sensor_id,), second, AUTHOR, fields, True, **options)
+    return EndInstallations("replaced", (sensor_id,), second, AUTHOR, fields, **options)
 
 
 def apply_changes(sensor_ids, second, **options):
@@ -42,15 +41,6 @@ def list_installations(configuration):
     return [sensor for sensors in configuration.links.values() for sensor in sensors]
 
 
-def redate_installations(configuration):
-    for sensor in list_installations(configuration):
-        second = FIRST_SAMPLES.get(sensor.sensor_id)
-        configuration = sensor_changes.redate_installation(
-            configuration, sensor.link, sensor.address, second, AUTHOR
-        )
-    return configuration
-
-
 def collect_readings(configuration, sample_count):
     """Old devices have sampled until second 10, and each new one has `sample_count` samples."""
     harness = DeliveryHarness(list_installations(configuration))
@@ -62,6 +52,7 @@ def collect_readings(configuration, sample_count):
         if (start := max(first, get_installed_range(sensor)[0])) < end:
             block = create_block(sensor.address, start, [1] * (end - start))
             harness.commit_records(sensor.link, SeriesStart(sensor.address, first), block)
+    harness.seal_installations()
     return harness
 
 
@@ -81,36 +72,23 @@ def test_cursor_resumes_while_changes_are_repeated_in_any_order(abandons_backlog
     options = {"abandons_backlog": abandons_backlog}
     for order in permutations(FIRST_SAMPLES):
         consumer = Consumer()
-        consumer.read_stream(redate_installations(apply_changes(FIRST_SAMPLES, 10, **options)), 5)
+        consumer.read_stream(apply_changes(FIRST_SAMPLES, 10, **options), 5)
         for count in range(len(order) + 1):
-            repeated = apply_changes(order[:count], 30, **options)
+            repeated = apply_changes(order[:count], 10, **options)
             for sample_count in (0, 25):
                 consumer.read_stream(repeated, sample_count)
-        consumer.read_stream(redate_installations(repeated), 25)
         for sensor_id, first in FIRST_SAMPLES.items():
             seconds = range(first if sensor_id.startswith("new") else 0, first + 25)
             expected = [(t, "no_reading" if 10 <= t < first else "ok") for t in seconds]
             assert [row[1::2] for row in consumer.rows if row[0] == sensor_id] == expected, order
 
 
-def test_stream_of_the_new_link_waits_until_a_repeated_move_is_redated():
+def test_stream_of_the_new_link_waits_until_a_move_is_repeated():
     consumer = Consumer(links=("link-1",), sensors=("0/0",))
-    consumer.read_stream(apply_changes(["0/0"], 12, link="link-1"), 5)
-    repeated = apply_changes(["0/0"], 30, link="link-1")
-    for configuration in (BACKUP, repeated, redate_installations(repeated)):
+    consumer.read_stream(moved := apply_changes(["0/0"], 12, link="link-1"), 5)
+    for configuration in (BACKUP, moved):
         consumer.read_stream(configuration, 25)
     assert [row[1] for row in consumer.rows] == list(range(12, 37))
-
-
-def test_abandoned_seconds_are_streamed_once_the_successor_has_reported():
-    consumer, replaced = (
-        Consumer(sensors=("0/0",)),
-        apply_changes(["0/0"], 12, abandons_backlog=True),
-    )
-    consumer.read_stream(replaced, 0)
-    assert len(consumer.rows) == 10
-    consumer.read_stream(redate_installations(replaced), 1)
-    assert [row[3] for row in consumer.rows] == ["ok"] * 10 + ["lost"] * 2 + ["ok"]
 
 
 @pytest.mark.parametrize("selectors", [{"sensors": ("new-a",)}, {"links": ("link-2",)}])

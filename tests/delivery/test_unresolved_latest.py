@@ -40,10 +40,10 @@ def test_empty_successor_does_not_block_a_returning_link(change_second):
 
 @pytest.mark.parametrize("old_link", ["x", "y"])
 @pytest.mark.parametrize("start", [5, 10, 12])
-def test_rewound_position_passes_a_provisional_start(old_link, start):
+def test_rewound_position_passes_a_change_of_device(old_link, start):
     old = create_sensor("a", old_link, 0, valid_until=10)
     address = int(old_link == "y")
-    new = create_sensor("a", "y", address, valid_from=10, is_start_provisional=True)
+    new = create_sensor("a", "y", address, valid_from=10)
     harness = DeliveryHarness([old, new])
     harness.commit_records(old_link, SeriesStart(0, 0), create_block(0, 0, [1] * 10))
     harness.commit_records("y", SeriesStart(address, 10), create_block(address, 10, [2] * 10))

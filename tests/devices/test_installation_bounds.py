@@ -8,7 +8,6 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from rokstad.admin.administrator import Administrator
 from rokstad.delivery.times import format_time, parse_time
 from rokstad.errors import InvalidInputError
 from rokstad.formats.scenario import ScenarioSettings, load_scenario, write_scenario
@@ -25,13 +24,12 @@ RECENT = SensorInfo("c", "dam", "recent", "strain")
 UNCONNECTED = [SensorInfo(name, "dam", "unconnected", "strain") for name in "abde"]
 SCHEDULED = [SensorInfo(name, "dam", "scheduled", "strain") for name in ("retired", "moved")]
 DAILY = SensorInfo("daily", "dam", "daily", "joint")
-BATCH = [SensorInfo(f"batch-{index}", "dam", "batch", "strain") for index in range(8)]
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("bounds") / "cluster"
-    sensors = [SLOW, DAILY, EARLY, RECENT, *UNCONNECTED, *SCHEDULED, *BATCH]
+    sensors = [SLOW, DAILY, EARLY, RECENT, *UNCONNECTED, *SCHEDULED]
     with start_cluster(directory, sensors, max_age=6) as started:
         yield started
 
@@ -105,23 +103,6 @@ def test_sensor_stays_in_the_statistics_of_its_link_until_a_scheduled_end(cluste
     assert None not in [
         sensors[name][key] for name in ("retired", "moved") for key in ("age", "loss")
     ]
-
-
-def test_starts_that_are_reported_together_are_fixed_in_one_configuration(cluster, tmp_path):
-    ids = [each.sensor_id for each in BATCH]
-    run_command("cluster", "replace-sensors", cluster.directory, *ids, "--abandon-backlog")
-    generation = get_document(cluster, "cluster")["generation"]
-    collect_readings(cluster, tmp_path, BATCH, int(time.time()) + 1)
-    with Administrator(cluster.directory) as administrator:
-        cluster.wait_until(
-            lambda: (
-                not any(
-                    each.is_start_provisional
-                    for each in administrator.fetch_configuration().links["batch"]
-                )
-            )
-        )
-    assert get_document(cluster, "cluster")["generation"] < generation + len(BATCH) // 2
 
 
 def replace_sensor(cluster, sensor_id, clock_error_seconds, *options):

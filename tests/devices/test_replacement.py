@@ -1,5 +1,6 @@
 """Replaced devices, from their samples to a stream, against a real node."""
 
+import json
 from contextlib import closing
 
 import numpy as np
@@ -61,7 +62,12 @@ def test_device_that_is_replaced_before_its_first_contact_delivers_its_backlog(c
     assert latest["value"] == pytest.approx(values[1, 240], abs=0.002)
 
 
-def test_replacement_that_is_repeated_after_a_restore_collects_acknowledged_readings(
+def list_conditions(cluster):
+    output = run_command("alarm", "list", "--cluster", cluster.directory, "--json").stdout
+    return [each["condition"] for each in json.loads(output)["alarms"]]
+
+
+def test_readings_of_a_replacement_that_a_restore_has_undone_are_included_by_command(
     cluster, tmp_path
 ):
     def sample_values(address, values):
@@ -83,13 +89,27 @@ def test_replacement_that_is_repeated_after_a_restore_collects_acknowledged_read
     cluster.start_nodes("node-00")
     cluster.wait_until_healthy()
     run_command(*replacement)
+    link.provision_devices()
     sensor = link.start_sensor(1)
     sensor.stdin.write(b"1.044\n")
-    cluster.wait_until(lambda: link.read_values("gauge")[1].size == 5)
-
     with sensor.stdin, cluster.create_client() as client:
+        cluster.wait_until(lambda: link.read_values("gauge")[1].size == 2)
+        cluster.wait_until(lambda: client.get_excluded_readings(sensor="gauge"))
+        options = "--cluster", cluster.directory
+        assert "gauge" in run_command("instrument", "excluded", *options).stdout
+        cluster.wait_until(lambda: "excluded_readings" in list_conditions(cluster))
+        revision = next(client.stream_readings(sensor="gauge")).checkpoint.revision
+        cursor = next(client.stream_readings(sensor="gauge")).cursor
+
+        output = run_command("instrument", "include", "gauge", "--address=1", *options).stdout
+        assert f"Revision {revision + 1} has changed" in output
+        cluster.wait_until(lambda: link.read_values("gauge")[1].size == 5)
+        assert next(client.iterate_readings(sensor="gauge")).revision == revision + 1
+        assert not client.get_excluded_readings(sensor="gauge")
         old, new = client.get_installations(sensor="gauge")
-        assert [change.action for change in new.changes] == ["replaced", "redated"]
+        [changed] = next(client.stream_readings(cursor=cursor)).checkpoint.changed
+        assert (changed.sensor_id, changed.start) == ("gauge", new.start)
+        assert [change.action for change in new.changes] == ["replaced", "corrected"]
         assert client.get_gaps(sensor="gauge")["end"][0].as_py() == old.end == new.start
         client.abandon_backlogs("gauge")
         old_values = client.read_readings(sensor="gauge", address=old.address)["value"]

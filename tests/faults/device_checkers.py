@@ -55,21 +55,15 @@ def _find_misordered_samples(history: History, readings: np.ndarray) -> Iterator
 def check_device_samples(history: History) -> Iterator[str]:
     """The last audit has each acknowledged, delivered or collectable sample, and none was denied.
 
-    A series has one row per second. Only after a restore may that have a successor's sample
-    instead, and the query of the old device's address must then have the old one.
+    A series has one row per second. A sample that was collected only because a restore had undone
+    its device's end leaves the series when that end is repeated. The query of its address has it.
     """
     if not history.audits or history.audits[-1].completed_at < np.inf:
         return  # The run was aborted, which `check_liveness` reports.
     final, readings = history.audits[-1].readings, _collect_readings(history)
     stored_seconds = _locate_samples(history, final)
     occupied = {(index, second) for (index, _), second in stored_seconds.items()}
-    devices_by_row = {(history.devices[i].sensor, second): i for i, second in occupied}
-    for sample, second in _locate_samples(history, history.address_readings).items():
-        device = history.devices[sample[0]]
-        has_successor = devices_by_row.get((device.sensor, second), -1) > device.index
-        if device.end_undone_at is not None and second >= device.end and has_successor:
-            stored_seconds[sample] = second
-            occupied.add((device.index, second))
+    address_seconds = _locate_samples(history, history.address_readings)
     results = [
         *(each.readings for each in history.queries),
         *(each.get_readings() for each in history.streams),
@@ -82,8 +76,9 @@ def check_device_samples(history: History) -> Iterator[str]:
         if device.end_undone_at is not None:
             later_denials = _find_denials(_collect_readings(history, device.end_undone_at))
         for sample_time in device.sample_times:
-            second = stored_seconds.get((device.index, sample_time), round(sample_time))
-            if not (_is_required(device, second) or (device.index, sample_time) in delivered):
+            sample = device.index, sample_time
+            second = stored_seconds.get(sample, address_seconds.get(sample, round(sample_time)))
+            if not (_is_required(device, second) or sample in delivered):
                 continue
             description = f"the sample of {device.name} at {sample_time:.2f}"
             was_required = second < device.end or any(
@@ -91,6 +86,9 @@ def check_device_samples(history: History) -> Iterator[str]:
                 for ack in device.acknowledgements
                 if ack.start <= second < ack.end
             )
+            is_excluded = sample not in stored_seconds and sample in address_seconds
+            if device.end_undone_at is not None and is_excluded and not was_required:
+                continue
             applicable_denials = denials if was_required else later_denials
             if state := applicable_denials.get((device.sensor, second)):
                 yield f"{description} was delivered as {state.name}"

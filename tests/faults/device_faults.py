@@ -3,6 +3,7 @@
 import random
 import time
 
+from rokstad.delivery.times import format_time
 from tests.faults.cluster import FIELD, MAX_AGE, NODES, Cluster
 from tests.faults.devices import ADDED_LINKS, EDGE, GATEWAYS
 from tests.faults.history import State
@@ -151,8 +152,9 @@ def restore_older_inventory(cluster: Cluster, rng: random.Random) -> None:
     nodes, old_device = shuffle_nodes(cluster, rng), devices.installed[replaced_id]
     cluster.network.partition_sides([FIELD], NODES)
     backups = back_up_nodes(cluster, nodes[2:], "older-backups")
-    old_device.end = devices.end_installation("replace-sensors", replaced_id)
-    devices.add_sensor(added_id)
+    id_option = f"--installation-id={rng.getrandbits(64):016x}"
+    old_device.end = devices.end_installation("replace-sensors", replaced_id, id_option)
+    devices.add_sensor(added_id, id_option)
     devices.install_device(replaced_id, "west")
     devices.install_device(added_id, ADDED_LINKS[added_id])
     devices.wait_for_streams()
@@ -161,8 +163,10 @@ def restore_older_inventory(cluster: Cluster, rng: random.Random) -> None:
     cluster.network.heal_routes()
     cluster.wait_for_recovery()
     cluster.wait_for_readiness(NODES)
-    devices.end_installation("replace-sensors", replaced_id)
-    devices.add_sensor(added_id)
+    at_option = f"--at={format_time(devices.history.workload.start + old_device.end)}"
+    options = id_option, at_option, "--replace-readings"
+    devices.end_installation("replace-sensors", replaced_id, *options)
+    devices.add_sensor(added_id, id_option)
     devices.wait_for_streams()
     _wait_for_backlogs(cluster)
     devices.history.restore_periods.append((started_at, time.monotonic()))

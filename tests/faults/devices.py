@@ -142,11 +142,11 @@ class Devices:
         self._processes.kill_process(device.name)
         self._processes.kill_process(f"{device.name}.instrument")
 
-    def add_sensor(self, sensor_id: str) -> None:
+    def add_sensor(self, sensor_id: str, *options: str) -> None:
         path, link = self._directory / "added.csv", ADDED_LINKS[sensor_id]
         path.write_text(INVENTORY_HEADER + format_inventory([(sensor_id, link, link, 0)]))
         self._processes.run_command(
-            "cluster", "add-sensors", self._cluster.directory, "--sensors", path
+            "cluster", "add-sensors", self._cluster.directory, "--sensors", path, *options
         )
 
     def end_installation(self, command: str, sensor_id: str, *options: str) -> int:

@@ -10,7 +10,6 @@ from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.serving.owned import ServedLink
 from rokstad.node.installations import InstallationService
 from rokstad.protocol.records import SeriesStart
-from rokstad.series.stored import report_gaps
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 
 
@@ -23,8 +22,8 @@ def test_slow_clock_hides_no_backlog_that_precedes_a_stored_reading():
     harness.commit_records("a", create_block(1, start, [1] * 30))
     source = harness.sources["a"]
     served = ServedLink(SimpleNamespace(second=None), source, LatestSamples(source))
-    report = report_gaps([source.get_series(0)], start, start + 30, served.estimate_second())
-    assert [(gap.start, gap.end) for gap in report.gaps] == [(start + 5, start + 20)]
+    gaps = source.get_series(0).list_gaps(start, start + 30, served.estimate_second())
+    assert [(gap.start, gap.end) for gap in gaps] == [(start + 5, start + 20)]
 
 
 @pytest.mark.parametrize(

@@ -2,14 +2,12 @@
 
 import random
 import shutil
-import time
 
 import pytest
 
 from rokstad.configuration.local_copy import AcceptorState
 from rokstad.storage.errors import UnsupportedFormatError
-from rokstad.storage.summary import RESTORE_KEY, get_undone_range
-from tests.support.storage import LINK, START, flip_bit, run_maintenance
+from tests.support.storage import LINK, flip_bit, run_maintenance
 
 COMPLETE = {"base": 7000, "weir": 7000}
 
@@ -131,32 +129,6 @@ def test_restore_of_an_interrupted_first_backup_reports_damage(node, tmp_path):
     node.erase_disk()
     assert node.restore_backup(tmp_path / "backup")
     assert node.count_readings() == {"base": 10}
-
-
-def test_restore_marks_its_links(node, backup):
-    for is_restored in (False, True):
-        with node.open_store() as store:
-            assert (RESTORE_KEY in store.get_states(LINK)) == is_restored
-        node.restore_backup(backup)
-
-
-@pytest.mark.parametrize("has_later_readings", [False, True])
-@pytest.mark.parametrize("has_contents", [False, True])
-def test_restore_records_the_seconds_since_the_backup(
-    node, backup, has_later_readings, has_contents
-):
-    node.erase_disk()
-    if has_later_readings:
-        node.restore_backup(backup)
-        node.collect_readings(7000, 7100)
-    if not has_contents:
-        (backup / "store/contents").unlink()
-    start_time = int(time.time())
-    node.restore_backup(backup)
-    with node.open_store() as store:
-        start, end = get_undone_range(store.get_summary(LINK))
-    assert start == START + 7000
-    assert start_time < end <= time.time() + 1
 
 
 def test_link_is_not_dropped_while_a_backup_reads_it(node, tmp_path):

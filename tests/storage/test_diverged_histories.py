@@ -5,7 +5,6 @@ import itertools
 import os
 import shutil
 from contextlib import closing, suppress
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -15,15 +14,13 @@ from msgspec.structs import replace
 from rokstad.admin.creation import create_cluster
 from rokstad.admin.ports import reserve_base_port
 from rokstad.codec.quantizer import reconstruct_values
-from rokstad.configuration.sensor_changes import add_sensors, reinstall_sensors
+from rokstad.configuration.sensor_changes import add_sensors
 from rokstad.errors import RokstadError
 from rokstad.protocol.records import StateRecord
 from rokstad.storage.backup import merge_store
-from rokstad.storage.coverage import MAX_SECOND
 from rokstad.storage.errors import DiskFullError
 from rokstad.storage.readdressing import readdress_link
 from rokstad.storage.store import Store
-from rokstad.storage.summary import get_restored_start
 from tests.cluster.test_alarm_log import create_chunk
 from tests.support.cluster import ProcessCluster, run_command
 from tests.support.stopped_node import StoppedNode, create_sensor, generate_series
@@ -54,22 +51,6 @@ def test_restore_follows_sensors_that_were_added_again_in_another_order(node, tm
     node.add_sensors("weir")
     assert node.restore_backup(backup) == damage[1:]
     assert node.count_readings() == {"base": 160, "gauge": 110, "weir": 100}
-
-
-def test_restore_records_the_earliest_start_at_the_new_address(node, tmp_path):
-    for second in (50, 70):
-        node.edit_configuration(partial(reinstall_sensors, sensor_ids=["base"], second=second))
-        node.collect_readings(0, 100)
-        node.create_backup(tmp_path / f"backup-{second}")
-        node.erase_disk()
-    node.add_sensors("weir")
-    node.edit_configuration(partial(reinstall_sensors, sensor_ids=["base"], second=90))
-    node.begin_incarnation()
-    for second in (50, 70):
-        assert node.restore_backup(tmp_path / f"backup-{second}") == []
-    with node.open_store() as store:
-        starts = [get_restored_start(store.get_summary(LINK), address) for address in range(3)]
-    assert starts == [MAX_SECOND, MAX_SECOND, 50]
 
 
 def test_restore_does_not_reinterpret_readings_under_another_error_bound(node, tmp_path):

@@ -10,8 +10,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, quantize_values
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.sensor_changes import apply_seals
 from rokstad.delivery import reader
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.grids import FixedGrid
@@ -22,7 +24,7 @@ from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 from rokstad.protocol.records import Block, LinkSummary
-from rokstad.series.register import get_installed_range
+from rokstad.series.seals import compute_seals
 from rokstad.steps import run_all_steps
 from rokstad.storage.store import Store
 from rokstad.storage.summary import merge_records
@@ -88,21 +90,27 @@ class DeliveryHarness:
         merge_records(self.summaries[link], records)
         self.sources[link].note_records(records)
 
-    def finalize_ends(self, link, poll):
-        """Commit the records of `EndFinalizer` for which `poll` waits."""
-        positions = unpack_symbols([poll.positions])
-        for series in map(self.sources[link].get_series, poll.superseded):
-            _, valid_until = get_installed_range(series.sensor)
-            if series.is_extensible and positions[series.sensor.address] >= valid_until:
-                self.commit_records(link, series.build_final_end(1))
+    def seal_installations(self):
+        """Commit every pending seal, as the owners do with a read quorum."""
+        links = self.catalog.links
+        seals = [
+            each for link in links for each in compute_seals(links[link], self.summaries[link])
+        ]
+        if seals:
+            configuration = Configuration(cluster_id="", nodes={}, replica_count=1, links=links)
+            self.set_inventory(apply_seals(configuration, seals).links, self.catalog.revision)
+
+    def set_inventory(self, links, revision=0):
+        self.catalog = Catalog(links, self.catalog.generation + 1, revision)
+        self.replace_owner()
 
     def poll_stream(self, stream: OrderedStream, max_rows=10**6, **options):
         """Return the rows of one round of polls, and whether more are ready."""
         deltas = {}
+        if options.get("has_read_quorum", True):
+            self.seal_installations()
         for link in stream.links:
             poll = stream.build_poll(link)
-            if options.get("has_read_quorum", True):
-                self.finalize_ends(link, poll)
             deltas[link], plans, _ = self.sources[link].plan_poll(poll, max_rows, **options)
             deltas[link].blocks += reader.read_blocks(self.store, link, plans)
         has_more = any(delta.blocks or delta.completed for delta in deltas.values())
@@ -119,17 +127,17 @@ class DeliveryHarness:
         self, start=MIN_SECOND, end=MAX_SECOND, step=None, sensors=None, **options
     ) -> QueryPlan:
         """`step` is seconds or a grid, and `options` are the fields of `RowOptions`."""
+        self.seal_installations()
         sensors = sensors or self.catalog.select_installations(Selection())
         extents = defaultdict(dict)
         for sensor in sensors:
-            extents[sensor.link][sensor.address] = self.get_series(sensor).find_extent(
-                start, end, is_device_query=isinstance(sensor, SelectedDevice)
-            )
+            extents[sensor.link][sensor.address] = self.get_series(sensor).find_extent(start, end)
         grid = FixedGrid(step) if isinstance(step, int) else step
         return QueryPlan(sensors, extents, (start, end), grid, RowOptions(**options))
 
     def get_series(self, sensor):
-        return self.sources[sensor.link].get_series(sensor.address)
+        is_device_query = isinstance(sensor, SelectedDevice)
+        return self.sources[sensor.link].get_series(sensor.address, is_device_query=is_device_query)
 
     def read_rows(self, *arguments, **options):
         return list_rows(self.execute_query(self.plan_query(*arguments, **options)))
@@ -139,7 +147,7 @@ class DeliveryHarness:
         for page in plan.iterate_pages():
             replies = {}
             for request in page.build_requests():
-                plans = [self.sources[request.link].plan_span(span) for span in request.spans]
+                plans = self.sources[request.link].plan_spans(request)
                 read = reader.PlannedRead(request.link, plans, request.grid, request.flagged)
                 replies[request.link] = run_all_steps(reader.read_page(self.store, read))
             batches.append(page.build_batch(replies))

@@ -123,12 +123,6 @@ def restore_backup(
             build_identity_map(node_store.read_stored_inventory() or configuration.links),
             build_identity_map(configuration.links),
             find_highest_address,
-            {
-                (link, sensor.address): sensor.valid_from
-                for link, sensors in backup.read_inventory().items()
-                for sensor in sensors
-                if sensor.valid_from is not None and configuration is current
-            },
         ),
         verify_destination=True,
         report_progress=report_progress,

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from rokstad.alarms.rule_effects import group_sensors
 from rokstad.alarms.rules import LIMIT_LABELS, LimitName, LimitRule, Rule, RuleIndex
-from rokstad.alarms.series import has_ended
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.register import has_ended
 from rokstad.storage.coverage import MAX_SECOND
 
 

@@ -19,6 +19,7 @@ _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
     "duplicate_device": "critical",
     "duplicate_gateway": "warning",
     "backlog_wait": "warning",
+    "excluded_readings": "advisory",
     "evaluation_failure": "critical",
     "notification_refused": "critical",
     "collector_failure": "critical",

@@ -13,11 +13,11 @@ from rokstad.alarms.moves import (
     OpenRun,
     Predecessor,
     Silence,
-    is_unreported,
+    awaits_seal,
 )
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.series import StoredRanges, has_ended
+from rokstad.alarms.series import StoredRanges
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers
 from rokstad.alarms.values import ValueEvaluator
@@ -25,7 +25,7 @@ from rokstad.arrays import FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import get_installed_range, has_ended
 from rokstad.storage.coverage import MIN_SECOND, SensorRange, clip_ranges
 
 _CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
@@ -83,10 +83,10 @@ class SeriesHandovers:
         if (end := sensor.valid_from) is None or end > self._update.second:
             return shelf_request
         installed, missing, start = get_installed_range(predecessor.sensor), [], None
-        if has_reported := not is_unreported(sensor, self._update.second):
+        if is_sealed := not awaits_seal(sensor, self._update.second):
             required = clip_ranges(self._find_required_ranges(address, end), *installed)
             missing = subtract_ranges(required, predecessor.known_ranges)
-        if has_reported and is_last and self._is_pending(sensor):
+        if is_sealed and is_last and self._is_pending(sensor):
             triggers = list_value_triggers(self._update.triggers[address])
             start = end - 1 - max((each.persistence_seconds for each in triggers), default=0)
             continued = self._find_continued_alarms(address, end).values()

@@ -8,12 +8,11 @@ from msgspec.structs import replace
 
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Trigger
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.series import find_installation, has_ended
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import list_triggers, select_triggers
 from rokstad.arrays import FloatArray
 from rokstad.protocol.ranges import find_gaps
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import find_installation, get_installed_range, has_ended
 
 # Takes the role of the dead-link rule on a link that still delivers older readings.
 _LATE_LINK_TRIGGER = Trigger("late_link", "warning", BUILT_IN_RULE)

@@ -28,6 +28,7 @@ Condition = Literal[
     "duplicate_device",
     "duplicate_gateway",
     "backlog_wait",
+    "excluded_readings",
     "invalid_value",
     "link_unavailable",
     "evaluation_failure",

@@ -15,13 +15,14 @@ from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.series import StoredRanges, has_ended
+from rokstad.alarms.series import StoredRanges
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_runs
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import NewestReading, SymbolRecord
+from rokstad.series.register import has_ended
 from rokstad.storage.coverage import SensorRange
 
 # For this long, a new owner waits for link time before the wall clock ends an installation.

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import Alarm, Sample, Trigger
 from rokstad.alarms.persistence import Run
-from rokstad.alarms.series import has_ended, is_successor
+from rokstad.alarms.series import is_successor
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.sensor_changes import index_installations, is_scheduled
@@ -22,7 +22,7 @@ from rokstad.delivery.times import MAX_SECOND
 from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, add_ranges
 from rokstad.protocol.records import Block
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import get_installed_range, has_bounds, has_ended
 
 
 class LinkMoves(NamedTuple):
@@ -108,12 +108,8 @@ class Predecessor:
 
 
 def find_moves(configuration: Configuration, link: str, second: int) -> LinkMoves:
-    """Return the moves of `link` at link time `second`. One waits while it can be redated."""
-    sensor_ids = {
-        each.sensor_id
-        for each in configuration.links[link]
-        if (each.valid_from, each.valid_until) != (None, None)
-    }
+    """Return the moves of `link` at link time `second`. One waits until it is sealed."""
+    sensor_ids = {each.sensor_id for each in configuration.links[link] if has_bounds(each)}
     chains = index_installations(configuration, sensor_ids) if sensor_ids else {}
     moves = [
         (old, new)
@@ -122,7 +118,7 @@ def find_moves(configuration: Configuration, link: str, second: int) -> LinkMove
         if _is_move(old, new)
     ]
     waiting = {
-        old.address: new for old, new in moves if old.link == link and is_unreported(new, second)
+        old.address: new for old, new in moves if old.link == link and awaits_seal(new, second)
     }
     return LinkMoves(
         {
@@ -159,9 +155,9 @@ def _is_move(old: SensorInfo, new: SensorInfo) -> bool:
     return old.link != new.link and is_successor(old, new)
 
 
-def is_unreported(sensor: SensorInfo, second: int) -> bool:
-    """Return whether an installation's start waits for a first report at link time `second`."""
-    return sensor.is_start_provisional and is_collectable(sensor) and not has_ended(sensor, second)
+def awaits_seal(sensor: SensorInfo, second: int) -> bool:
+    """Return whether an installation's start waits for a seal at link time `second`."""
+    return sensor.is_start_unsealed and is_collectable(sensor) and not has_ended(sensor, second)
 
 
 def _list_predecessors(chain: Sequence[SensorInfo], sensor: SensorInfo) -> list[SensorInfo]:

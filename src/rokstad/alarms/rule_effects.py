@@ -7,11 +7,11 @@ from itertools import pairwise
 
 from rokstad.alarms.model import Condition, Trigger
 from rokstad.alarms.rules import LIMIT_LABELS, Rule, Severity, find_matched_scopes
-from rokstad.alarms.series import has_ended
 from rokstad.alarms.triggers import TriggerResolver, Triggers
 from rokstad.codec.quantizer import compute_step
 from rokstad.errors import InvalidFieldError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.register import has_ended
 from rokstad.storage.coverage import MAX_SECOND
 
 # The sensors that a change names.

@@ -13,7 +13,7 @@ from rokstad.alarms.limit_changes import LimitChange
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Condition, Sample, Trigger
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rules import Rule
-from rokstad.alarms.series import find_installation, has_ended, index_series
+from rokstad.alarms.series import index_series
 from rokstad.alarms.state import ComparedRanges, LinkAlarmState
 from rokstad.alarms.triggers import (
     list_triggers,
@@ -25,6 +25,7 @@ from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps
 from rokstad.protocol.records import SymbolRecord
+from rokstad.series.register import find_installation, has_ended
 from rokstad.storage.coverage import MIN_SECOND, SensorRange
 
 # (address, condition)

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from rokstad.protocol.inventory import SensorInfo, is_in_service
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import clip_ranges
@@ -59,13 +59,3 @@ def has_same_offset(earlier: SensorInfo, later: SensorInfo) -> bool:
     """Return whether the successor `later` is the same instrument at the same position."""
     is_same_device = any(change.action in ("reconfigured", "moved") for change in later.changes)
     return is_same_device and earlier.position == later.position
-
-
-def find_installation(series: Series, second: int) -> SensorInfo | None:
-    """Return the installation that is in service at link time `second`."""
-    return next((sensor for sensor in series if is_in_service(sensor, second)), None)
-
-
-def has_ended(sensor: SensorInfo, second: int) -> bool:
-    """Return whether an installation has ended by link time `second`."""
-    return sensor.valid_until is not None and sensor.valid_until <= second

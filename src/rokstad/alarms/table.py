@@ -32,7 +32,7 @@ from rokstad.protocol.ranges import Range, find_gaps
 # The comments that an alarm shows besides that of its acknowledgement. The log has all.
 _MAX_COMMENT_COUNT = 5
 # The conditions that concern one installation's device, and not its series.
-_DEVICE_CONDITIONS = ("backlog_wait", "duplicate_device")
+_DEVICE_CONDITIONS = ("backlog_wait", "excluded_readings", "duplicate_device")
 
 # (newest address of a series, condition)
 _Key = tuple[int, Condition]

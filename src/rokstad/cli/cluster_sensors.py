@@ -1,6 +1,7 @@
 """The commands that add, replace, move and retire sensors."""
 
 import getpass
+import re
 import shlex
 import time
 from collections.abc import Sequence
@@ -33,7 +34,21 @@ _IntervalOption = Annotated[
 ]
 _AbandonOption = Annotated[
     bool,
-    typer.Option("--abandon-backlog", help="What the old devices have not sent is lost for good."),
+    typer.Option("--abandon-backlog", help="What the old devices have not sent becomes `lost`."),
+]
+_ReplaceOption = Annotated[
+    bool,
+    typer.Option(
+        "--replace-readings", help="The old devices' stored readings from --at on leave the series."
+    ),
+]
+_InstallationOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="HEX",
+        help="The id that an undone command printed, so that its devices keep their keys.",
+        show_default="random",
+    ),
 ]
 TimeOption = Annotated[
     str | None, typer.Option(metavar="TIME", help="When it takes effect.", show_default="now")
@@ -70,15 +85,21 @@ def add_sensors(
     force: Annotated[
         bool, typer.Option("--force", help="Add a link without checking a dead node's radio key.")
     ] = False,
+    installation_id: _InstallationOption = None,
 ) -> None:
     """Add sensors, on existing or new links."""
     from rokstad.admin.administrator import Administrator
     from rokstad.configuration.sensor_commands import AddSensors
 
-    command = AddSensors(tuple(read_checked_inventory(sensors)), create_author(reason))
+    command = AddSensors(
+        tuple(read_checked_inventory(sensors)),
+        create_author(reason),
+        installation_id=_parse_installation_id(installation_id),
+    )
     with Administrator(directory) as administrator:
         notes = _check_scheduled_retirements(administrator.fetch_configuration(), command.sensors)
         _print_generation(administrator.add_sensors(command, is_forced=force).generation)
+    _print_installation_id(command.installation_id)
     for note in notes:
         typer.echo(note)
 
@@ -121,10 +142,22 @@ def replace_sensors(
     error_bound: _BoundOption = None,
     interval_seconds: _IntervalOption = None,
     abandon_backlog: _AbandonOption = False,
+    replace_readings: _ReplaceOption = False,
+    installation_id: _InstallationOption = None,
 ) -> None:
     """Continue the sensors' series with new devices, which get new addresses and keys."""
     fields = _build_device_fields(error_bound, interval_seconds, attribute)
-    _end_installations(directory, "replaced", sensor_ids, at, reason, fields, abandon_backlog)
+    _end_installations(
+        directory,
+        "replaced",
+        sensor_ids,
+        at,
+        reason,
+        fields,
+        abandon_backlog,
+        replace_readings,
+        installation_id,
+    )
 
 
 def reconfigure_sensors(
@@ -135,12 +168,24 @@ def reconfigure_sensors(
     at: TimeOption = None,
     reason: ReasonOption = "",
     abandon_backlog: _AbandonOption = False,
+    replace_readings: _ReplaceOption = False,
+    installation_id: _InstallationOption = None,
 ) -> None:
     """Continue the sensors' series with another bound or interval, and new addresses and keys."""
     if error_bound is None and interval_seconds is None:
         raise InvalidInputError("give --error-bound, --interval-seconds or both")
     fields = _build_device_fields(error_bound, interval_seconds)
-    _end_installations(directory, "reconfigured", sensor_ids, at, reason, fields, abandon_backlog)
+    _end_installations(
+        directory,
+        "reconfigured",
+        sensor_ids,
+        at,
+        reason,
+        fields,
+        abandon_backlog,
+        replace_readings,
+        installation_id,
+    )
 
 
 def move_sensors(
@@ -150,10 +195,22 @@ def move_sensors(
     at: TimeOption = None,
     reason: ReasonOption = "",
     abandon_backlog: _AbandonOption = False,
+    replace_readings: _ReplaceOption = False,
+    installation_id: _InstallationOption = None,
 ) -> None:
     """Continue the sensors' series on another link."""
     fields = SensorFields(link=link)
-    _end_installations(directory, "moved", sensor_ids, at, reason, fields, abandon_backlog)
+    _end_installations(
+        directory,
+        "moved",
+        sensor_ids,
+        at,
+        reason,
+        fields,
+        abandon_backlog,
+        replace_readings,
+        installation_id,
+    )
 
 
 def retire_sensors(
@@ -162,14 +219,33 @@ def retire_sensors(
     at: TimeOption = None,
     reason: ReasonOption = "",
     abandon_backlog: _AbandonOption = False,
+    replace_readings: _ReplaceOption = False,
 ) -> None:
     """End the sensors' series. Their readings stay."""
-    _end_installations(directory, "retired", sensor_ids, at, reason, None, abandon_backlog)
+    _end_installations(
+        directory, "retired", sensor_ids, at, reason, None, abandon_backlog, replace_readings
+    )
 
 
 def create_author(reason: str) -> Author:
     """All administrators share a certificate, so the local account tells them apart."""
     return Author(f"admin:{getpass.getuser()}", int(time.time()), reason)
+
+
+def _parse_installation_id(text: str | None) -> int:
+    from rokstad.configuration.sensor_commands import create_installation_id
+
+    if text is None:
+        return create_installation_id()
+    if not re.fullmatch("[0-9a-fA-F]{16}", text):
+        raise InvalidInputError(
+            f"--installation-id must be 16 hexadecimal digits, got {text[:40]!r}"
+        )
+    return int(text, 16)
+
+
+def _print_installation_id(installation_id: int) -> None:
+    typer.echo(f"To repeat this after a restore, pass --installation-id {installation_id:016x}")
 
 
 def _build_device_fields(
@@ -190,18 +266,30 @@ def _end_installations(
     reason: str,
     fields: SensorFields | None,
     abandons_backlog: bool = False,
+    replaces_readings: bool = False,
+    installation_id: str | None = None,
 ) -> None:
     from rokstad.admin.administrator import Administrator
     from rokstad.configuration.sensor_commands import EndInstallations
     from rokstad.node.administrator_calls import EndRequest
 
+    if replaces_readings and at is None:
+        raise InvalidInputError("--replace-readings needs --at")
     ids, author = tuple(sensor_ids), create_author(reason)
     requested_second = None if at is None else parse_time("--at", at)
+    new_id = _parse_installation_id(installation_id)
     with Administrator(directory) as administrator:
-        request = EndRequest(ids, requested_second, abandons_backlog, int(time.time()))
+        now = int(time.time())
+        request = EndRequest(ids, requested_second, abandons_backlog, now, replaces_readings)
         second = administrator.resolve_end(request)
-    command = EndInstallations(action, ids, second, author, fields, at is None, abandons_backlog)
+    command = EndInstallations(
+        action, ids, second, author, fields, is_explicit=at is not None,
+        abandons_backlog=abandons_backlog, replaces_readings=replaces_readings,
+        installation_id=new_id,
+    )  # fmt: skip
     commit_command(directory, command)
     typer.echo(f"The sensors are {action} from {format_time(second)}.")
+    if action != "retired":
+        _print_installation_id(new_id)
     if not abandons_backlog:
         typer.echo("Keep the old devices on the air until they have sent their earlier readings.")

@@ -24,6 +24,14 @@ instrument_app = typer.Typer(
 _LimitOption = Annotated[
     str | None, typer.Option(metavar="NUMBER", help="A limit of valid values, or '' for none.")
 ]
+_BoundOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="TIME",
+        help="Can replace the readings of another device.",
+        show_default="at those readings",
+    ),
+]
 
 
 @instrument_app.command("list")
@@ -83,12 +91,58 @@ def edit_sensors(
 def abandon_backlogs(
     cluster: ClusterOption, sensor_ids: SensorsArgument, reason: ReasonOption = ""
 ) -> None:
-    """Stop waiting for the sensors' former devices. Their missing readings are lost for good."""
+    """Stop waiting for the sensors' former devices. Their missing seconds become `lost`."""
     from rokstad.client import Client
 
     with Client.from_directory(cluster) as client:
         abandoned = client.abandon_backlogs(sensor_ids, reason=reason)
     typer.echo(f"Abandoned the backlog of {len(abandoned)} ended installation(s).")
+
+
+@instrument_app.command("excluded")
+def list_excluded_readings(
+    cluster: ClusterOption,
+    sensor: SelectorOption = None,
+    link: SelectorOption = None,
+    dam: SelectorOption = None,
+    kind: SelectorOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the stored readings that are outside their sensor's series."""
+    import msgspec
+
+    from rokstad.client import Client
+
+    with Client.from_directory(cluster) as client:
+        excluded = client.get_excluded_readings(sensor=sensor, link=link, dam=dam, kind=kind)
+    rows = msgspec.to_builtins(excluded)
+    if as_json:
+        print_json({"excluded": rows})
+    else:
+        print_table(["Sensor", "Link", "Address", "Start", "End"], (list(r.values()) for r in rows))
+
+
+@instrument_app.command("include")
+def include_readings(
+    cluster: ClusterOption,
+    sensor_id: Annotated[str, typer.Argument(metavar="ID")],
+    address: Annotated[int, typer.Option(help="The device, from `rokstad instrument excluded`.")],
+    link: Annotated[str | None, typer.Option(help="If several links have that address.")] = None,
+    start: _BoundOption = None,
+    end: _BoundOption = None,
+    reason: ReasonOption = "",
+) -> None:
+    """Bring a device's excluded readings into its sensor's series, as a new revision."""
+    from rokstad.client import Client
+
+    with Client.from_directory(cluster) as client:
+        result = client.include_readings(
+            sensor_id, address, link=link, start=start, end=end, reason=reason
+        )
+    typer.echo(
+        f"Revision {result.revision} has changed the rows from "
+        f"{result.start:%Y-%m-%dT%H:%M:%SZ} to {result.end:%Y-%m-%dT%H:%M:%SZ}."
+    )
 
 
 def _parse_limit(name: str, text: str) -> float | None:
@@ -104,9 +158,20 @@ def _parse_limit(name: str, text: str) -> float | None:
 
 
 def _print_installations(installations: list[dict[str, Any]]) -> None:
-    names = ("sensor_id", "link", "start", "end", "unit", "error_bound", "action", "reason")
+    names = (
+        "sensor_id",
+        "link",
+        "address",
+        "start",
+        "end",
+        "unit",
+        "error_bound",
+        "action",
+        "reason",
+    )
+    headers = "Sensor", "Link", "Address", "Start", "End", "Unit", "Bound", "Action", "Reason"
     print_table(
-        ["Sensor", "Link", "Start", "End", "Unit", "Bound", "Action", "Reason", "Attributes"],
+        [*headers, "Attributes"],
         (
             [*map(each.get, names), " ".join(map("=".join, each["attributes"].items()))]
             for each in installations

@@ -10,7 +10,7 @@ import typer
 from rokstad.cli.options import ClusterOption, SelectorOption
 from rokstad.cli.progress import create_progress
 from rokstad.delivery.times import parse_time_range, parse_zone
-from rokstad.delivery.views import Checkpoint
+from rokstad.delivery.views import ChangedRange, Checkpoint
 from rokstad.errors import InvalidInputError
 
 
@@ -142,6 +142,8 @@ def follow_readings(
                     else NdjsonEncoder().encode_batch(rows, batch.checkpoint)
                 )
                 sys.stdout.buffer.flush()
+            for changed in batch.checkpoint.changed:
+                typer.echo(_describe_change(changed, batch.checkpoint.revision), err=True)
             notice = _describe_delays(batch.checkpoint)
             if notice != last_notice:
                 typer.echo(notice or "no longer waiting", err=True)
@@ -154,6 +156,16 @@ def _parse_step(text: str) -> int | Literal["day", "month"]:
     if not (text.isdecimal() and len(text) < 10):
         raise InvalidInputError(f"--step must be seconds, 'day' or 'month', got {text[:80]!r}")
     return int(text)
+
+
+def _describe_change(changed: ChangedRange, revision: int) -> str:
+    if changed.start is None:
+        return f"revision {revision} is a restore, which may have changed any earlier row"
+    end = f"to {changed.end:%Y-%m-%dT%H:%M:%SZ}" if changed.end else "on"
+    return (
+        f"revision {revision} has changed the rows of {changed.sensor_id!r} from "
+        f"{changed.start:%Y-%m-%dT%H:%M:%SZ} {end}"
+    )
 
 
 def _describe_delays(checkpoint: Checkpoint) -> str:

@@ -29,6 +29,9 @@ from rokstad.delivery.grids import CalendarUnit
 from rokstad.delivery.register_views import (
     AnnotationList,
     AnnotationView,
+    ExcludedList,
+    ExcludedRange,
+    InclusionResult,
     InstallationList,
     InstallationView,
 )
@@ -36,6 +39,7 @@ from rokstad.delivery.schemas import (
     CHECKPOINT_KEY,
     GENERATION_HEADER,
     IDEMPOTENCY_HEADER,
+    REVISION_KEY,
     ROW_COUNT_HEADER,
     SNAPSHOT_KEY,
     OptionalColumn,
@@ -109,11 +113,12 @@ class StreamBatch:
 class ResultBatch:
     """Rows of a query, with dictionary-encoded strings, and the number of rows after them.
 
-    That number is None in a selection by state.
+    That number is None in a selection by state. `revision` is that of the register.
     """
 
     readings: pa.RecordBatch
     remaining_row_count: int | None
+    revision: int = 0
 
 
 @dataclass(frozen=True)
@@ -190,6 +195,7 @@ class Client:
             file = ResponseFile(response)
             reader = pa.ipc.open_stream(file)
             snapshot = reader.schema.metadata[SNAPSHOT_KEY].decode()
+            revision = int(reader.schema.metadata[REVISION_KEY])
             for batch in reader:
                 if not batch.num_rows:
                     continue
@@ -198,7 +204,7 @@ class Client:
                 body["snapshot"] = snapshot
                 body["after_sensor"] = batch["sensor_id"][-1].as_py()
                 body["after_time"] = _format_time(batch["timestamp"][-1].value // 1_000_000)
-                yield ResultBatch(batch.replace_schema_metadata(), remaining_row_count)
+                yield ResultBatch(batch.replace_schema_metadata(), remaining_row_count, revision)
             # Reading to the end of the body also lets the connection be reused.
             if file.read() or remaining_row_count:
                 raise UnavailableError(f"the result ended with {remaining_row_count=}")
@@ -284,6 +290,29 @@ class Client:
         body = {**_build_parameters({"sensor": sensor}), "reason": reason}
         resource = "installations/abandonments"
         return self._send_change("POST", resource, body, InstallationList).installations
+
+    def get_excluded_readings(self, **selectors: Unpack[Selectors]) -> list[ExcludedRange]:
+        """Return the ranges of stored readings that are outside their sensor's series."""
+        parameters = _build_parameters(selectors)
+        return self._get_json("installations/excluded", ExcludedList, parameters).excluded
+
+    def include_readings(
+        self,
+        sensor: str,
+        address: int,
+        *,
+        link: str | None = None,
+        start: Time = None,
+        end: Time = None,
+        reason: str = "",
+    ) -> InclusionResult:
+        """Bring the excluded readings of a device into its sensor's series, as a new revision.
+
+        Without `start` or `end`, that side stops at the readings of the sensor's other devices.
+        """
+        body = _build_parameters({}, start, end)
+        body.update(sensor=sensor, address=address, link=link, reason=reason)
+        return self._send_change("POST", "installations/inclusions", body, InclusionResult)
 
     def get_annotations(
         self,

@@ -5,12 +5,11 @@ from collections.abc import Mapping, Sequence
 from itertools import groupby
 
 import numpy as np
-from msgspec.structs import replace
 
 from rokstad.arrays import IntArray, allocation_free_kernel
 from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
-from rokstad.protocol.inventory import SensorInfo, get_preempted_start, is_retired
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import (
@@ -54,38 +53,19 @@ def _count_seconds(ranges: Sequence[Range]) -> int:
     return sum(end - start for start, end in ranges)
 
 
-def resolve_preemption(
-    sensor: SensorInfo, summary: LinkSummary, final_end: int = UNBOUNDED
-) -> SensorInfo:
-    """Return `sensor`, with an ordinary end if it was collected beyond a preempted start.
-
-    Those readings were in the series before the owner learned of the change, so they stay there.
-    Seconds from `final_end` on do not count.
-    """
-    if (start := get_preempted_start(sensor)) is None:
-        return sensor
-    begun, address = replace(sensor, is_end_redated=False), sensor.address
-    ends = [
-        each[-1][1] for each in (summary.covered.get(address), summary.lost.get(address)) if each
-    ]
-    if is_retired(begun) and (newest := summary.newest.get(address)):
-        ends.append(newest.end)
-    return begun if min(max(ends, default=start), final_end) > start else sensor
-
-
 class Series:
     """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
 
     `start` is the first unexpired second of the address's devices. An acknowledgement is
-    cumulative, so every second from there on is collected, also before `valid_from`. `valid_until`
-    includes any reading that was stored before the owner learned of the end. `prefix_end` is the
-    end of the known seconds that follow `installed_start` without a gap, or None without either.
+    cumulative, so every second from there on is collected, also before `valid_from`.
+    `prefix_end` is the end of the known seconds that follow `installed_start` without a gap, or
+    None without either.
     While `held_end` is set, no block is requested, and no second before it is accepted. `deferred`
     holds the gaps that count as known, because this collector leaves them to a later one.
     """
 
     __slots__ = (
-        "_horizon", "_is_end_fixed", "_is_retired", "_known_count", "deferred", "deferred_end",
+        "_horizon", "_known_count", "deferred", "deferred_end",
         "durable", "held_end", "is_start_durable", "known", "newest", "prefix_end", "start",
         "valid_from", "valid_until",
     )  # fmt: skip
@@ -93,13 +73,10 @@ class Series:
     def __init__(
         self, sensor: SensorInfo, summary: LinkSummary, repairing: Sequence[Range]
     ) -> None:
-        sensor = resolve_preemption(sensor, summary)
         self.valid_from = -UNBOUNDED if sensor.valid_from is None else sensor.valid_from
         self.valid_until = UNBOUNDED if sensor.valid_until is None else sensor.valid_until
         if sensor.is_abandoned:
             self.valid_until = -UNBOUNDED
-        self._is_end_fixed = sensor.is_abandoned or sensor.is_end_redated
-        self._is_retired = is_retired(sensor)
         self._horizon = self.deferred_end = -UNBOUNDED
         self.held_end: int | None = None
         self.deferred: list[Range] = []
@@ -113,10 +90,6 @@ class Series:
         for repairing_range in repairing:
             add_range(self.known, *repairing_range)
         self._known_count = _count_seconds(self.known)
-        if self.known:
-            self._extend_end(self.known[-1][1])
-        if self.newest:
-            self.confirm_newest(self.newest)
         self._update_prefix_end()
 
     @property
@@ -233,14 +206,8 @@ class Series:
 
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""
-        self._extend_end(end)
         add_range(self.durable, start, end)
         self._add_known(start, end)
-
-    def confirm_newest(self, reading: NewestReading) -> None:
-        """Collect a retired sensor up to its stored `reading`, which stays its latest one."""
-        if self._is_retired:
-            self._extend_end(reading.end)
 
     def confirm_start(self, start: int) -> None:
         """Note that the series start `start` is on a majority of replicas."""
@@ -256,10 +223,6 @@ class Series:
             if start <= first < min(end, self.valid_until):
                 return min(end, self.valid_until)
         return first if self._horizon == first < self.valid_until else None
-
-    def _extend_end(self, stored_end: int) -> None:
-        if stored_end > self.valid_until and not self._is_end_fixed:
-            self.valid_until = stored_end
 
     def _claim_unknown(self, start: int, end: int) -> list[Range]:
         """Mark `[start, end)` as known, and return the parts that were not, cut at `valid_from`."""

@@ -26,11 +26,6 @@ _MAX_BOOT_IDS = 6
 _SUPERSEDED_KEY_PREFIX = "collector/superseded/1/"
 
 
-def get_inheritance_key(address: int) -> str:
-    """Return the key of the empty `StateRecord` of a series that began at another address."""
-    return f"collector/inherited/1/{address}"
-
-
 def get_takeover_key(address: int) -> str:
     """Return the key of the `StateRecord` with the series id of the last successor at `address`.
 

@@ -24,10 +24,8 @@ from rokstad.collector.identity import (
     UnboundDevices,
     Verdict,
     find_takeover_second,
-    get_inheritance_key,
     get_takeover_key,
 )
-from rokstad.collector.inventory_guard import ENDS_KEY, WITNESS_COUNT, InventoryGuard
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
@@ -39,7 +37,6 @@ from rokstad.collector.slot_matching import SlotMatcher
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.collector.statistics import LinkStatistics
 from rokstad.collector.status import LinkStatus, SensorStatus
-from rokstad.collector.undone_starts import UNDONE_STARTS_KEY, UndoneStarts
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import Beacon, RateCommand, encode_beacon
@@ -74,6 +71,8 @@ from rokstad.protocol.uplink import SERIES_ID_BYTES
 MEMORY_KEY = "collector/link/2"
 # The key of its version 1, which ends with the same field.
 _OLD_MEMORY_KEY = "collector/link/1"
+# This many sensors get a new rate version, which shows a rollback past a takeover.
+_WITNESS_COUNT = 3
 
 
 class _LinkMemory(NamedTuple):
@@ -155,11 +154,6 @@ class LinkCollector:
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
         self._restore_takeovers(table, summary)
-        self._inventory_guard = InventoryGuard(
-            config.sensors, summary, open_grants, has_complete_history=has_complete_history,
-            block_length=length, second=second,
-        )  # fmt: skip
-        self._undone_starts = UndoneStarts(config.sensors, summary, open_grants)
         self._guard: BacklogGuard | None = None
         if not has_complete_history:
             saved = summary.states.get(DEFERRED_BACKLOGS_KEY)
@@ -170,8 +164,6 @@ class LinkCollector:
                 self._guard.record_loss()
             for address in self._unbound.list_duplicates():
                 self._guard.defer_backlog(address)
-            for address in self._inventory_guard.outdated_addresses:
-                self._guard.defer_all_gaps(address)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
         self._sensors = SensorTable(self._series, table.entries, config.budget, length, second)
@@ -259,8 +251,6 @@ class LinkCollector:
             match record:
                 case Block() | LostRange():
                     self._series[record.address].confirm_range(record.start, record.end)
-                case NewestReading():
-                    self._series[record.address].confirm_newest(record)
                 case SeriesStart():
                     self._series[record.address].confirm_start(record.start)
                 case RateRecord():
@@ -276,12 +266,7 @@ class LinkCollector:
 
     def get_open_grants(self) -> OpenGrants:
         """Return what the beacons so far leave in force."""
-        grants = self.scheduler.get_open_grants(self._rate_revision)
-        return replace(
-            grants,
-            inventory_ends=self._inventory_guard.encoded_ends,
-            fixed_starts=self._undone_starts.encoded_starts,
-        )
+        return self.scheduler.get_open_grants(self._rate_revision)
 
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""
@@ -473,12 +458,7 @@ class LinkCollector:
             # The sender of these packets will not be asked for its rate.
             self._dispatch_events(self.receiver.release_packets(address))
         if verdict in (Verdict.BOUND, Verdict.SUCCESSOR):
-            previous_start = series.start
-            records = series.record_bounds(address, report.start, report.oldest_second)
-            if series.start != previous_start and report.is_reassigned:
-                key = get_inheritance_key(address)
-                self._records.append(StateRecord(key, self._get_revision(), b""))
-            self._add_records(records)
+            self._add_records(series.record_bounds(address, report.start, report.oldest_second))
 
     def _may_judge_report(
         self, guard: BacklogGuard, address: int, report: reports.SeriesReport
@@ -518,7 +498,7 @@ class LinkCollector:
             for row in self._sensors.rows
             if row.address != address and row.is_reachable and row.rate.can_change
         )
-        for witness in itertools.islice(witnesses, WITNESS_COUNT):
+        for witness in itertools.islice(witnesses, _WITNESS_COUNT):
             self.rate_controller.renew_version(witness)
 
     def _add_records(self, records: list[Record]) -> None:
@@ -532,8 +512,6 @@ class LinkCollector:
         self.rate_controller.review_rates(
             self.second, scheduler.estimate_load(is_usual=True), is_congested=scheduler.is_congested
         )
-        for address in self._inventory_guard.select_witnesses(self._sensors.rows, self.second):
-            self.rate_controller.renew_version(address)
         for address in self._unbound.list_due(self.second):
             scheduler.request_identity(address)
         beacon = scheduler.plan_frame(self.rate_controller.list_biases())
@@ -557,10 +535,6 @@ class LinkCollector:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
         if self._guard and (deferred := self._guard.save_if_changed()) is not None:
             self._records.append(StateRecord(DEFERRED_BACKLOGS_KEY, self._get_revision(), deferred))
-        if (ends := self._inventory_guard.save_if_changed()) is not None:
-            self._records.append(StateRecord(ENDS_KEY, self._get_revision(), ends))
-        if (starts := self._undone_starts.save_if_changed()) is not None:
-            self._records.append(StateRecord(UNDONE_STARTS_KEY, self._get_revision(), starts))
         duplicates = tuple(self._unbound.list_duplicates())
         memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
         if memory != self._memory:

@@ -14,6 +14,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from rokstad.configuration.legacy_inventory import decode_legacy_links
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
@@ -26,6 +27,7 @@ _Value = TypeVar("_Value")
 _FORMAT_VERSION = b"\x04"
 # Each version adds fields with defaults. An earlier reader would drop them, so it must refuse.
 _READABLE_VERSIONS = (b"\x01", b"\x02", b"\x03", _FORMAT_VERSION)
+_FIRST_SEALED_VERSION = b"\x04"
 _MAX_DECOMPRESSED_BYTES = 1 << 30
 # About 70,000 sensors. A larger inventory is kept in columns, which are slower to access.
 _MAX_EXPANDED_INVENTORY_BYTES = 10 << 20
@@ -94,8 +96,9 @@ def decode_inventory(data: bytes, previous: Inventory) -> Inventory:
     inventory: Inventory = {}
     links = decode_compressed(data, dict[str, msgspec.Raw])
     is_large = sum(map(len, links.values())) > _MAX_EXPANDED_INVENTORY_BYTES
+    converted = decode_legacy_links(links) if data[:1] < _FIRST_SEALED_VERSION else {}
     for link, encoded in links.items():
-        columns = SensorColumns(_sensor_decoder.decode(encoded))
+        columns = SensorColumns(converted.get(link) or _sensor_decoder.decode(encoded))
         # The sensors of the tuple share their equal strings.
         sensors = columns if is_large else tuple(columns)
         inventory[link] = previous[link] if sensors == previous.get(link) else sensors

@@ -185,6 +185,8 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     # inventory and the tuple of an unchanged link keep their identity between generations.
     links: Inventory = {}
     inventory_digest: str = ""
+    # The revision of the newest `Correction` in `links`, or 0.
+    correction_revision: int = 0
     placements: dict[str, ReplicaSet] = {}
     # The replicas that a link is moving toward, one change at a time, and the nodes over which
     # the links were last distributed.
@@ -214,6 +216,11 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     def __repr__(self) -> str:
         """Omit `documents`, which can hold passwords, and the inventory."""
         return f"Configuration(cluster_id={self.cluster_id!r}, generation={self.generation})"
+
+    @property
+    def register_revision(self) -> int:
+        """Increases with each correction or restore, which alone can change a delivered row."""
+        return max(self.correction_revision, self.incarnation.number)
 
     @property
     def version(self) -> ConfigurationVersion:

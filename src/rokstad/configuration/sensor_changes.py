@@ -1,8 +1,8 @@
 """Pure edits of the installations in a configuration. `second` is Unix seconds of link time."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from datetime import UTC, datetime
-from itertools import pairwise
+from operator import attrgetter
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -14,19 +14,31 @@ from rokstad.protocol.inventory import (
     MAX_LINK_ADDRESSES,
     Change,
     ChangeAction,
+    Correction,
     FieldChange,
+    SealedGaps,
     SensorInfo,
     assign_addresses,
-    get_preempted_start,
     group_by_link,
-    is_collectable,
     is_new_instrument,
 )
+from rokstad.protocol.seconds import MAX_SECOND, format_time
 from rokstad.protocol.spellings import validate_spellings
-from rokstad.storage.coverage import MAX_SECOND
 
 # Without `--at`, earlier releases logged a retirement at most this long before its end.
 _MAX_COMMAND_SECONDS = 60
+# The fields on which a seal depends.
+_get_sealed_fields = attrgetter(
+    "installation_id", "valid_from", "valid_until", "is_abandoned", "is_end_unsealed", "sealed_gaps"
+)
+
+
+class Seal(NamedTuple):
+    """The final `end` of `sensor`, and its `gaps` if it is abandoned."""
+
+    sensor: SensorInfo
+    end: int
+    gaps: SealedGaps | None
 
 
 def add_sensors(
@@ -34,26 +46,18 @@ def add_sensors(
     sensors: Sequence[SensorInfo],
     author: Author | None = None,
     radio_key_index: int = 0,
+    installation_id: int = 0,
 ) -> Configuration:
-    """Install sensors at new addresses. A retired id continues its series where it ended.
-
-    That start is provisional unless an operator chose the end.
-    """
+    """Install sensors at new addresses. A retired id continues its series where it ended."""
     existing = [sensor for members in configuration.links.values() for sensor in members]
     validate_spellings(sensors, existing)
     installations = index_installations(configuration, {sensor.sensor_id for sensor in sensors})
     added = []
     for sensor in sensors:
-        valid_from, is_provisional = None, False
-        if chain := installations[sensor.sensor_id]:
-            valid_from = chain[-1].valid_until
-            if valid_from is None:
-                raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
-            is_provisional = not (
-                _has_explicit_end(chain[-1])
-                or (author and _is_retirement_scheduled(chain[-1], author.recorded_at))
-            )
-        sensor = _begin_installation(sensor, valid_from, is_provisional=is_provisional)
+        chain = installations[sensor.sensor_id]
+        if chain and chain[-1].valid_until is None:
+            raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
+        sensor = _begin_installation(sensor, chain[-1] if chain else None, installation_id)
         added.append(log_change(sensor, "added", author))
     return _append_installations(configuration, added, radio_key_index)
 
@@ -72,7 +76,7 @@ def retire_sensors(
     """
     fields: tuple[FieldChange, ...] = ()
     if is_explicit:
-        fields = (FieldChange("valid_until", None, _format_second(second)),)
+        fields = (FieldChange("valid_until", None, format_time(second)),)
     elif author:
         # The time of an administrator's slow clock would make the end appear scheduled.
         author = replace(author, recorded_at=max(author.recorded_at, second - _MAX_COMMAND_SECONDS))
@@ -80,11 +84,7 @@ def retire_sensors(
         log_change(sensor, "retired", author, fields)
         for sensor in _end_installations(configuration, sensor_ids, second)
     ]
-    return _clear_provisional_ends(_update_installations(configuration, retired), retired)
-
-
-def _format_second(second: int) -> str:
-    return f"{datetime.fromtimestamp(second, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    return update_installations(configuration, retired)
 
 
 def _has_explicit_end(sensor: SensorInfo) -> bool:
@@ -116,19 +116,6 @@ def _is_retirement_scheduled(sensor: SensorInfo, second: int) -> bool:
     return is_explicit and sensor.valid_until is not None and sensor.valid_until > second
 
 
-def is_scheduled_addition(sensor: SensorInfo, chain: Sequence[SensorInfo]) -> bool:
-    """Return whether `sensor` was added while its predecessor in `chain` was scheduled to retire.
-
-    Releases up to 0.2.0 left such a start provisional.
-    """
-    return any(
-        change.action == "added" and _is_retirement_scheduled(predecessor, change.recorded_at)
-        for predecessor, successor in pairwise(chain)
-        if (successor.link, successor.address) == (sensor.link, sensor.address)
-        for change in successor.changes
-    )
-
-
 def find_installed_from(
     configuration: Configuration, sensor_ids: Collection[str], second: int
 ) -> list[SensorInfo]:
@@ -144,8 +131,6 @@ def find_installed_from(
             installed.append(sensor)
             if sensor.valid_from is None or sensor.valid_from <= second:
                 break
-            if sensor.is_start_provisional:
-                break
     return installed
 
 
@@ -154,25 +139,31 @@ def advance_scheduled_changes(
 ) -> Configuration:
     """Move the changes scheduled after `second` to it, and cancel a scheduled retirement.
 
-    `installed` is the result of `find_installed_from` for `second`. The log keeps each scheduled
-    start, since an owner can collect beyond it before it learns of this change.
+    `installed` is the result of `find_installed_from` for `second`.
     """
     updated = []
     visited_ids = set()
     for sensor in installed:
-        new = replace(sensor, valid_until=second if sensor.sensor_id in visited_ids else None)
+        end = second if sensor.sensor_id in visited_ids else None
         visited_ids.add(sensor.sensor_id)
-        fields: tuple[FieldChange, ...] = ()
-        if sensor.is_start_provisional:
-            validate_end(sensor, second)
-        elif sensor.valid_from is not None and sensor.valid_from > second:
-            # The samples of a device that was started early stay outside the series.
-            new = replace(new, valid_from=second, is_end_redated=True)
-            scheduled_start = _format_second(get_preempted_start(sensor) or sensor.valid_from)
-            fields = (FieldChange("valid_from", scheduled_start, _format_second(second)),)
-        if new != sensor:
-            updated.append(log_change(new, "redated", author, fields))
-    return _update_installations(configuration, updated)
+        new = replace(sensor, valid_until=end, is_end_unsealed=end is not None)
+        if sensor.valid_from is not None and sensor.valid_from > second:
+            scheduled_start = sensor.scheduled_start or sensor.valid_from
+            new = replace(
+                new, valid_from=second, is_start_unsealed=True, scheduled_start=scheduled_start
+            )
+        if fields := compare_bounds(sensor, new):
+            updated.append(log_change(new, "advanced", author, fields))
+    return update_installations(configuration, updated)
+
+
+def compare_bounds(old: SensorInfo, new: SensorInfo) -> tuple[FieldChange, ...]:
+    """Return those of `valid_from` and `valid_until` that differ."""
+    return tuple(
+        FieldChange(name, *(None if each is None else format_time(each) for each in values))
+        for name in ("valid_from", "valid_until")
+        if len(set(values := (getattr(old, name), getattr(new, name)))) > 1
+    )
 
 
 def validate_end(sensor: SensorInfo, second: int) -> None:
@@ -190,7 +181,7 @@ def _end_installations(
     retired = []
     for sensor in find_installed(configuration, sensor_ids):
         validate_end(sensor, second)
-        retired.append(replace(sensor, valid_until=second))
+        retired.append(replace(sensor, valid_until=second, is_end_unsealed=True))
     return retired
 
 
@@ -202,58 +193,77 @@ def reinstall_sensors(
     *,
     action: ChangeAction = "replaced",
     author: Author | None = None,
-    is_provisional: bool = False,
+    installation_id: int = 0,
 ) -> Configuration:
     """Continue the sensors' series from `second` with new addresses and keys, and with `fields`."""
-    added = []
-    for old in find_installed(configuration, sensor_ids):
+    added, ended = [], _end_installations(configuration, sensor_ids, second)
+    for old in ended:
         new = fields.apply_to(old) if fields else old
         _validate_link(configuration, new.link)
-        new = _begin_installation(new, second, is_provisional=is_provisional)
+        new = _begin_installation(new, old, installation_id)
         added.append(log_change(new, action, author, compare_fields(old, new)))
-    ended = _end_installations(configuration, sensor_ids, second)
-    configuration = _append_installations(_update_installations(configuration, ended), added)
-    return _clear_provisional_ends(configuration, ended)
+    return _append_installations(update_installations(configuration, ended), added)
 
 
-def redate_installation(
-    configuration: Configuration,
-    link: str,
-    address: int,
-    second: int,
-    author: Author,
-    *,
-    replaces_readings: bool = True,
-    is_restored: bool = False,
-    is_provisional: bool = False,
+def apply_seals(
+    configuration: Configuration, seals: Sequence[Seal], author: Author | None = None
 ) -> Configuration:
-    """Fix a start, at `second` if that is earlier. The predecessors end by then.
+    """Record `seals`, except those whose installations have changed since they were computed."""
+    by_key = {(each.sensor.link, each.sensor.address): each for each in seals}
 
-    With `replaces_readings`, any later readings of theirs leave the sensor's series. Unless
-    `second` `is_restored` from a backup, only a provisional start changes. If `second`
-    `is_provisional`, the start can move again.
-    """
-    sensor = configuration.links[link][address]
-    if sensor.valid_from is None or not (sensor.is_start_provisional or is_restored):
-        return configuration
-    updated = [replace(sensor, is_start_provisional=is_provisional)]
-    if second < sensor.valid_from:
-        updated[0] = log_change(replace(updated[0], valid_from=second), "redated", author)
-        chain = index_installations(configuration, [sensor.sensor_id])[sensor.sensor_id]
-        for earlier in chain[: chain.index(sensor)]:
-            valid_from, valid_until = (
-                None if bound is None else min(bound, second)
-                for bound in (earlier.valid_from, earlier.valid_until)
+    def seal_installation(sensor: SensorInfo) -> SensorInfo:
+        seal = by_key.get((sensor.link, sensor.address))
+        if seal is None or _get_sealed_fields(seal.sensor) != _get_sealed_fields(sensor):
+            return sensor
+        return replace(sensor, valid_until=seal.end, is_end_unsealed=False, sealed_gaps=seal.gaps)
+
+    chains = index_installations(configuration, {each.sensor.sensor_id for each in seals})
+    updated = [
+        log_change(new, "sealed", author, fields) if (fields := compare_bounds(old, new)) else new
+        for chain in chains.values()
+        for old, new in zip(chain, align_chain(map(seal_installation, chain)), strict=True)
+        if new != old
+    ]
+    return update_installations(configuration, updated)
+
+
+def align_chain(chain: Iterable[SensorInfo]) -> list[SensorInfo]:
+    """Return one sensor's installations, each beginning where the previous one ends."""
+    aligned: list[SensorInfo] = []
+    for sensor in chain:
+        if aligned and (start := aligned[-1].valid_until) is not None:
+            start = max(start, sensor.valid_from or start)
+            sensor = replace(
+                sensor,
+                valid_from=start,
+                valid_until=None if sensor.valid_until is None else max(start, sensor.valid_until),
+                is_start_unsealed=aligned[-1].is_end_unsealed or aligned[-1].is_start_unsealed,
             )
-            if valid_until != earlier.valid_until:
-                redated = replace(
-                    earlier,
-                    valid_from=valid_from,
-                    valid_until=valid_until,
-                    is_end_redated=earlier.is_end_redated or replaces_readings,
-                )
-                updated.append(log_change(redated, "redated", author))
-    return _clear_provisional_ends(_update_installations(configuration, updated), updated)
+        aligned.append(sensor)
+    return aligned
+
+
+def correct_ends(
+    configuration: Configuration, ended: Sequence[SensorInfo], author: Author
+) -> Configuration:
+    """Seal the ends of `ended` as they are, so that their later readings leave the series."""
+    keys = {(each.link, each.address) for each in ended}
+    revision, updated = configuration.register_revision + 1, []
+    for chain in index_installations(configuration, {each.sensor_id for each in ended}).values():
+        index = next(i for i, each in enumerate(chain) if (each.link, each.address) in keys)
+        chain[index] = replace(chain[index], is_end_unsealed=False)
+        correction = Correction(revision, chain[index].valid_until or 0, MAX_SECOND)
+        updated += [log_correction(each, correction, author) for each in align_chain(chain[index:])]
+    return replace(update_installations(configuration, updated), correction_revision=revision)
+
+
+def log_correction(
+    sensor: SensorInfo, correction: Correction, author: Author, fields: tuple[FieldChange, ...] = ()
+) -> SensorInfo:
+    """Return `sensor` with `correction`, and with a log entry that names its revision."""
+    sensor = replace(sensor, corrections=(*sensor.corrections, correction))
+    revision = FieldChange("revision", None, str(correction.revision))
+    return log_change(sensor, "corrected", author, (revision, *fields))
 
 
 def abandon_backlogs(
@@ -262,11 +272,11 @@ def abandon_backlogs(
     """Make the seconds lost that the ended `installations` have not delivered."""
     current = (configuration.links[sensor.link][sensor.address] for sensor in installations)
     updated = [
-        log_change(replace(sensor, is_abandoned=True, is_end_provisional=True), "abandoned", author)
+        log_change(replace(sensor, is_abandoned=True), "abandoned", author)
         for sensor in current
         if not sensor.is_abandoned
     ]
-    return _clear_provisional_ends(_update_installations(configuration, updated), updated)
+    return update_installations(configuration, updated)
 
 
 def edit_sensors(
@@ -298,16 +308,12 @@ def edit_sensors(
             successor = new = own_fields.apply_to(old)
             if changes := compare_fields(old, new):
                 updated.append(log_change(new, "edited", author, changes))
-    return _update_installations(configuration, updated)
+    return update_installations(configuration, updated)
 
 
 def is_scheduled(sensor: SensorInfo, second: int) -> bool:
-    """Return whether an installation has a fixed start after the link's next second.
-
-    `second` is the link time. A provisional start is that of a change that has been made already.
-    """
-    start = sensor.valid_from
-    return start is not None and start > second + 1 and not sensor.is_start_provisional
+    """Return whether an installation starts after the second that follows link time `second`."""
+    return sensor.valid_from is not None and sensor.valid_from > second + 1
 
 
 def rotate_link_key(
@@ -346,29 +352,12 @@ def index_installations(
             if sensor.sensor_id in installations:
                 installations[sensor.sensor_id].append(sensor)
     for chain in installations.values():
-        chain.sort(key=_get_time_order)
+        chain.sort(key=get_time_order)
     return installations
 
 
-def _clear_provisional_ends(
-    configuration: Configuration, sensors: Iterable[SensorInfo]
-) -> Configuration:
-    """Clear `is_end_provisional` where no successor can move back, for the ids of `sensors`.
-
-    It is never set again, since streams may then have delivered the lost seconds.
-    """
-    updated = []
-    for chain in index_installations(configuration, {each.sensor_id for each in sensors}).values():
-        is_provisional = False
-        for sensor in reversed(chain):
-            if is_collectable(sensor):
-                is_provisional = sensor.is_start_provisional
-            elif sensor.is_end_provisional and not is_provisional:
-                updated.append(replace(sensor, is_end_provisional=False))
-    return _update_installations(configuration, updated)
-
-
-def _get_time_order(sensor: SensorInfo) -> tuple[int, int]:
+def get_time_order(sensor: SensorInfo) -> tuple[int, int]:
+    """Return the sort key of an installation among those of its sensor."""
     return (
         -MAX_SECOND if sensor.valid_from is None else sensor.valid_from,
         MAX_SECOND if sensor.valid_until is None else sensor.valid_until,
@@ -381,18 +370,14 @@ def _validate_link(configuration: Configuration, link: str) -> None:
 
 
 def _begin_installation(
-    sensor: SensorInfo, valid_from: int | None, *, is_provisional: bool
+    sensor: SensorInfo, predecessor: SensorInfo | None, installation_id: int
 ) -> SensorInfo:
-    return replace(
-        sensor,
-        valid_from=valid_from,
-        valid_until=None,
-        is_abandoned=False,
-        is_end_redated=False,
-        is_end_provisional=False,
-        is_start_provisional=is_provisional,
-        changes=(),
-    )
+    sensor = replace(
+        sensor, valid_from=None, valid_until=None, installation_id=installation_id,
+        is_abandoned=False, is_start_unsealed=False, is_end_unsealed=False, scheduled_start=None,
+        sealed_gaps=None, corrections=(), changes=(),
+    )  # fmt: skip
+    return align_chain([predecessor, sensor])[-1] if predecessor else sensor
 
 
 def _append_installations(
@@ -413,12 +398,15 @@ def _append_installations(
         indices = indices | {
             link: newest_index for link in links if link not in configuration.links
         }
-    return place_new_links(replace(configuration, links=links, radio_key_indices=indices))
+    configuration = replace(configuration, links=links, radio_key_indices=indices)
+    is_placed = links.keys() <= configuration.placements.keys()
+    return configuration if is_placed else place_new_links(configuration)
 
 
-def _update_installations(
+def update_installations(
     configuration: Configuration, sensors: Sequence[SensorInfo]
 ) -> Configuration:
+    """Return `configuration` with `sensors` at their addresses."""
     if not sensors:
         return configuration
     links = dict(configuration.links)

@@ -1,5 +1,9 @@
 """The commands that change the inventory. `second` is Unix seconds of link time."""
 
+import secrets
+
+import msgspec
+
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.command import Command
 from rokstad.configuration.model import Configuration
@@ -7,15 +11,21 @@ from rokstad.configuration.register import Author, SensorFields
 from rokstad.protocol.inventory import ChangeAction, SensorInfo
 
 
+def create_installation_id() -> int:
+    """Return 64 random bits that are not 0."""
+    return 1 + secrets.randbelow((1 << 64) - 1)
+
+
 class AddSensors(Command, frozen=True):
     sensors: tuple[SensorInfo, ...]
     author: Author | None = None
     # New links use this radio key, or a newer one that is in use.
     radio_key_index: int = 0
+    installation_id: int = msgspec.field(default_factory=create_installation_id)
 
     def apply_to(self, configuration: Configuration) -> Configuration:
         return sensor_changes.add_sensors(
-            configuration, self.sensors, self.author, self.radio_key_index
+            configuration, self.sensors, self.author, self.radio_key_index, self.installation_id
         )
 
 
@@ -27,8 +37,12 @@ class EndInstallations(Command, frozen=True):
     second: int
     author: Author
     fields: SensorFields | None = None
-    is_provisional: bool = False
+    # An operator chose `second`.
+    is_explicit: bool = True
     abandons_backlog: bool = False
+    # The readings that the old devices have stored from `second` on leave the series.
+    replaces_readings: bool = False
+    installation_id: int = msgspec.field(default_factory=create_installation_id)
 
     def apply_to(self, configuration: Configuration) -> Configuration:
         ended = sensor_changes.find_installed_from(configuration, self.sensor_ids, self.second)
@@ -42,7 +56,7 @@ class EndInstallations(Command, frozen=True):
                 self.sensor_ids,
                 self.second,
                 self.author,
-                is_explicit=not self.is_provisional,
+                is_explicit=self.is_explicit,
             )
         else:
             configuration = sensor_changes.reinstall_sensors(
@@ -52,8 +66,10 @@ class EndInstallations(Command, frozen=True):
                 self.fields,
                 action=self.action,
                 author=self.author,
-                is_provisional=self.is_provisional,
+                installation_id=self.installation_id,
             )
+        if self.replaces_readings:
+            configuration = sensor_changes.correct_ends(configuration, ended, self.author)
         abandoned = ended if self.abandons_backlog else []
         return sensor_changes.abandon_backlogs(configuration, abandoned, self.author)
 

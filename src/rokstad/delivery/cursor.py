@@ -1,8 +1,8 @@
 """The cursor of an ordered stream: its selection and the position of every sensor.
 
-Version 3 is `3.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
+Version 5 is `5.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
 state, so any node resumes it, and no address, which a restore can give to another sensor.
-Version 4 adds `request_second`, and is written only if a position is still LATEST.
+Version 4 lacks `revision`, and version 3 also `request_second`.
 Versions 1 and 2, which consumers may have stored, have a position per address.
 """
 
@@ -23,9 +23,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 
 # The prefix of a new cursor.
-CURSOR_VERSION = "3"
-# The prefix of one that has a `request_second`.
-_UNRESOLVED_VERSION = "4"
+CURSOR_VERSION = "5"
 # The position that a link's owner resolves to the sensor's newest reading.
 LATEST = MIN_SECOND - 1
 
@@ -59,6 +57,7 @@ class Cursor:
     `generation` is that of the inventory to which the positions refer, and None for a new stream.
     `address_seconds` has the positions of versions 1 and 2, by link and address.
     `request_second` is the node's Unix time of the request to which the positions LATEST refer.
+    `revision` is that of the register under which the earlier rows were delivered.
     """
 
     selection: Selection
@@ -68,6 +67,7 @@ class Cursor:
     sensors: dict[str, SensorPosition] = field(default_factory=dict)
     address_seconds: Mapping[str, IntArray] = field(default_factory=dict)
     request_second: int | None = None
+    revision: int = 0
 
 
 class _PackedCursor(msgspec.Struct, array_like=True):
@@ -80,6 +80,7 @@ class _PackedCursor(msgspec.Struct, array_like=True):
     checksums: Annotated[list[int], _ENTRY_LIMIT] = []
     sensors: Annotated[dict[str, SensorPosition], _ENTRY_LIMIT] = {}
     request_second: _Second | None = None
+    revision: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 def encode_cursor(cursor: Cursor) -> str:
@@ -95,18 +96,17 @@ def encode_cursor(cursor: Cursor) -> str:
         [each.checksum for each in links],
         cursor.sensors,
         cursor.request_second,
+        cursor.revision,
     )
-    if cursor.request_second is None:
-        return f"{CURSOR_VERSION}.{encode_text(msgspec.structs.astuple(packed)[:-1])}"
-    return f"{_UNRESOLVED_VERSION}.{encode_text(packed)}"
+    return f"{CURSOR_VERSION}.{encode_text(packed)}"
 
 
 def decode_cursor(text: str) -> Cursor:
     """Parse the result of `encode_cursor`. Raise InvalidInputError for any other text."""
     version, _, body = text.partition(".")
-    if version not in ("1", "2", CURSOR_VERSION, _UNRESOLVED_VERSION):
+    if version not in ("1", "2", "3", "4", CURSOR_VERSION):
         raise InvalidInputError(
-            f"cursor must have a version from 1 to {_UNRESOLVED_VERSION}, got {text[:20]!r}"
+            f"cursor must have a version from 1 to {CURSOR_VERSION}, got {text[:20]!r}"
         )
     try:
         return _decode_body(body, version)
@@ -125,7 +125,7 @@ def _decode_body(body: str, version: str) -> Cursor:
         link: LinkPositions(checksum, seconds[link], completed_counts[link])
         for link, checksum in zip(packed.counts, packed.checksums, strict=True)
     }
-    return Cursor(*header, links, packed.sensors, request_second=packed.request_second)
+    return Cursor(*header, links, packed.sensors, {}, packed.request_second, packed.revision)
 
 
 def _unpack_by_link(data: bytes, counts: Mapping[str, int], minimum: int) -> dict[str, IntArray]:

@@ -15,7 +15,7 @@ from rokstad.delivery.batches import LOST
 from rokstad.delivery.messages import LatestReport
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
-from rokstad.protocol.inventory import SensorInfo, get_preempted_start
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
 from rokstad.series.stored import SpanPlan, StoredSeries
@@ -63,9 +63,6 @@ class LatestSamples:
         for series in map(self._source.get_series, addresses):
             sensor = series.sensor
             newest = self._source.get_newest_reading(sensor.address)
-            has_begun = newest and newest.end > (get_preempted_start(sensor) or newest.end)
-            if sensor.is_end_redated and sensor.valid_from == sensor.valid_until and not has_begun:
-                continue
             if not (newest or series.covered):
                 continue
             # Later blocks of a slow sensor may have no sample.

@@ -26,13 +26,13 @@ class LinkPoll(_Message):
     """A stream's next second per address, in the format of `codec.packing`.
 
     An address that the stream does not read has MAX_SECOND. `superseded` lists the installations
-    whose successor the stream cannot read until they are complete. With `is_predecessor_check`, the
-    positions are the newest seconds of those successors.
+    whose successor the stream cannot read until they are complete. `revision` is that of the link's
+    newest correction. An owner with another one does not answer.
     """
 
     positions: bytes
     superseded: set[int]
-    is_predecessor_check: bool = False
+    revision: int = 0
 
 
 class PollRequest(_Message):
@@ -75,6 +75,7 @@ class ReadRequest(_Message):
     sensors: dict[int, SensorInfo] = {}
     is_large: bool = False
     read_id: int = 0
+    is_device_query: bool = False
 
 
 class GatherRequest(_Message):
@@ -88,7 +89,7 @@ class GatherRequest(_Message):
     # By link: the checksum of the installations at `addresses`. An owner whose inventory gives
     # another one does not answer.
     checksums: dict[str, int] = {}
-    # Whether extents include the readings after a final end.
+    # Whether extents include excluded readings.
     is_device_query: bool = False
 
 

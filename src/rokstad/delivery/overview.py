@@ -21,7 +21,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.validity import find_invalid_values
 from rokstad.series.register import get_installed_range
-from rokstad.series.stored import LinkGaps
+from rokstad.series.stored import GapReport
 
 # More than the gaps that `a51c5a4` left in the longest backlog of a link.
 MAX_GAPS = 1_000_000
@@ -239,31 +239,26 @@ def compute_delay(sensor: SensorInfo, age: int) -> int:
     return max(0, age - (sensor.interval_seconds - 1))
 
 
-def build_gap_list(sensors: Sequence[SensorInfo], reports: Mapping[str, LinkGaps]) -> views.GapList:
-    """Return the gaps by link, address and time, without seconds that a predecessor provides."""
-    if (gap_count := sum(len(report.gaps) for report in reports.values())) > MAX_GAPS:
+def build_gap_list(
+    sensors: Sequence[SensorInfo], reports: Mapping[str, Sequence[GapReport]]
+) -> views.GapList:
+    """Return the gaps by link, address and time."""
+    if (gap_count := sum(map(len, reports.values()))) > MAX_GAPS:
         raise InvalidInputError(
             f"the request matches {gap_count} gaps, and the limit is {MAX_GAPS}; "
             "select fewer sensors or a shorter range"
         )
     by_address = {(sensor.link, sensor.address): sensor for sensor in sensors}
-    starts: dict[tuple[str, int], int] = {}
-    ends: dict[str, int] = {}
-    for (link, address), sensor in by_address.items():
-        start = starts[link, address] = ends.get(sensor.sensor_id, MIN_SECOND)
-        if link in reports:
-            ends[sensor.sensor_id] = max(start, reports[link].ends.get(address, MIN_SECOND))
     gaps = [
         views.Gap(
             by_address[link, report.address].sensor_id,
             link,
-            None if start == MIN_SECOND else convert_to_datetime(start),
+            None if report.start == MIN_SECOND else convert_to_datetime(report.start),
             convert_to_datetime(report.end),
             "lost" if report.is_lost else "undecoded",
         )
         for link in sorted(reports)
-        for report in reports[link].gaps
-        if (start := max(report.start, starts[link, report.address])) < report.end
+        for report in reports[link]
     ]
     return views.GapList(gaps, _list_unavailable_links(sensors, reports))
 

@@ -10,7 +10,7 @@ from rokstad.delivery.cursor import LATEST, Cursor, LinkPositions, SensorPositio
 from rokstad.delivery.selection import Catalog, group_addresses
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError, UnavailableError
-from rokstad.protocol.inventory import SensorInfo, is_collectable
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.series.register import get_installed_range
 
 
@@ -53,12 +53,11 @@ class StreamPositions:
                     self._get_second(origin),
                 )
                 selected = [each for each in chain if each.address in addresses.get(each.link, ())]
-                if selected and _is_change_undone(chain, selected, int(counts[address]), second):
+                if selected and second != LATEST and counts[address] >= len(chain):
                     self.suspended[origin.sensor_id] = second
                     self._chains.pop(origin.sensor_id, None)
                     suspended_indices += [self._get_index(each) for each in selected]
         located = [self._locate_installation(cursor, chain) for chain in self._chains.values()]
-        self._latest_ids = [sensor.sensor_id for sensor, second in located if second == LATEST]
         is_selected = np.zeros(size, np.bool_)
         for link, link_addresses in addresses.items():
             is_selected[self._offsets[link] :][link_addresses] = True
@@ -131,15 +130,6 @@ class StreamPositions:
                 if is_scheduled and self._get_second(sensor) == LATEST:
                     self.skip_empty_installation(sensor)
 
-    def list_skipped_installations(self) -> list[tuple[SensorInfo, int]]:
-        """Return the selected predecessors of each resolved position LATEST, with its second."""
-        skipped = []
-        for chain in map(self._chains.__getitem__, self._latest_ids):
-            for index, second in enumerate(map(self._get_second, chain)):
-                if LATEST < second < MAX_SECOND:
-                    skipped += [(each, second) for each in chain[:index]]
-        return skipped
-
     def build_cursor(self) -> Cursor:
         """Return the positions by sensor."""
         selected_seconds = self._seconds[self._current_indices]
@@ -155,7 +145,8 @@ class StreamPositions:
         }
         header = self._selection, self._start, self._catalog.generation
         request_second = self._request_second if LATEST in seconds else None
-        return Cursor(*header, links, sensors, request_second=request_second)
+        revision = self._catalog.revision
+        return Cursor(*header, links, sensors, request_second=request_second, revision=revision)
 
     def _get_index(self, sensor: SensorInfo) -> int:
         return self._offsets[sensor.link] + sensor.address
@@ -203,7 +194,7 @@ class StreamPositions:
             # A cursor with completed counts has already passed its empty installations.
             is_new = cursor.generation is None or cursor.address_seconds
             return chain[-1 if is_new else index], second
-        # A change that is repeated after a restore ends a completed installation later.
+        # A seal, a correction or a repeated change can end a completed installation later.
         return _find_installation(chain, index, second), second
 
 
@@ -233,22 +224,6 @@ def _select_chains(
         for sensor_id, whole_chain in catalog.chains.items()
         if (chain := [each for each in whole_chain if each.address in selected.get(each.link, ())])
     }
-
-
-def _is_change_undone(
-    chain: Sequence[SensorInfo], selected: Sequence[SensorInfo], completed_count: int, second: int
-) -> bool:
-    """Return whether the cursor's installation is missing, or has yet to move back to `second`."""
-    if second == LATEST:
-        return False
-    if completed_count >= len(chain):
-        return True
-    sensor = chain[completed_count]
-    is_provisional = sensor.is_start_provisional and is_collectable(sensor)
-    return is_provisional and any(
-        each in selected and second < get_installed_range(each)[1]
-        for each in chain[:completed_count]
-    )
 
 
 def _convert_address_seconds(chain: Sequence[SensorInfo], seconds: list[int]) -> tuple[int, int]:

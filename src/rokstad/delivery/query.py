@@ -33,9 +33,9 @@ from rokstad.delivery.selection import Catalog, SelectedDevice
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import SensorInfo, get_preempted_start
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import get_installed_range, get_revision
 from rokstad.storage.aggregation import estimate_row_count
 from rokstad.storage.coverage import expand_runs
 
@@ -73,13 +73,17 @@ class Page:
         for sensor, start, end in self.segments:
             if sensor.link not in requests:
                 requests[sensor.link] = ReadRequest(
-                    sensor.link, [], self.grid, is_large=self.is_large
+                    sensor.link,
+                    [],
+                    self.grid,
+                    is_large=self.is_large,
+                    is_device_query=isinstance(sensor, SelectedDevice),
                 )
             request = requests[sensor.link]
             request.spans.append((sensor.address, start, end))
             if sensor.address not in request.sensors:
                 request.sensors[sensor.address] = replace(
-                    sensor, description="", attributes=(), changes=()
+                    sensor, description="", attributes=(), changes=(), sealed_gaps=None
                 )
             for flagged in self.options.annotations.find_flagged_ranges(sensor, start, end):
                 add_range(request.flagged.setdefault(sensor.address, []), *flagged)
@@ -156,7 +160,7 @@ class QueryPlan:
         options: RowOptions = DEFAULT_ROW_OPTIONS,
     ) -> None:
         """`extents` has the result of `StoredSeries.find_extent`, by link and address."""
-        self._sensors = sensors
+        self._sensors, self.revision = sensors, get_revision(sensors)
         self._grid, self._row_grid = grid, grid or SECONDS
         self._options = options
         self.schema = options.schema if grid is None else INTERVAL_SCHEMA
@@ -173,7 +177,7 @@ class QueryPlan:
 
     def encode_snapshot(self) -> str:
         """Return the text with which `continue_result` restores these rows."""
-        return encode_snapshot(self._sensors, self._starts, self._ends)
+        return encode_snapshot(self._sensors, self._starts, self._ends, self.revision)
 
     def continue_result(
         self, catalog: Catalog, last_row: tuple[str, int] | None, snapshot: Snapshot | None
@@ -281,9 +285,6 @@ def _join_extents(
         )
         position = MIN_SECOND
         for index, (sensor, start, end) in enumerate(bounds):
-            has_begun = end > (get_preempted_start(sensor) or end)
-            if sensor.is_end_redated and not (has_begun or isinstance(sensor, SelectedDevice)):
-                end = min(end, get_installed_range(sensor)[1])
             if index < newest:
                 end = max(end, get_installed_range(sensor)[1])
             joined.append((max(start, position), end))

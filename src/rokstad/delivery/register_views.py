@@ -7,6 +7,8 @@ from datetime import datetime
 from rokstad.delivery.annotations import Annotation, AnnotationType
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime
 from rokstad.protocol.inventory import Change, ChangeAction, SensorInfo
+from rokstad.series.corrections import InstallationReport
+from rokstad.series.register import needs_seal
 
 # The changes with which an installation can begin.
 _INITIAL_ACTIONS = ("added", "replaced", "moved", "reconfigured")
@@ -36,7 +38,8 @@ class ChangeView:
 class InstallationView:
     """One device of a sensor, which covers `[start, end)` of link time. Null is unbounded.
 
-    `action` and `reason` are those of the change with which it began.
+    `action` and `reason` are those of the change with which it began. `is_sealed` is false while
+    its start, its end or its `lost` seconds are not yet final.
     """
 
     sensor_id: str
@@ -56,6 +59,9 @@ class InstallationView:
     attributes: dict[str, str]
     is_abandoned: bool
     changes: list[ChangeView]
+    # Hexadecimal, or empty for one from `cluster init` or from before release 0.3.0.
+    installation_id: str = ""
+    is_sealed: bool = True
 
 
 @dataclass(slots=True)
@@ -63,6 +69,33 @@ class InstallationList:
     """Body of /installations. Those of one sensor are adjacent and in time order."""
 
     installations: list[InstallationView]
+
+
+@dataclass(slots=True)
+class ExcludedRange:
+    """Stored readings of one device in `[start, end)`, which its sensor's series does not have."""
+
+    sensor_id: str
+    link: str
+    address: int
+    start: datetime
+    end: datetime
+
+
+@dataclass(slots=True)
+class ExcludedList:
+    """Body of /installations/excluded, by installation and time."""
+
+    excluded: list[ExcludedRange]
+
+
+@dataclass(slots=True)
+class InclusionResult:
+    """The new `revision` of the register, and the range in which it has changed rows."""
+
+    revision: int
+    start: datetime
+    end: datetime
 
 
 @dataclass(slots=True)
@@ -92,6 +125,22 @@ class AnnotationList:
 def build_installation_list(sensors: Iterable[SensorInfo]) -> InstallationList:
     """Return a view of each installation."""
     return InstallationList(list(map(_build_installation_view, sensors)))
+
+
+def build_excluded_list(reports: Iterable[InstallationReport]) -> ExcludedList:
+    """Return a view of each excluded range."""
+    return ExcludedList(
+        [
+            ExcludedRange(
+                report.sensor.sensor_id,
+                report.sensor.link,
+                report.sensor.address,
+                *map(convert_to_datetime, each),
+            )
+            for report in reports
+            for each in report.excluded
+        ]
+    )
 
 
 def build_annotation_list(
@@ -153,6 +202,8 @@ def _build_installation_view(sensor: SensorInfo) -> InstallationView:
         dict(sensor.attributes),
         sensor.is_abandoned,
         list(map(_build_change_view, sensor.changes)),
+        f"{sensor.installation_id:016x}" if sensor.installation_id else "",
+        not (needs_seal(sensor) or sensor.is_start_unsealed),
     )
 
 

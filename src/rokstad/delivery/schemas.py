@@ -14,6 +14,10 @@ ROW_COUNT_HEADER = "Rokstad-Row-Count"
 SNAPSHOT_HEADER = "Rokstad-Snapshot"
 # The key of the snapshot in the schema metadata of an Arrow result.
 SNAPSHOT_KEY = b"snapshot"
+# The header that has the revision of the register to which a result belongs.
+REVISION_HEADER = "Rokstad-Revision"
+# The key of that revision in the schema metadata of an Arrow result.
+REVISION_KEY = b"revision"
 # The header that has the generation of the answering node's configuration.
 GENERATION_HEADER = "Rokstad-Generation"
 # The header that identifies the copies of one change.

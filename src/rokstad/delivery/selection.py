@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import get_installed_range, get_revision, has_bounds
 
 # A longer selection builds its sensors on each access, so that it takes little memory.
 _MAX_LISTED_INSTALLATIONS = 4096
@@ -60,7 +60,7 @@ def group_addresses(sensors: Iterable[SensorInfo]) -> dict[str, list[int]]:
 
 
 class SelectedDevice(SensorInfo, frozen=True):
-    """An installation whose query includes the readings after a redated end."""
+    """An installation whose query includes its excluded readings."""
 
 
 def select_device(sensors: Iterable[SensorInfo], address: int) -> list[SensorInfo]:
@@ -85,9 +85,18 @@ class Catalog:
     commands can give them other addresses.
     """
 
-    def __init__(self, links: dict[str, Sequence[SensorInfo]], generation: int) -> None:
+    def __init__(
+        self,
+        links: dict[str, Sequence[SensorInfo]],
+        generation: int,
+        revision: int = 0,
+        restore_revision: int = 0,
+    ) -> None:
         self.generation = generation
         self.links = links
+        # The register's revision, and the one that its latest restore began.
+        self.revision, self.restore_revision = revision, restore_revision
+        self.link_revisions = dict.fromkeys(links, 0)
         # An installation's index is its position in the concatenation of the sorted links.
         self._link_names = sorted(links)
         self._first_indices = [0, *accumulate(len(links[link]) for link in self._link_names)]
@@ -105,7 +114,10 @@ class Catalog:
                 id_checksums.append(zlib.crc32(sensor.sensor_id.encode()))
                 dams.append(self._dam_codes.setdefault(sensor.dam, len(self._dam_codes)))
                 kinds.append(self._kind_codes.setdefault(sensor.kind, len(self._kind_codes)))
-                if sensor.valid_from is not None or sensor.valid_until is not None:
+                if has_bounds(sensor):
+                    self.link_revisions[link] = max(
+                        self.link_revisions[link], get_revision([sensor])
+                    )
                     chain = self.chains.setdefault(sensor.sensor_id, [])
                     insort(chain, sensor, key=get_installed_range)
         self._id_checksums = np.array(id_checksums, "<u4")
@@ -158,11 +170,6 @@ class Catalog:
             )
             if part.size
         }
-
-    def find_last_successor(self, sensor: SensorInfo) -> SensorInfo | None:
-        """Return the newest installation of the sensor, unless that is `sensor`."""
-        last = self.chains.get(sensor.sensor_id, [sensor])[-1]
-        return None if (last.link, last.address) == (sensor.link, sensor.address) else last
 
     def get_sort_key(self, sensor_id: str) -> tuple[str, int]:
         """Return the key that orders a sensor in results."""

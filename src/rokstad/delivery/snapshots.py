@@ -15,6 +15,7 @@ from rokstad.delivery.opaque_text import decode_text, encode_text
 from rokstad.delivery.selection import group_addresses
 from rokstad.errors import ConflictError, InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.register import get_revision
 
 _VERSION_PREFIX = "1."
 
@@ -25,7 +26,7 @@ class ResultChangedError(ConflictError):
     def __init__(self) -> None:
         super().__init__(
             "the result cannot be continued: its snapshot is from another query, or its readings "
-            "have since expired or been redated; repeat the query from its beginning"
+            "have since expired or been corrected; repeat the query from its beginning"
         )
 
 
@@ -37,12 +38,17 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     id_checksum: int
     starts: bytes
     ends: bytes
+    # That of the newest correction of a selected installation.
+    revision: int = 0
 
     def select_installations(self, sensors: Sequence[SensorInfo]) -> list[SensorInfo]:
         """Return those of `sensors` that the first query selected."""
         last_addresses = self.last_addresses
         selected = [each for each in sensors if each.address <= last_addresses.get(each.link, -1)]
-        if _compute_id_checksum(selected) != self.id_checksum:
+        if (_compute_id_checksum(selected), get_revision(selected)) != (
+            self.id_checksum,
+            self.revision,
+        ):
             raise ResultChangedError
         return selected
 
@@ -54,11 +60,13 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
         return starts, ends
 
 
-def encode_snapshot(sensors: Sequence[SensorInfo], starts: IntArray, ends: IntArray) -> str:
+def encode_snapshot(
+    sensors: Sequence[SensorInfo], starts: IntArray, ends: IntArray, revision: int
+) -> str:
     """Return the opaque text for a result that has `[starts, ends)` of `sensors`."""
     last_addresses = {link: max(each) for link, each in group_addresses(sensors).items()}
     bounds = pack_symbols(starts), pack_symbols(ends)
-    snapshot = Snapshot(last_addresses, _compute_id_checksum(sensors), *bounds)
+    snapshot = Snapshot(last_addresses, _compute_id_checksum(sensors), *bounds, revision)
     return _VERSION_PREFIX + encode_text(snapshot)
 
 

@@ -4,12 +4,13 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.collector.backlog_guard import decode_unverified_starts
-from rokstad.collector.inventory_guard import collect_ends, decode_ends, get_saved_ends
+from rokstad.configuration.model import Configuration
 from rokstad.delivery.cursor import LATEST
-from rokstad.delivery.messages import LinkDelta, LinkPoll, Span
+from rokstad.delivery.messages import LinkDelta, LinkPoll, ReadRequest, Span
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
@@ -21,9 +22,9 @@ from rokstad.protocol.records import (
     NewestReading,
     Record,
 )
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import get_installed_range, get_revision, has_unsealed_gaps, needs_seal
 from rokstad.series.stored import SpanPlan, StoredSeries
-from rokstad.storage.summary import get_horizon
+from rokstad.storage.summary import get_horizon, get_sealed_generation
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.
 _CACHED_BLOCK_COUNT = 3
@@ -41,6 +42,10 @@ class LinkSource:
 
     def __init__(self, summary: LinkSummary, sensors: Sequence[SensorInfo]) -> None:
         self.sensors = sensors
+        self.unsealed = list(filter(needs_seal, sensors))
+        self.revision = get_revision(sensors)
+        # The newest generation of the configuration that is known to have `sensors`.
+        self._generation = 0
         self._summary = summary
         self._recent_blocks: dict[int, list[Block]] = defaultdict(list)
         self._installation_ends = {
@@ -57,8 +62,10 @@ class LinkSource:
         # By address: a second at which a stream waits. Newest readings leave one in every series
         # of a backlog, and few of those change between two polls.
         self._undecoded_seconds: dict[int, int] = {}
-        # A value of `ENDS_KEY`, and the result of `find_hidden_ends` for it.
-        self._hidden_ends: tuple[bytes, dict[int, int]] = b"", {}
+        # The addresses that deliver nothing until a seal is recorded.
+        self._withheld_addresses = {
+            each.address for each in sensors if each.is_start_unsealed or has_unsealed_gaps(each)
+        }
         self.scan_summary()
 
     def scan_summary(self) -> None:
@@ -87,23 +94,23 @@ class LinkSource:
                 blocks.append(record)
                 del blocks[:-_CACHED_BLOCK_COUNT]
 
-    def get_series(self, address: int) -> StoredSeries:
+    def get_series(self, address: int, *, is_device_query: bool = False) -> StoredSeries:
         """Return the series of `address`, which a sender with a newer inventory may name."""
         if not 0 <= address < len(self.sensors):
             raise UnavailableError(f"its owner's inventory has no address {address} yet")
-        return StoredSeries(self.sensors[address], self._summary)
+        return StoredSeries(self.sensors[address], self._summary, is_device_query=is_device_query)
 
-    def list_extensible_installations(self) -> list[SensorInfo]:
-        """Return the installations that have a `valid_until`, but no redated or final end."""
-        ended = map(self.get_series, self._installation_ends)
-        return [series.sensor for series in ended if series.is_extensible]
+    def has_all_seals(self, configuration: Configuration) -> bool:
+        """Return whether `sensors` has every boundary that an owner of the link has sealed.
 
-    def find_hidden_ends(self) -> dict[int, int]:
-        """Return, by address, the ends that a gateway has shown to precede the inventory's."""
-        if (value := get_saved_ends(self._summary)) != self._hidden_ends[0]:
-            ends = decode_ends(value).list_new_ends(collect_ends(self.sensors))
-            self._hidden_ends = value, ends
-        return self._hidden_ends[1]
+        `configuration` is this node's. A node that lags, or whose disk is old, must serve no row.
+        """
+        generation = get_sealed_generation(self._summary)
+        if self._generation < generation and self.sensors == configuration.links.get(
+            self.sensors[0].link
+        ):
+            self._generation = configuration.generation
+        return generation <= self._generation
 
     def has_unverified_prefix(self, address: int, start: int, end: int = MAX_SECOND) -> bool:
         """Return whether `[start, end)` has seconds before a first sample that a loss preceded.
@@ -119,26 +126,52 @@ class LinkSource:
         return is_prefix and address in decode_unverified_starts(saved.value)
 
     def get_recent_blocks(self, address: int) -> Sequence[Block]:
-        """Return the cached blocks of `address`."""
-        return self._recent_blocks.get(address, ())
+        """Return the cached blocks of `address` that are wholly in its series."""
+        blocks = self._recent_blocks.get(address, [])
+        if address in self._withheld_addresses or self.sensors[address].is_abandoned:
+            return ()
+        if (end := self._installation_ends.get(address)) is not None:
+            return [block for block in blocks if block.end <= end]
+        return blocks
 
     def get_newest_reading(self, address: int) -> NewestReading | None:
         """Return the last reading of the installation that arrived ahead of its block.
 
-        It is after `valid_until` if it was stored before the owner learned of that end.
+        It can be after `valid_until`, if it was stored before the owner learned of that end and no
+        operator has corrected the end.
         """
-        start, _ = get_installed_range(self.sensors[address])
-        newest = self._summary.newest.get(address)
-        return newest if newest and start <= newest.second else None
+        sensor, newest = self.sensors[address], self._summary.newest.get(address)
+        start, end = get_installed_range(sensor)
+        if newest is None or start <= newest.second < end:
+            return newest
+        is_late = newest.second >= max(end, sensor.scheduled_start or end)
+        return newest if is_late and not sensor.corrections else None
 
     def get_link_end(self) -> int:
         """Return the end of the newest series."""
         return int(self._series_ends.max())
 
-    def plan_span(self, span: Span) -> SpanPlan:
-        """Return the state of the seconds of `span`."""
-        address, start, end = span
-        return self.get_series(address).plan_span(start, end)
+    def plan_spans(self, request: ReadRequest, *, has_read_quorum: bool = True) -> list[SpanPlan]:
+        """Return the state of each span, or raise UnavailableError if one is not yet certain."""
+        plans = []
+        for address, start, end in request.spans:
+            series = self.get_series(address, is_device_query=request.is_device_query)
+            sensor = request.sensors.get(address, series.sensor)
+            is_installed = series.start <= start and end <= series.end
+            if not is_installed or sensor.corrections != series.sensor.corrections:
+                raise UnavailableError(f"the installations of {sensor.sensor_id!r} have changed")
+            if not series.is_sealed(start, end):
+                raise UnavailableError(f"a change of {sensor.sensor_id!r} is not yet sealed")
+            if not has_read_quorum and series.list_unsealed_gaps(start, end):
+                raise UnavailableError("a majority of its replicas has not recovered")
+            # The sender can have a newer valid range.
+            series.sensor = replace(sensor, sealed_gaps=series.sensor.sealed_gaps)
+            plans.append(series.plan_span(start, end))
+        return plans
+
+    def accepts_poll(self, poll: LinkPoll, configuration: Configuration) -> bool:
+        """Return whether this owner has the rows of the revision that `poll` names."""
+        return poll.revision == self.revision and self.has_all_seals(configuration)
 
     def plan_poll(
         self, poll: LinkPoll, max_rows: int, *, has_read_quorum: bool = True
@@ -148,46 +181,24 @@ class LinkSource:
         The most delayed sensors come first. The row count exceeds `max_rows` by less than an hour
         of one sensor, plus a row for each position that is LATEST, since all those are resolved.
 
-        Without a read quorum, the summary may lack acknowledged blocks. Then an installation is
-        complete only at a redated or final end, an abandoned one has no lost seconds, and none is
-        read beyond a hidden end or from before an unverified start. An extensible one is complete
-        only for a predecessor check.
+        Without a read quorum, the summary may lack acknowledged blocks. Then only sealed gaps of an
+        abandoned installation are lost, and none is read from before an unverified start.
         """
         positions = unpack_symbols([poll.positions])[: len(self.sensors)]
         ends = self._series_ends[: positions.size].copy()
         delta, plans, row_count = LinkDelta(), [], 0
         for address, end in self._installation_ends.items():
-            if address >= positions.size:
+            if address >= positions.size or (position := positions[address]) == MAX_SECOND:
                 continue
-            series = self.get_series(address)
-            ends[address] = min(ends[address], series.final_end)
-            if positions[address] == LATEST:
-                continue
-            if address in poll.superseded and series.is_extensible:
-                # An absent replica may have a final end that excludes the later readings.
+            sensor, is_superseded = self.sensors[address], address in poll.superseded
+            if position != LATEST and (is_superseded or sensor.is_abandoned):
                 ends[address] = end
-                # Nothing is collected beyond `end`, and no final end follows before a recovery.
-                is_passed = positions[address] >= max(end, series.get_stored_end())
-                if poll.is_predecessor_check and is_passed and not has_read_quorum:
-                    delta.completed.append(address)
-                continue
-            # Unlike a block, a newest reading after the end extends only a retired series.
-            ends[address] = min(ends[address], max(end, series.get_stored_end()))
-            if series.sensor.is_end_redated:
-                ends[address] = end
-            elif address in poll.superseded or self.sensors[address].is_abandoned:
-                ends[address] = max(end, ends[address])
-            is_end_known = (
-                has_read_quorum
-                or series.sensor.is_end_redated
-                or positions[address] >= series.final_end
-            )
-            if address in poll.superseded and is_end_known and positions[address] >= ends[address]:
+            else:
+                stored_end = self.get_series(address).get_stored_end()
+                ends[address] = LATEST if stored_end == MIN_SECOND else stored_end
+            is_sealed = not (sensor.is_end_unsealed or sensor.is_start_unsealed)
+            if is_superseded and is_sealed and position >= end:
                 delta.completed.append(address)
-        if not has_read_quorum and (hidden_ends := self.find_hidden_ends()):
-            delta.completed = [each for each in delta.completed if each not in hidden_ends]
-            for address in hidden_ends.keys() & range(ends.size):
-                ends[address] = min(ends[address], hidden_ends[address])
         addresses = np.flatnonzero(positions < ends)
         pending = zip(positions[addresses].tolist(), addresses.tolist(), strict=True)
         for position, address in sorted(pending):
@@ -220,24 +231,21 @@ class LinkSource:
         """Return the readable prefix of `span`, or record in `delta` why it has none."""
         address, start, end = span
         series = self.get_series(address)
-        first = series.get_start()
-        if first is not None and start < first and series.may_start_earlier():
-            delta.waiting[address] = None
-            return None
-        if not has_read_quorum and self.has_unverified_prefix(address, start):
+        if address in self._withheld_addresses or (
+            not has_read_quorum and self.has_unverified_prefix(address, start)
+        ):
             delta.waiting[address] = None if start == MIN_SECOND else start
             return None
-        start = max(start, get_horizon(self._summary) if first is None else first)
+        start = series.clamp_to_start(start)
         if start >= end:
             delta.blocks.append(Block(address, end, end, b""))  # Only advances the position.
             return None
         plan = series.plan_span(
             start, min(end, (start // _CATCH_UP_SECONDS + 1) * _CATCH_UP_SECONDS)
         )
-        is_loss_final = has_read_quorum and not series.sensor.is_end_provisional
-        blocking = (
-            plan.uncovered if series.sensor.is_abandoned and not is_loss_final else plan.undecoded
-        )
+        blocking = plan.undecoded
+        if series.sensor.is_abandoned and not has_read_quorum:
+            blocking = series.list_unsealed_gaps(plan.start, plan.end)
         if not blocking:
             return plan
         if blocking[0][0] > start:
@@ -248,8 +256,8 @@ class LinkSource:
         return None
 
     def _find_cached_blocks(self, address: int, start: int, end: int) -> list[Block]:
-        blocks = []
-        for block in self._recent_blocks.get(address, ()):
+        blocks: list[Block] = []
+        for block in self.get_recent_blocks(address):
             if block.start < start < block.end:
                 symbols = unpack_symbols([block.payload])[start - block.start :]
                 block = Block(address, start, block.end, pack_symbols(symbols))

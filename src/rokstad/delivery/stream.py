@@ -4,7 +4,6 @@ A position advances only together with the batch that holds the readings before 
 of a batch resumes the stream with no gap or repeat.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
@@ -17,9 +16,16 @@ from rokstad.delivery.cursor import LATEST, Cursor, encode_cursor
 from rokstad.delivery.messages import LinkDelta, LinkPoll
 from rokstad.delivery.positions import StreamPositions
 from rokstad.delivery.selection import Catalog
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_optional_second
-from rokstad.delivery.views import Checkpoint, WaitingSensor
+from rokstad.delivery.times import (
+    MAX_SECOND,
+    MIN_SECOND,
+    convert_optional_second,
+    convert_to_datetime,
+)
+from rokstad.delivery.views import ChangedRange, Checkpoint, WaitingSensor
+from rokstad.errors import UnavailableError
 from rokstad.protocol.records import Block
+from rokstad.series.register import find_changed_ranges
 
 MAX_LISTED_WAITING = 100
 
@@ -34,6 +40,8 @@ class OrderedStream:
     def __init__(self, cursor: Cursor, catalog: Catalog) -> None:
         self.catalog = catalog
         self._positions = StreamPositions(cursor, catalog)
+        # Only the first checkpoint lists them, since its cursor has the new revision.
+        self._changed_ranges = _list_changed_ranges(cursor, catalog)
         # By link: the addresses whose position in the outstanding poll is LATEST.
         self._latest_addresses: dict[str, list[int]] = {}
         # By link: `LinkDelta.waiting` of the last answer.
@@ -62,7 +70,8 @@ class OrderedStream:
         """Return the request for the next readings of `link`."""
         seconds = self._positions.seconds[link]
         self._latest_addresses[link] = np.flatnonzero(seconds == LATEST).tolist()
-        return LinkPoll(pack_symbols(seconds), self._positions.superseded[link].copy())
+        superseded = self._positions.superseded[link].copy()
+        return LinkPoll(pack_symbols(seconds), superseded, self.catalog.link_revisions[link])
 
     def apply_deltas(
         self, deltas: Mapping[str, LinkDelta], options: RowOptions = DEFAULT_ROW_OPTIONS
@@ -105,26 +114,6 @@ class OrderedStream:
         starts = {address: end - 1 for address, end in enumerate(ends) if end > MIN_SECOND}
         self._set_latest_positions(link, starts, {})
 
-    def build_predecessor_polls(self) -> dict[str, LinkPoll]:
-        """Return polls that ask whether the installations end before the resolved positions."""
-        seconds: dict[str, dict[int, int]] = defaultdict(dict)
-        for sensor, second in self._positions.list_skipped_installations():
-            seconds[sensor.link][sensor.address] = second
-        polls = {}
-        for link, link_seconds in seconds.items():
-            positions = np.full(len(self.catalog.links[link]), MAX_SECOND)
-            positions[list(link_seconds)] = list(link_seconds.values())
-            polls[link] = LinkPoll(
-                pack_symbols(positions), set(link_seconds), is_predecessor_check=True
-            )
-        return polls
-
-    def return_to_predecessors(self, deltas: Mapping[str, LinkDelta]) -> None:
-        """Read each sensor in its first installation that the answer to those polls leaves open."""
-        for sensor, second in reversed(self._positions.list_skipped_installations()):
-            if sensor.link in deltas and sensor.address not in deltas[sensor.link].completed:
-                self._positions.select_installation(sensor, second)
-
     def _set_latest_positions(
         self, link: str, starts: Mapping[int, int], waiting: dict[int, int | None]
     ) -> None:
@@ -157,4 +146,29 @@ class OrderedStream:
         # A link whose selected sensors are all being read on other links delays nothing.
         positions = self._positions.seconds
         needed = (link for link in unavailable_links if positions[link].min() < MAX_SECOND)
-        return Checkpoint(cursor, len(waiting), listed, sorted(needed))
+        changed, self._changed_ranges = self._changed_ranges, []
+        revision = self.catalog.revision
+        return Checkpoint(cursor, len(waiting), listed, sorted(needed), revision, changed)
+
+
+def _list_changed_ranges(cursor: Cursor, catalog: Catalog) -> list[ChangedRange]:
+    """Return the selected rows that may differ from those of the revision of `cursor`."""
+    if cursor.generation is None or cursor.revision == catalog.revision:
+        return []
+    if cursor.revision > catalog.revision:
+        raise UnavailableError(
+            f"the cursor has revision {cursor.revision} of the register, and this node has only "
+            f"{catalog.revision}"
+        )
+    if cursor.revision < catalog.restore_revision:
+        return [ChangedRange(None, None, None)]
+    changed = find_changed_ranges(catalog.select_installations(cursor.selection), cursor.revision)
+    return [
+        ChangedRange(
+            sensor_id,
+            convert_to_datetime(start),
+            None if end == MAX_SECOND else convert_to_datetime(end),
+        )
+        for sensor_id, ranges in changed.items()
+        for start, end in ranges
+    ]

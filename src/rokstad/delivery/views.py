@@ -237,10 +237,27 @@ class WaitingSensor:
 
 
 @dataclass(slots=True)
+class ChangedRange:
+    """Rows in `[start, end)` that a new revision of the register may have changed.
+
+    Null is unbounded. After a restore, `sensor_id` is null too: any row may have changed.
+    """
+
+    sensor_id: str | None
+    start: datetime | None
+    end: datetime | None
+
+
+@dataclass(slots=True)
 class Checkpoint:
-    """The state of a stream after a batch. `waiting` lists at most 100 of `waiting_count`."""
+    """The state of a stream after a batch. `waiting` lists at most 100 of `waiting_count`.
+
+    `changed` is empty unless `revision` is newer than that of the previous cursor.
+    """
 
     cursor: str
     waiting_count: int
     waiting: list[WaitingSensor]
     unavailable_links: list[str]
+    revision: int = 0
+    changed: list[ChangedRange] = field(default_factory=list)

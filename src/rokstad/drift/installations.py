@@ -10,8 +10,7 @@ from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.quantizer import compute_step
 from rokstad.drift.reference import Reference
 from rokstad.protocol.inventory import SensorInfo, is_new_instrument
-from rokstad.protocol.ranges import Range
-from rokstad.storage.coverage import MAX_SECOND
+from rokstad.series.register import get_installed_range
 
 # One sensor's installations on a link, oldest first.
 Series = Sequence[SensorInfo]
@@ -25,14 +24,6 @@ def group_series(sensors: Iterable[SensorInfo]) -> list[Series]:
     return list(series.values())
 
 
-def get_period(sensor: SensorInfo) -> Range:
-    """Return the seconds for which an installation provides its series."""
-    return (
-        -MAX_SECOND if sensor.valid_from is None else sensor.valid_from,
-        MAX_SECOND if sensor.valid_until is None else sensor.valid_until,
-    )
-
-
 def list_comparable_addresses(sensors: Iterable[SensorInfo], reference: Reference) -> set[int]:
     """Return all addresses of the reference's sensor, and those of its neighbours' instruments."""
     addresses = set()
@@ -42,7 +33,7 @@ def list_comparable_addresses(sensors: Iterable[SensorInfo], reference: Referenc
             addresses.update(members)
         elif not set(reference.addresses).isdisjoint(members):
             ids = list(accumulate(int(is_new_instrument(sensor)) for sensor in series))
-            index = sum(get_period(sensor)[0] <= reference.second for sensor in series[1:])
+            index = sum(get_installed_range(sensor)[0] <= reference.second for sensor in series[1:])
             addresses.update(compress(members, (each == ids[index] for each in ids)))
     return addresses
 
@@ -61,13 +52,15 @@ class GroupInstallations:
             if sensor.interval_seconds == interval_seconds
         ]
         self._columns = np.array([self.columns[sensor.address] for sensor in self.sensors])
-        self._starts, self._ends = np.array([get_period(sensor) for sensor in self.sensors]).T
+        self._starts, self._ends = np.array(
+            [get_installed_range(sensor) for sensor in self.sensors]
+        ).T
         self._steps = np.array([compute_step(sensor.error_bound) for sensor in self.sensors])
         self.max_steps = np.zeros(len(series))
         np.maximum.at(self.max_steps, self._columns, self._steps)
         # The column and the first second of each instrument that may have another offset.
         self._replacements = [
-            (column, get_period(sensor)[0])
+            (column, get_installed_range(sensor)[0])
             for column, each in enumerate(series)
             for sensor in each[1:]
             if is_new_instrument(sensor)

@@ -10,11 +10,11 @@ import numpy as np
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_values
 from rokstad.drift.group import SHORT_ROW_SECONDS, SensorGroup
-from rokstad.drift.installations import get_period
 from rokstad.drift.means import MeanTable
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Record
 from rokstad.protocol.validity import Validity, get_validity
+from rokstad.series.register import get_installed_range
 from rokstad.storage.aggregation import read_rollups
 from rokstad.storage.coverage import Coverage, SensorRange, clip_ranges
 from rokstad.storage.store import Store
@@ -37,7 +37,7 @@ class BlockIntake:
             for sensor in group.installations.sensors
         }
         self._periods = {
-            sensor.address: get_period(sensor)
+            sensor.address: get_installed_range(sensor)
             for group in groups
             for sensor in group.installations.sensors
         }
@@ -63,7 +63,7 @@ class BlockIntake:
                 senders.extend(
                     column
                     for column, sensor in enumerate(group.sensors)
-                    if ends[column] and get_period(sensor)[1] >= end
+                    if ends[column] and get_installed_range(sensor)[1] >= end
                 )
                 _load_tables(group, store, covered, end)
 
@@ -170,7 +170,9 @@ def _load_table(
     rows = (end - 1) // table.row_seconds + np.arange(1 - table.capacity, 2)
     edges, sensors = rows * table.row_seconds, group.installations.sensors
     # The store may have blocks that are not yet committed, and would then count twice.
-    included = [clip_ranges(covered.get(each.address, ()), *get_period(each)) for each in sensors]
+    included = [
+        clip_ranges(covered.get(each.address, ()), *get_installed_range(each)) for each in sensors
+    ]
     rollups = read_rollups(store, sensors[0].link, sensors, edges, included)
     columns = [group.columns[sensor.address] for sensor in sensors]
     means, counts = np.zeros(table.shape), np.zeros(table.shape, np.int64)

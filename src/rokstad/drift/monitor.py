@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from rokstad.arrays import FloatArray
 from rokstad.drift.factors import MIN_GROUP_SIZE, OUTLIER_SCORE, count_tolerated_outliers
 from rokstad.drift.group import SETTLING_ROWS, Candidate, SensorGroup
-from rokstad.drift.installations import get_period, group_series
+from rokstad.drift.installations import group_series
 from rokstad.drift.intake import BlockIntake
 from rokstad.drift.reference import RETURN_ROWS, Reference
 from rokstad.drift.retained import RetainedReferences, omit_departed
 from rokstad.drift.state import Acceptance, Departure, RetainedReference
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Record
+from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import Coverage, SensorRange
 from rokstad.storage.store import Store
 
@@ -78,7 +79,7 @@ class DriftMonitor:
         retired = {
             each.address
             for each in sensors
-            if get_period(each)[1] <= second and not has_moved(each)
+            if get_installed_range(each)[1] <= second and not has_moved(each)
         }
         for address in retired:
             self._retained.entries.pop(address, None)

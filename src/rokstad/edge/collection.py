@@ -68,6 +68,5 @@ class Collection:
         """Keep what the gateway knows of the cluster's rates and register."""
         grants = replace(self.collector.get_open_grants(), rate_revision=self._rate_revision)
         if inherited := self._inherited:
-            ends, starts = inherited.inventory_ends, inherited.fixed_starts
-            return replace(grants, inventory_ends=ends, fixed_starts=starts)
+            return replace(grants, sealed_generation=inherited.sealed_generation)
         return grants

@@ -16,6 +16,7 @@ class EndRequest(msgspec.Struct, array_like=True):
     second: int | None
     abandons_backlog: bool
     administrator_second: int | None = None
+    replaces_readings: bool = False
 
 
 # The reply is the second at which the installations end.

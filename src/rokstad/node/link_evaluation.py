@@ -25,8 +25,9 @@ from rokstad.ownership.link_tasks import (
 from rokstad.processes import wait_for_event
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, NewestReading, Record, SymbolRecord
+from rokstad.series.register import get_source, has_bounds
 from rokstad.series.stored import StoredSeries
-from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange, clip_ranges
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange
 
 # The period of a worker's steps, unless its queue or a request asks for one earlier.
 _TICK_SECONDS = 2.0
@@ -65,8 +66,7 @@ _delay_log = _DelayLog()
 class ReadingFeed:
     """The committed readings of a link: from a queue, or from the store if that missed any.
 
-    It omits a device's readings from before its installation, and those after a redated or final
-    end, which are not part of any series.
+    It omits the readings that the register excludes from their sensor's series.
     """
 
     def __init__(self, context: NodeContext, owned: OwnedLink) -> None:
@@ -74,26 +74,18 @@ class ReadingFeed:
         self._records: list[SymbolRecord] = []
         # Whether the summary may have readings that are neither evaluated nor queued.
         self.is_behind = True
-        # The last result of `get_series_end` for each ended installation.
-        self._series_ends: dict[int, int] = {}
         self.wakeup, self.wakeup_count = asyncio.Event(), DEFAULT_WAKEUP_COUNT
 
     @cached_property
     def _installation_starts(self) -> dict[int, int]:
-        sensors = self._owned.sensors
-        return {each.address: each.valid_from for each in sensors if each.valid_from is not None}
+        sources = map(get_source, filter(has_bounds, self._owned.sensors))
+        return {source.stream_id: source.start for source in sources}
 
     def get_series_end(self, address: int) -> int:
-        """Return the second from which a successor supersedes `address`, or MAX_SECOND."""
+        """Return the second from which `address` supplies no reading, or MAX_SECOND."""
         # Like the rules, this inventory can be newer than that of the epoch.
         sensors = self._context.configuration.links[self._owned.link]
-        if address >= len(sensors) or sensors[address].valid_until is None:
-            return MAX_SECOND
-        end = StoredSeries(sensors[address], self._owned.summary).end_limit
-        # A reading after a preempted start adds the omitted earlier ones to the series.
-        self.is_behind |= end > self._series_ends.get(address, end)
-        self._series_ends[address] = end
-        return end
+        return get_source(sensors[address]).end if address < len(sensors) else MAX_SECOND
 
     def list_newest_readings(self) -> list[NewestReading]:
         """Return the stored readings that have arrived ahead of their blocks."""
@@ -133,12 +125,11 @@ class ReadingFeed:
             return [], False
         self.is_behind = False
         covered = self._owned.summary.covered.copy()
-        for address in list(covered):
-            start = self._installation_starts.get(address, MIN_SECOND)
-            if (bounds := (start, self.get_series_end(address))) == (MIN_SECOND, MAX_SECOND):
-                continue
-            if installed := clip_ranges(covered.pop(address), *bounds):
-                covered[address] = installed
+        sensors = self._context.configuration.links[self._owned.link]
+        for sensor in filter(has_bounds, sensors):
+            covered.pop(sensor.address, None)
+            if installed := StoredSeries(sensor, self._owned.summary).covered:
+                covered[sensor.address] = list(installed)
         ranges = list(islice(find_missing(covered), _MAX_CATCH_UP_RANGES))
         blocks = await self.read_blocks(ranges, _MAX_CATCH_UP_READINGS)
         is_partial = sum(block.end - block.start for block in blocks) < _count_readings(ranges)

@@ -43,7 +43,7 @@ def create_monitoring(
     edge_alarms = EdgeAlarms(edges)
     alarms.add_condition_source("edge_unavailable", edge_alarms.find_unavailable_edge)
     alarms.add_condition_source("edge_spool", edge_alarms.find_spool_problem)
-    replica_waits = ReplicaWaits(delivery, edges.is_spool_awaited)
+    replica_waits = ReplicaWaits(context, delivery, edges.is_spool_awaited)
     alarms.add_condition_source("replica_wait", replica_waits.get_findings)
     mqtt = MqttService(context, data_plane, delivery)
     drift = DriftService(context, data_plane, delivery, alarms, edges.get_status)
@@ -55,6 +55,7 @@ def create_monitoring(
             owned, alarms.list_active_starts(owned.link, "backlog_wait")
         ),
     )
+    alarms.add_condition_source("excluded_readings", installations.list_excluded_readings)
     alarms.add_condition_source(
         "collector_failure", partial(find_collector_failures, data_plane.failures)
     )
@@ -71,4 +72,4 @@ def create_monitoring(
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]
-    return [alarms, drift, mqtt, keys, installations, clocks, replica_waits, edges], routers
+    return [alarms, drift, mqtt, keys, clocks, replica_waits, edges], routers

@@ -6,18 +6,17 @@ from collections.abc import Callable
 
 from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import LINK_ADDRESS
-from rokstad.delivery.selection import Catalog
+from rokstad.configuration.model import Configuration
+from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.ownership.events import OwnedLink
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import has_ended
 
 # A shorter wait is part of an ordinary recovery.
 _MIN_WAIT_SECONDS = 30
 _CHECK_INTERVAL_SECONDS = 2.0
-# The owner of a successor's link repeats its survey within this time while it waits for this link.
-_SURVEY_EXPIRY_SECONDS = 25
 _REMEDY = (
     "Start the nodes that `rokstad status` shows as down, or if a disk is lost, run "
     "`rokstad cluster replace-node` for it with `--force`."
@@ -28,9 +27,13 @@ class ReplicaWaits:
     """Adds the waits at changes of devices, which only a recovered majority decides."""
 
     def __init__(
-        self, delivery: DeliveryService, is_spool_awaited: Callable[[str], bool] = lambda _: False
+        self,
+        context: NodeContext,
+        delivery: DeliveryService,
+        is_spool_awaited: Callable[[str], bool] = lambda _: False,
     ) -> None:
         """While `is_spool_awaited(link)`, the `edge_spool` alarm reports a wait instead."""
+        self._context = context
         self._delivery, self._is_spool_awaited = delivery, is_spool_awaited
         # By checked link: the monotonic time and the link time at which its wait began, if any.
         self._wait_starts: dict[str, tuple[float, int] | None] = {}
@@ -40,13 +43,11 @@ class ReplicaWaits:
     async def run(self) -> None:
         """Check the owned links until cancelled."""
         while True:
-            catalog = await self._delivery.get_catalog()
             previous, self._wait_starts = self._wait_starts, {}
             for link, served in self._delivery.served.links.items():
                 second, start = served.estimate_second(), None
-                is_awaited = time.monotonic() - served.redating_survey_time < _SURVEY_EXPIRY_SECONDS
-                if not served.owned.has_read_quorum and (
-                    is_awaited or has_undecided_change(served.source, catalog, second)
+                if not served.owned.has_read_quorum and has_undecided_change(
+                    served.source, self._context.configuration, second
                 ):
                     start = previous.get(link) or (time.monotonic(), second)
                 self._wait_starts[link] = start
@@ -62,9 +63,9 @@ class ReplicaWaits:
             return findings or None
         if (start := self._wait_starts[owned.link]) is None:
             # That wait ends without link time too, unlike the one of `findings`.
-            has_ended = owned.has_read_quorum or owned.link in self._reported_links
+            is_over = owned.has_read_quorum or owned.link in self._reported_links
             self._reported_links.discard(owned.link)
-            return [] if has_ended and owned.second is None else findings
+            return [] if is_over and owned.second is None else findings
         if time.monotonic() - start[0] < _MIN_WAIT_SECONDS:
             return None
         self._reported_links.add(owned.link)
@@ -75,24 +76,13 @@ class ReplicaWaits:
         return [Finding(LINK_ADDRESS, start[1], message)]
 
 
-def has_undecided_change(source: LinkSource, catalog: Catalog, second: int) -> bool:
+def has_undecided_change(source: LinkSource, configuration: Configuration, second: int) -> bool:
     """Return whether a stream stops before link time `second` if `source` has no read quorum."""
-    if any(end <= second for end in source.find_hidden_ends().values()):
-        return True
-    for sensor in source.sensors:
-        if source.has_unverified_prefix(sensor.address, MIN_SECOND):
-            return True
-        valid_until = get_installed_range(sensor)[1]
-        if valid_until > second and not sensor.is_start_provisional:
-            continue
-        series = source.get_series(sensor.address)
-        if series.first_sample is not None and series.may_start_earlier():
-            return True
-        if sensor.is_abandoned and not series.is_fully_covered(MIN_SECOND, valid_until):
-            return True
-        if valid_until <= second and series.is_extensible and catalog.find_last_successor(sensor):
-            return True
-    return False
+    return (
+        not source.has_all_seals(configuration)
+        or any(has_ended(each, second) or each.is_abandoned for each in source.unsealed)
+        or any(source.has_unverified_prefix(each.address, MIN_SECOND) for each in source.sensors)
+    )
 
 
 def find_replica_waits(owned: OwnedLink) -> list[Finding] | None:

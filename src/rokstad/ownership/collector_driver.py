@@ -17,7 +17,7 @@ from rokstad.ownership.runtime import ShardContext
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range
-from rokstad.protocol.records import LinkSummary, LostRange, Record
+from rokstad.protocol.records import LinkSummary, LostRange, Record, StateRecord
 from rokstad.replication import messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
@@ -26,7 +26,13 @@ from rokstad.replication.coverage import (
 from rokstad.storage.batches import PackedRecord, count_records
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_coverage
 from rokstad.storage.range_list import collapse_history
-from rokstad.storage.summary import get_horizon, list_metadata_records
+from rokstad.storage.summary import (
+    SEALED_GENERATION_KEY,
+    encode_generation,
+    get_horizon,
+    get_sealed_generation,
+    list_metadata_records,
+)
 
 # Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
@@ -173,6 +179,7 @@ class CollectorDriver:
         self._is_rate_table_complete = self._reconciler.has_complete_metadata
         # A collector requests neither covered nor lost seconds.
         covered, lost = collapse_history(self._durable.covered, self._durable.lost)
+        self._save_inherited_generation(session)
         request = worker_messages.CreateCollector(
             replace(self._config, budget=session.budget),
             predictor.remote.id,
@@ -192,6 +199,14 @@ class CollectorDriver:
         self._collector = RemoteCollector(remote, request)
         self._publisher.set_collector(self._collector)
         return self._collector
+
+    def _save_inherited_generation(self, session: GatewaySession) -> None:
+        """Replicate the gateway's evidence of a seal that an old disk hides from this majority."""
+        generation = session.inherited_grants.sealed_generation if session.inherited_grants else 0
+        if not self._is_rate_table_complete and generation > get_sealed_generation(self._durable):
+            revision = self._publisher.owned.epoch.number, 0
+            record = StateRecord(SEALED_GENERATION_KEY, revision, encode_generation(generation))
+            self._submit_write([record], lambda: None)
 
     def _record_failure(self, failure: worker_messages.Failure) -> None:
         assert self._collector
@@ -236,7 +251,8 @@ class CollectorDriver:
                 may_wait=not (result.is_urgent or session.reports_commits),
             )
             self._side_information.publish_blocks(self._context.link, records)
-        session.send_reply(result.beacons, result.open_grants)
+        grants = replace(result.open_grants, sealed_generation=get_sealed_generation(self._durable))
+        session.send_reply(result.beacons, grants)
         if self._overwritten:
             self._declare_losses(collector)
         self._publisher.set_blocked(is_blocked=bool(result.deferred_addresses or self._overwritten))

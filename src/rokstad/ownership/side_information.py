@@ -23,13 +23,14 @@ _EXCLUSIVE_LOAD_SECONDS = 0.5
 
 
 def remove_editable_fields(sensors: Sequence[SensorInfo]) -> tuple[SensorInfo, ...]:
-    """Return `sensors` without the register's log and editable fields, which no collector reads."""
+    """Return `sensors` without the log, seals and editable fields, which no collector reads."""
     return tuple(
         replace(
-            each, unit="", description="", valid_min=None, valid_max=None, attributes=(), changes=()
+            each, unit="", description="", valid_min=None, valid_max=None, attributes=(),
+            changes=(), is_start_unsealed=False, is_end_unsealed=False, sealed_gaps=None,
         )
         for each in sensors
-    )
+    )  # fmt: skip
 
 
 class SideInformation:

@@ -34,7 +34,8 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 def compute_identity(sensor: SensorInfo) -> int:
     """Return a checksum of what a restore can change at an address."""
-    return zlib.crc32(msgspec.msgpack.encode((sensor.sensor_id, float(sensor.error_bound))))
+    identity = sensor.sensor_id, float(sensor.error_bound), sensor.installation_id
+    return zlib.crc32(msgspec.msgpack.encode(identity))
 
 
 def merge_chunks(chunks: Iterable[Chunk]) -> Chunk:

@@ -3,13 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from datetime import datetime
 from typing import Literal
 
 import msgspec
 
 from rokstad.codec.quantizer import ERROR_BOUND, MAX_ERROR_BOUND, MIN_ERROR_BOUND
 from rokstad.errors import InvalidInputError
+from rokstad.protocol.ranges import Range
 
 # The number of installations that a link can have, retired ones included.
 MAX_LINK_ADDRESSES = 4096
@@ -33,9 +33,11 @@ INVENTORY_COLUMNS = (
 )
 
 
+# Only releases before 0.3.0 logged "redated".
 ChangeAction = Literal[
-    "added", "replaced", "moved", "reconfigured", "retired", "redated", "abandoned", "edited"
-]
+    "added", "replaced", "moved", "reconfigured", "retired", "advanced", "sealed", "abandoned",
+    "corrected", "edited", "redated",
+]  # fmt: skip
 
 
 class FieldChange(msgspec.Struct, frozen=True, gc=False):
@@ -54,6 +56,24 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     recorded_at: int
     reason: str = ""
     fields: tuple[FieldChange, ...] = ()
+
+
+class SealedGaps(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The sorted `ranges` in which an abandoned installation supplies no reading, even if stored.
+
+    Their seconds are `lost` from `first_sample` on, and `no_reading` before it.
+    """
+
+    first_sample: int
+    ranges: tuple[Range, ...]
+
+
+class Correction(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An operator's command has changed rows in `[start, end)`, which began `revision`."""
+
+    revision: int
+    start: int
+    end: int
 
 
 class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -84,12 +104,17 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     attributes: tuple[tuple[str, str], ...] = ()
     # An operator has given up the readings that this ended installation has not delivered.
     is_abandoned: bool = False
-    # No time was given for `valid_from`, so it moves back to an earlier first sample of the device.
-    is_start_provisional: bool = False
-    # A successor's start has moved back to `valid_until`, and its readings replace any later ones.
-    is_end_redated: bool = False
-    # It is abandoned, but a successor with a provisional start may yet provide its last seconds.
-    is_end_provisional: bool = False
+    # Random, and shared by the installations of one command. It enters the key unless it is 0.
+    installation_id: int = 0
+    # The owner has yet to record whether it stored readings after `valid_until`.
+    is_end_unsealed: bool = False
+    # A predecessor's end is unsealed, so `valid_from` can still increase.
+    is_start_unsealed: bool = False
+    # The `valid_from` before a later command advanced it. No earlier reading was delivered.
+    scheduled_start: int | None = None
+    # None until the owner has sealed an abandonment.
+    sealed_gaps: SealedGaps | None = None
+    corrections: tuple[Correction, ...] = ()
     changes: tuple[Change, ...] = ()
 
 
@@ -103,21 +128,6 @@ def is_in_service(sensor: SensorInfo, second: int) -> bool:
     """Return whether an installation has begun and not ended at link time `second`."""
     has_begun = sensor.valid_from is None or sensor.valid_from <= second
     return has_begun and (sensor.valid_until is None or second < sensor.valid_until)
-
-
-def is_retired(sensor: SensorInfo) -> bool:
-    """Return whether a retirement has ended an installation, so that no successor has to follow."""
-    is_open_ended = sensor.valid_until is None or sensor.is_end_redated
-    return not is_open_ended and any(change.action == "retired" for change in sensor.changes)
-
-
-def get_preempted_start(sensor: SensorInfo) -> int | None:
-    """Return the scheduled start of an installation that an earlier change has made empty."""
-    if not sensor.is_end_redated:
-        return None
-    redatings = (change for change in reversed(sensor.changes) if change.action == "redated")
-    fields = next((change.fields for change in redatings), ())
-    return int(datetime.fromisoformat(str(fields[0].old)).timestamp()) if fields else None
 
 
 def is_new_instrument(sensor: SensorInfo) -> bool:

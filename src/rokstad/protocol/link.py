@@ -55,10 +55,12 @@ class LinkConfig(msgspec.Struct, frozen=True):
         return self._derive_key(b"beacon", self.link)
 
     def derive_sensor_key(self, address: int) -> bytes:
-        """Return a sensor's own key, which binds its tags to its id, address and error bound."""
+        """Return a sensor's own key, which binds its tags to its installation and error bound."""
         sensor = self.sensors[address]
-        bound = float(sensor.error_bound)
-        return self._derive_key(b"sensor", sensor.sensor_id, self.link, address, bound)
+        context = sensor.sensor_id, self.link, address, float(sensor.error_bound)
+        if sensor.installation_id:
+            return self._derive_key(b"sensor", *context, sensor.installation_id)
+        return self._derive_key(b"sensor", *context)
 
     def _derive_key(self, purpose: bytes, *context: str | float) -> bytes:
         message = msgspec.msgpack.encode(context)

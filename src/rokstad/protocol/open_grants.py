@@ -10,8 +10,7 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
 
     Addresses below `sensor_count` can use their standing grants before the second `lease_end`.
     `rate_revision` is that of the newest durable rate record, which a current rate table has.
-    `inventory_ends` encodes the ends and abandonments that a current inventory has.
-    `fixed_starts` encodes the starts of installations, which a restore can undo.
+    `sealed_generation` is the configuration generation that a current inventory has at least.
     `is_outdated` says that another gateway has been in use since, whose grants are unknown.
     """
 
@@ -19,6 +18,5 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
     lease_end: int
     sensor_count: int
     rate_revision: Revision
-    inventory_ends: bytes = b""
-    fixed_starts: bytes = b""
+    sealed_generation: int = 0
     is_outdated: bool = False

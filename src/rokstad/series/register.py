@@ -1,8 +1,30 @@
-"""The seconds that the register assigns to each installation."""
+"""Which stream the register assigns to each second of a sensor, and which revisions changed that.
 
-from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
+A sensor's series is the concatenation of its installations' sources. Only `get_source` knows where
+an installation's readings are stored.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from rokstad.protocol.inventory import SensorInfo, is_in_service
+from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+
+
+class Source(NamedTuple):
+    """A stored stream supplies the seconds `[start, end)` of a series."""
+
+    link: str
+    stream_id: int
+    start: int
+    end: int
+
+
+def get_source(sensor: SensorInfo) -> Source:
+    """Return the source of an installation. Each address has one stream, with the same number."""
+    return Source(sensor.link, sensor.address, *get_installed_range(sensor))
 
 
 def get_installed_range(sensor: SensorInfo) -> Range:
@@ -11,3 +33,43 @@ def get_installed_range(sensor: SensorInfo) -> Range:
         MIN_SECOND if sensor.valid_from is None else sensor.valid_from,
         MAX_SECOND if sensor.valid_until is None else sensor.valid_until,
     )
+
+
+def find_installation(chain: Sequence[SensorInfo], second: int) -> SensorInfo | None:
+    """Return the installation that is in service at link time `second`."""
+    return next((sensor for sensor in chain if is_in_service(sensor, second)), None)
+
+
+def has_ended(sensor: SensorInfo, second: int) -> bool:
+    """Return whether an installation has ended by link time `second`."""
+    return sensor.valid_until is not None and sensor.valid_until <= second
+
+
+def has_bounds(sensor: SensorInfo) -> bool:
+    """Return whether an installation has a start or an end."""
+    return sensor.valid_from is not None or sensor.valid_until is not None
+
+
+def has_unsealed_gaps(sensor: SensorInfo) -> bool:
+    """Return whether an installation is abandoned, and its `lost` seconds are not yet recorded."""
+    return sensor.is_abandoned and sensor.sealed_gaps is None
+
+
+def needs_seal(sensor: SensorInfo) -> bool:
+    """Return whether the owner of the installation's link has a seal to record."""
+    return sensor.is_end_unsealed or has_unsealed_gaps(sensor)
+
+
+def get_revision(sensors: Iterable[SensorInfo]) -> int:
+    """Return the revision of the newest correction of any of `sensors`, or 0."""
+    return max((each.corrections[-1].revision for each in sensors if each.corrections), default=0)
+
+
+def find_changed_ranges(sensors: Iterable[SensorInfo], revision: int) -> dict[str, list[Range]]:
+    """Return, by sensor id, the seconds of `sensors` that were corrected after `revision`."""
+    ranges: dict[str, list[Range]] = defaultdict(list)
+    for sensor in sensors:
+        for correction in sensor.corrections:
+            if correction.revision > revision:
+                add_range(ranges[sensor.sensor_id], correction.start, correction.end)
+    return dict(ranges)

@@ -12,8 +12,8 @@ from shutil import copyfileobj
 from msgspec.structs import replace
 
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
-from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import UNVERIFIED_RATES_KEY, Block, LinkSummary, Record, StateRecord
+from rokstad.protocol.rates import Epoch
+from rokstad.protocol.records import UNVERIFIED_RATES_KEY, LinkSummary, Record, StateRecord
 from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_file
 from rokstad.storage.archiver import read_unsealed_blocks
 from rokstad.storage.batches import unpack_records
@@ -42,9 +42,8 @@ from rokstad.storage.identities import (
     IdentityMap,
     IdentityTable,
     is_prefix,
-    map_addresses,
 )
-from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
+from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, RecordLog
 from rokstad.storage.readdressing import (
     ChunkInspector,
     complete_transfer,
@@ -57,12 +56,7 @@ from rokstad.storage.segment import INDEX_SUFFIX, READINGS_SUFFIX, Segment, list
 from rokstad.storage.segment_reader import SegmentReader
 from rokstad.storage.store import Store
 from rokstad.storage.summary import (
-    create_restore_records,
-    create_restored_start,
     find_missing_chunks,
-    get_newest_second,
-    list_end_revocations,
-    merge_coverage,
     merge_records,
 )
 
@@ -84,24 +78,21 @@ class MergeInventories:
     """The identities of addresses according to configurations.
 
     `source` and `destination` apply to the links for which that store has saved none. `target` is
-    from the configuration that the destination has after the merge. `source_starts` has each
-    `valid_from` of a restored backup, by link and its address there.
+    from the configuration that the destination has after the merge.
     """
 
     source: IdentityMap = field(default_factory=dict)
     destination: IdentityMap = field(default_factory=dict)
     target: IdentityMap = field(default_factory=dict)
     inspect_chunk: ChunkInspector = lambda _: MAX_LINK_ADDRESSES
-    source_starts: dict[tuple[str, int], int] = field(default_factory=dict)
 
 
 @dataclass
 class _LogMetadata:
-    """The highest epoch, the metadata records and the latest block end of a log, by link."""
+    """The highest epoch and the metadata records of a log, by link."""
 
     epochs: dict[str, Epoch] = field(default_factory=dict)
     summaries: dict[str, LinkSummary] = field(default_factory=lambda: defaultdict(LinkSummary))
-    block_ends: dict[str, int] = field(default_factory=lambda: defaultdict(int))
 
 
 def merge_store(
@@ -191,7 +182,6 @@ class _Merge:
                 losses += describe_missing_contents(store, {link: listed})
                 write_contents(store, previous_contents, excluded_link=link)
                 readdress_link(store, link, target, self._inventories.inspect_chunk, now)
-        self._lift_final_ends(store)
         self._copy_links(store, lambda _: True)
         losses += describe_missing_contents(store, previous_contents)
         self.report.damage += [
@@ -200,28 +190,6 @@ class _Merge:
             for loss in losses
         ]
         write_contents(store, previous_contents)
-
-    def _lift_final_ends(self, store: Store) -> None:
-        """Lift in a backup the source's ends that a restore of that backup would lift.
-
-        This precedes the copy. After that, even if it is interrupted, the backup may have the
-        source's epoch and ends, and neither a restore nor another update can tell them.
-        """
-        if not (sources := {link: LinkSummary() for link in store.get_links()}):
-            return
-        with closing(Database(self._log_path)) as database:
-            entries = itertools.chain(RecordLog(database).replay_entries(), self._salvaged_entries)
-            for entry in (each for each in entries if each.link in sources):
-                if isinstance(entry, BlockEntry):
-                    merge_records(sources[entry.link], unpack_records([entry.batch]))
-                elif isinstance(entry, MetadataEntry):
-                    merge_records(sources[entry.link], entry.list_records())
-        sealed = read_contents(self._source, [])
-        for link, source in sources.items():
-            summary, epoch = store.get_summary(link), store.get_epoch(link)
-            merge_coverage(source, sealed.get(link, LinkSummary()).covered)
-            if records := list_end_revocations(source, summary, summary, epoch.number):
-                store.write({link: records})
 
     def restore_links(self, store: Store, now: float) -> None:
         """Add the source's records to `store`, at the addresses that its node uses."""
@@ -236,39 +204,14 @@ class _Merge:
             if not (is_prefix(identities, target) if is_saved else identities == target):
                 targets[link] = target
         restored_links = self._inventories.target.keys() & self._identities.keys()
-        previous = {
-            link: store.get_summary(link) for link in restored_links.intersection(store.get_links())
-        }
         directory_names = set(map(derive_directory_name, targets))
         self._copy_links(store, lambda name: name not in directory_names)
         if targets:
             self._transfer_links(store, targets, now)
         for link in restored_links.intersection(store.get_links()):
-            summary = store.get_summary(link)
             # The sensors may have taken other rates since the backup.
-            unverified = StateRecord(UNVERIFIED_RATES_KEY, summary.rate_revision, b"")
-            # The store's own readings can be from after a loss, so they show no change as kept.
-            sealed_end = get_newest_second(self._contents.get(link, LinkSummary()))
-            backup_end = max(sealed_end, self._metadata.block_ends[link])
-            records = create_restore_records(backup_end, int(now))
-            records += [unverified, *self._list_restored_starts(link)]
-            records += list_end_revocations(
-                previous.get(link, LinkSummary()),
-                summary,
-                # The keys of a transferred link name other addresses.
-                None if link in targets else self._metadata.summaries[link],
-                self._metadata.epochs.get(link, NO_EPOCH).number,
-            )
-            store.write({link: records})
-
-    def _list_restored_starts(self, link: str) -> list[StateRecord]:
-        """A repeated command can have dated an installation after its restored readings."""
-        addresses = map_addresses(self._identities[link], self._inventories.target[link])
-        return [
-            create_restored_start(address, start)
-            for source_address, address in addresses.items()
-            if (start := self._inventories.source_starts.get((link, source_address))) is not None
-        ]
+            revision = store.get_summary(link).rate_revision
+            store.write({link: [StateRecord(UNVERIFIED_RATES_KEY, revision, b"")]})
 
     def _transfer_links(self, store: Store, targets: IdentityMap, now: float) -> None:
         """Copy links to a temporary store, and from there to the addresses of `targets`."""
@@ -465,8 +408,6 @@ def _merge_log(
                 if isinstance(entry, BlockEntry):
                     unpacked = list(unpack_records([entry.batch]))
                     records.setdefault(entry.link, []).extend(unpacked)
-                    ends = [each.end for each in unpacked if isinstance(each, Block)]
-                    metadata.block_ends[entry.link] = max([metadata.block_ends[entry.link], *ends])
                 elif isinstance(entry, ChunkEntry):
                     if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
                         records.setdefault(entry.link, []).append(entry.chunk)

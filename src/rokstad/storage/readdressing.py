@@ -36,15 +36,13 @@ from rokstad.storage.segment_writer import SegmentPlan, write_segment
 from rokstad.storage.store import Store
 from rokstad.storage.summary import (
     HORIZON_KEY,
-    RESTORE_KEY,
-    RESTORED_END_KEY,
     list_metadata_records,
 )
 
 # Returns the highest address to which an entry of a chunk refers, or -1.
 ChunkInspector = Callable[[LogChunk], int]
 # The keys of the states that contain no address.
-_LINK_STATE_KEYS = {HORIZON_KEY, RESTORE_KEY, RESTORED_END_KEY}
+_LINK_STATE_KEYS = {HORIZON_KEY}
 
 
 def identify_addresses(store: Store, inventory: IdentityMap) -> None:

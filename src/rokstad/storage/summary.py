@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from rokstad.protocol.ranges import Range, add_range, add_ranges
+from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
     Block,
     ChunkHeader,
@@ -32,95 +32,20 @@ from rokstad.storage.coverage import (
 from rokstad.storage.range_list import remove_seconds_before
 
 HORIZON_KEY = "retention/horizon/1"
-# Marks a link that has been restored, so that a change of a device can repeat an undone one.
-RESTORE_KEY = "restore/1"
-# Its revision has the end of the readings that a restored backup held.
-RESTORED_END_KEY = "restore/end/1"
-# An address follows it in the key of a restored start.
-_RESTORED_START_PREFIX = "restore/start/1/"
-# `ADDRESS/VALID_UNTIL` follows it in the key of a final end. The revision is (rank, end), and the
-# value is the number of the epoch that recorded it.
-_FINAL_END_PREFIX = "installation/end/1/"
-# `ADDRESS/VALID_UNTIL` follows it in the key of a confirmed end. The revision is (0, end).
-_CONFIRMED_END_PREFIX = "installation/confirmed-end/1/"
+# The generation of the configuration from which the link's newest seal was computed, as a
+# big-endian integer. An owner with an earlier one may lack that boundary.
+SEALED_GENERATION_KEY = "register/generation/1"
 
 
-def create_restore_records(stored_end: int, second: int) -> list[StateRecord]:
-    """Return the records of a restore at Unix time `second`, with readings until `stored_end`."""
-    return [
-        StateRecord(RESTORED_END_KEY, (0, max(stored_end, 0)), b""),
-        StateRecord(RESTORE_KEY, (0, second), b""),
-    ]
+def encode_generation(generation: int) -> bytes:
+    """Return a value of `SEALED_GENERATION_KEY`."""
+    return generation.to_bytes(8)
 
 
-def get_undone_range(summary: LinkSummary) -> Range:
-    """Return the seconds whose changes the latest restore may have undone. They may be none."""
-    start, last = (summary.states.get(key) for key in (RESTORED_END_KEY, RESTORE_KEY))
-    return (start.revision[1], last.revision[1] + 1) if start and last else (0, 0)
-
-
-def create_restored_start(address: int, second: int) -> StateRecord:
-    """Return the record of a backup's `valid_from`. The earliest has the highest revision."""
-    return StateRecord(f"{_RESTORED_START_PREFIX}{address}", (0, MAX_SECOND - second), b"")
-
-
-def get_restored_start(summary: LinkSummary, address: int) -> int:
-    """Return the earliest `valid_from` of `address` in any restored backup, or MAX_SECOND."""
-    record = summary.states.get(f"{_RESTORED_START_PREFIX}{address}")
-    return MAX_SECOND - record.revision[1] if record else MAX_SECOND
-
-
-def create_final_end(
-    summary: LinkSummary, address: int, valid_until: int, end: int, epoch_number: int
-) -> StateRecord:
-    """Return the record that excludes a device's seconds from `end` on from its sensor's series."""
-    key, rank = _get_final_end_key(address, valid_until), epoch_number
-    if previous := summary.states.get(key):
-        rank = max(rank, previous.revision[0] + 1)
-    return StateRecord(key, (rank, end), epoch_number.to_bytes(8))
-
-
-def get_final_end(summary: LinkSummary, address: int, valid_until: int) -> int:
-    """Return the `end` that `create_final_end` has recorded, or MAX_SECOND."""
-    record = summary.states.get(_get_final_end_key(address, valid_until))
-    return record.revision[1] if record else MAX_SECOND
-
-
-def create_confirmed_end(address: int, valid_until: int, end: int) -> StateRecord:
-    """Return the record that a recovered majority has no reading of a device from `end` on.
-
-    Unlike a final end, it excludes no later reading from the series. The latest `end` wins.
-    """
-    return StateRecord(f"{_CONFIRMED_END_PREFIX}{address}/{valid_until}", (0, end), b"")
-
-
-def get_confirmed_end(summary: LinkSummary, address: int, valid_until: int) -> int:
-    """Return the `end` that `create_confirmed_end` has recorded, or MAX_SECOND."""
-    record = summary.states.get(f"{_CONFIRMED_END_PREFIX}{address}/{valid_until}")
-    return record.revision[1] if record else MAX_SECOND
-
-
-def list_end_revocations(
-    previous: LinkSummary, restored: LinkSummary, backup: LinkSummary | None = None,
-    backup_epoch_number: int = 0,
-) -> list[StateRecord]:  # fmt: skip
-    """Return records that lift each final end of `previous` which was recorded without a backup.
-
-    Such an end may hide readings that were in the series. It moves to the final end in the states
-    of `backup`, or else is revoked. An end from `backup_epoch_number` or before stays, since the
-    backup's later readings were collected after it, during a rollback.
-    """
-    records = []
-    for key, record in previous.states.items():
-        if key.startswith(_FINAL_END_PREFIX) and backup_epoch_number < int.from_bytes(record.value):
-            address = int(key.removeprefix(_FINAL_END_PREFIX).partition("/")[0])
-            rank, end = record.revision
-            saved = backup.states.get(key) if backup else None
-            saved_end = saved.revision[1] if saved else MAX_SECOND
-            added_end = min(saved_end, _get_covered_end(restored, address))
-            if added_end > max(end, _get_covered_end(previous, address)):
-                records.append(StateRecord(key, (rank, saved_end), record.value))
-    return records
+def get_sealed_generation(summary: LinkSummary) -> int:
+    """Return the generation under `SEALED_GENERATION_KEY`, or 0."""
+    record = summary.states.get(SEALED_GENERATION_KEY)
+    return int.from_bytes(record.value) if record else 0
 
 
 def encode_horizon(second: int) -> bytes:
@@ -229,14 +154,6 @@ def list_metadata_records(summary: LinkSummary) -> list[Record]:
         *(SeriesStart(address, start) for address, start in summary.series_starts.items()),
         *(LostRange(address, *lost) for address, ranges in summary.lost.items() for lost in ranges),
     ]
-
-
-def _get_final_end_key(address: int, valid_until: int) -> str:
-    return f"{_FINAL_END_PREFIX}{address}/{valid_until}"
-
-
-def _get_covered_end(summary: LinkSummary, address: int) -> int:
-    return ranges[-1][1] if (ranges := summary.covered.get(address)) else MIN_SECOND
 
 
 def _decode_horizon(record: StateRecord) -> int:

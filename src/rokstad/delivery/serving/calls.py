@@ -20,7 +20,7 @@ from rokstad.net.calls import Call
 from rokstad.ownership.side_information import remove_editable_fields
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
-from rokstad.series.stored import LinkGaps
+from rokstad.series.stored import GapReport
 
 _Request = TypeVar("_Request")
 _Reply = TypeVar("_Reply")
@@ -39,7 +39,7 @@ PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes)
 # The reply is a number that changes while a `read_id` advances. It fails for an unknown one.
 READ_PROGRESS = Call("delivery/1/read-progress", int, int)
 EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])
-GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, LinkGaps])
+GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, list[GapReport]])
 LATEST = Call(
     "delivery/2/latest", messages.GatherRequest, dict[str, dict[int, messages.LatestReport]]
 )
@@ -113,7 +113,7 @@ async def request_from_owners(
         if time.monotonic() >= max(start_time, get_progress_time()) + FAILOVER_TIMEOUT_SECONDS:
             reason = errors.get(
                 min(missing),
-                "no owner with a recovered majority of replicas and the same inventory",
+                "no owner with a recovered majority of replicas and the same, sealed inventory",
             )
             raise UnavailableError(
                 f"{len(missing)} selected link(s) have no answer, among them {min(missing)!r}: "

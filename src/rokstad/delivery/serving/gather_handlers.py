@@ -16,7 +16,6 @@ from rokstad.delivery.messages import (
 from rokstad.delivery.overview import compute_delay
 from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
 from rokstad.delivery.serving import calls
-from rokstad.delivery.serving.final_ends import EndFinalizer
 from rokstad.delivery.serving.owned import ServedLink, ServedLinks
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
@@ -24,8 +23,7 @@ from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import is_in_service
 from rokstad.protocol.ranges import Range
-from rokstad.series.register import get_installed_range
-from rokstad.series.stored import LinkGaps, report_gaps
+from rokstad.series.stored import GapReport, StoredSeries
 from rokstad.storage.summary import get_horizon
 
 _BARRIER_TIMEOUT_SECONDS = calls.GATHER_TIMEOUT_SECONDS / 2
@@ -45,13 +43,11 @@ class GatherHandlers:
         data_plane: DataPlaneService,
         served: ServedLinks,
         workers: WorkerPool,
-        finalizer: EndFinalizer,
     ) -> None:
         self._context = context
         self._data_plane = data_plane
         self._served = served
         self._workers = workers
-        self._finalizer = finalizer
         calls.EXTENTS.register_handler(context.transport, self._answer_extents)
         calls.GAPS.register_handler(context.transport, self._answer_gaps)
         calls.LATEST.register_handler(context.transport, self._answer_latest)
@@ -60,35 +56,20 @@ class GatherHandlers:
 
     async def _answer_extents(self, request: GatherRequest) -> dict[str, dict[int, Range]]:
         max_age, extents = self._context.configuration.max_age, {}
-        async for link, served in self._iterate_answerable(request):
-            if not request.is_device_query and any(
-                get_installed_range(sensor)[1] < request.end
-                and sensor.address in request.addresses[link]
-                for sensor in await self._finalizer.list_pending_installations(served)
-            ):
-                continue  # The sender repeats the request.
+        async for link, served, installations in self._iterate_sealed(request):
             silent_before = served.compute_silence_threshold(max_age)
             extents[link] = {
-                series.sensor.address: series.find_extent(
-                    request.start,
-                    request.end,
-                    silent_before,
-                    is_device_query=request.is_device_query,
-                )
-                for series in map(served.source.get_series, request.addresses[link])
+                each.sensor.address: each.find_extent(request.start, request.end, silent_before)
+                for each in installations
             }
         return extents
 
-    async def _answer_gaps(self, request: GatherRequest) -> dict[str, LinkGaps]:
-        return {
-            link: report_gaps(
-                list(map(served.source.get_series, request.addresses[link])),
-                request.start,
-                request.end,
-                served.estimate_second(),
-            )
-            async for link, served in self._iterate_answerable(request)
-        }
+    async def _answer_gaps(self, request: GatherRequest) -> dict[str, list[GapReport]]:
+        gaps = {}
+        async for link, served, installations in self._iterate_sealed(request):
+            bounds = request.start, request.end, served.estimate_second()
+            gaps[link] = [gap for each in installations for gap in each.list_gaps(*bounds)]
+        return gaps
 
     async def _answer_latest(self, request: GatherRequest) -> dict[str, dict[int, LatestReport]]:
         return {
@@ -118,6 +99,20 @@ class GatherHandlers:
         ]
         return NodeReport(reports, sorted(recovering_links))
 
+    async def _iterate_sealed(
+        self, request: GatherRequest
+    ) -> AsyncIterator[tuple[str, ServedLink, list[StoredSeries]]]:
+        """Yield the links that wait for no seal. The sender repeats the request for the others."""
+        async for link, served in self._iterate_answerable(request):
+            installations = [
+                served.source.get_series(address, is_device_query=request.is_device_query)
+                for address in request.addresses[link]
+            ]
+            if served.source.has_all_seals(self._context.configuration) and all(
+                each.is_sealed(request.start, request.end) for each in installations
+            ):
+                yield link, served, installations
+
     async def _iterate_answerable(
         self, request: GatherRequest
     ) -> AsyncIterator[tuple[str, ServedLink]]:
@@ -135,9 +130,9 @@ class GatherHandlers:
         ):
             return None
         if request.is_partial or all(
-            served.source.get_series(address).is_fully_covered(
-                request.start, request.end, is_device_query=request.is_device_query
-            )
+            served.source.get_series(
+                address, is_device_query=request.is_device_query
+            ).is_fully_covered(request.start, request.end)
             and not served.source.has_unverified_prefix(address, request.start, request.end)
             for address in addresses
         ):

@@ -1,7 +1,6 @@
 """The links that this node serves to consumers, kept current from the collection's events."""
 
 import asyncio
-import math
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping
@@ -11,7 +10,7 @@ from typing import Protocol
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.source import LinkSource
-from rokstad.delivery.times import MIN_SECOND
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import (
     LinkEvent,
@@ -44,8 +43,6 @@ class ServedLink:
     has_quorum: bool = True
     # None until the link's drift state is loaded.
     drift: DriftVerdicts | None = None
-    # The monotonic time of the last survey by an owner that has to fix a successor's start.
-    redating_survey_time: float = -math.inf
     _sampled_second: int | None = None
     _sampled_at: float = field(default_factory=time.monotonic)
 
@@ -104,6 +101,10 @@ class ServedLinks:
             placement = self._context.configuration.placements.get(link)
             reachable = self._data_plane.get_reachable_replicas(link)
             served.has_quorum = placement is not None and placement.is_quorum(reachable)
+
+    def get_drained_second(self, link: str) -> int:
+        """Return the second before which no edge collector holds a reading of `link`."""
+        return self._data_plane.drained_seconds.get(link, MAX_SECOND)
 
     def handle_event(self, event: LinkEvent) -> None:
         match event:

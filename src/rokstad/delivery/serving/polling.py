@@ -65,26 +65,6 @@ async def resolve_latest_positions(context: NodeContext, stream: OrderedStream) 
             stream.skip_scheduled_installations(link, int(time.time()))
     if ownerless and not ends and ownerless == set(stream.links):
         raise UnavailableError(f"no replica of a selected link answers, such as {min(ownerless)!r}")
-    await _check_predecessors(context, stream, {context.owners.get(link) for link in ownerless})
-
-
-async def _check_predecessors(
-    context: NodeContext, stream: OrderedStream, silent_nodes: set[str | None]
-) -> None:
-    """Move each resolved position to a predecessor that may provide its second.
-
-    A link whose owner does not answer delays no sensor that has left it.
-    """
-    polls = stream.build_predecessor_polls()
-    deltas: dict[str, LinkDelta] = {}
-
-    async def poll_node(node: str, links: list[str]) -> Iterable[str]:
-        deltas.update(await _probe_node(context, node, {link: polls[link] for link in links}))
-        return links
-
-    owned_links = [link for link in polls if context.owners.get(link) not in silent_nodes]
-    await calls.request_from_owners(context, owned_links, poll_node, is_partial=True)
-    stream.return_to_predecessors(deltas)
 
 
 async def _probe_node(

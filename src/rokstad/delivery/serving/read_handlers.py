@@ -69,6 +69,8 @@ class ReadHandlers:
         deltas, reads, remaining_rows = {}, {}, request.max_rows
         for link in links:
             served = self._served.links[link]
+            if not served.source.accepts_poll(request.links[link], self._context.configuration):
+                continue
             deltas[link], plans, row_count = served.source.plan_poll(
                 request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
             )
@@ -85,15 +87,9 @@ class ReadHandlers:
         served = self._served.links.get(request.link)
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
-        hidden_ends = {} if served.owned.has_read_quorum else served.source.find_hidden_ends()
-        plans = []
-        for address, start, end in request.spans:
-            if end > hidden_ends.get(address, end):
-                raise UnavailableError("only an absent node has the latest change of its devices")
-            sensor = request.sensors.get(address, served.source.get_series(address).sensor)
-            plans.append(StoredSeries(sensor, served.owned.summary).plan_span(start, end))
-        if not served.owned.has_read_quorum and any(plan.uncovered for plan in plans):
-            raise UnavailableError("a majority of its replicas has not recovered")
+        if not served.source.has_all_seals(self._context.configuration):
+            raise UnavailableError("its owner lacks the latest change of its devices")
+        plans = served.source.plan_spans(request, has_read_quorum=served.owned.has_read_quorum)
         read = reader.PlannedRead(
             request.link, plans, request.grid, request.flagged, request.read_id
         )

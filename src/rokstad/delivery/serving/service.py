@@ -22,8 +22,8 @@ from rokstad.delivery.query import Page, QueryPlan
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.serving import calls
-from rokstad.delivery.serving.final_ends import EndFinalizer
 from rokstad.delivery.serving.gather_handlers import GatherHandlers
+from rokstad.delivery.serving.installation_reports import register_report_handler
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.delivery.serving.polling import OwnerPoller, resolve_latest_positions
 from rokstad.delivery.serving.read_handlers import ReadHandlers
@@ -86,30 +86,28 @@ class DeliveryService:
         self._catalog_lock = asyncio.Lock()
         scheduler = ReadScheduler(context, data_plane, self.query_workers, self.large_query_workers)
         ReadHandlers(context, self.served, self.stream_workers, scheduler)
-        self._finalizer = EndFinalizer(data_plane, self.served, self.get_catalog)
-        GatherHandlers(context, data_plane, self.served, self.stream_workers, self._finalizer)
+        register_report_handler(context, self.served)
+        GatherHandlers(context, data_plane, self.served, self.stream_workers)
 
     async def run(self) -> None:
-        """Sample the state of the served links and record their final ends, until cancelled."""
+        """Sample the state of the served links until cancelled."""
         with (
             closing(self.stream_workers),
             closing(self.query_workers),
             closing(self.large_query_workers),
         ):
-            async with asyncio.TaskGroup() as group:
-                group.create_task(self._finalizer.run())
-                while True:
-                    self.served.sample_links()
-                    await asyncio.sleep(0.5)
+            while True:
+                self.served.sample_links()
+                await asyncio.sleep(0.5)
 
     async def get_catalog(self) -> Catalog:
         """Return the index of the current inventory."""
         async with self._catalog_lock:
             configuration = self._context.configuration
-            if configuration.links is not self._catalog.links:
-                self._catalog = await self.stream_workers.run_function(
-                    Catalog, configuration.links, configuration.generation
-                )
+            links, revision = configuration.links, configuration.register_revision
+            if links is not self._catalog.links or revision != self._catalog.revision:
+                arguments = configuration.generation, revision, configuration.incarnation.number
+                self._catalog = await self.stream_workers.run_function(Catalog, links, *arguments)
             return self._catalog
 
     def get_annotations(self) -> AnnotationIndex:

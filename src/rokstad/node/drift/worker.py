@@ -8,7 +8,7 @@ from rokstad.alarms.drift import list_acceptance_actions, list_drift_findings
 from rokstad.configuration.sensor_changes import index_installations
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLink
-from rokstad.drift.installations import get_period, group_series
+from rokstad.drift.installations import group_series
 from rokstad.drift.monitor import DriftMonitor
 from rokstad.drift.state import (
     STATE_KEY,
@@ -26,6 +26,7 @@ from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.edge_messages import SpoolStatus
 from rokstad.ownership.upload_replay import create_replay_progress, get_replay_position
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import MAX_SECOND, subtract_coverage
 from rokstad.storage.summary import copy_summary, get_newest_second
 
@@ -157,7 +158,8 @@ class DriftWorker(LinkEvaluator):
         if sensor.address not in self._installations:
             self._installations[sensor.address] = index_installations(configuration, [name])[name]
         return any(
-            (each.dam, each.kind) == (sensor.dam, sensor.kind) and get_period(each)[1] > second
+            (each.dam, each.kind) == (sensor.dam, sensor.kind)
+            and get_installed_range(each)[1] > second
             for each in self._installations[sensor.address]
         )
 

@@ -15,13 +15,13 @@ from rokstad.alarms.request_router import ListAlarms
 from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
 from rokstad.alarms.rule_effects import LimitView, check_rule_change, create_limit_view
 from rokstad.alarms.rules import Rule
-from rokstad.alarms.series import find_installation
 from rokstad.alarms.settings import AlarmSettingsHandle, iterate_sensors
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.register import find_installation
 from rokstad.web.api.bodies import JsonBody
 from rokstad.web.api.responses import encode_json_response
 from rokstad.web.api.scoped_alarms import WITHHELD_RULE, ScopedAlarms

@@ -10,6 +10,8 @@ from rokstad.delivery import formats
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.schemas import (
+    REVISION_HEADER,
+    REVISION_KEY,
     ROW_COUNT_HEADER,
     SNAPSHOT_HEADER,
     SNAPSHOT_KEY,
@@ -93,6 +95,7 @@ async def _answer_query(
     last_row, grid = parameters.parse_last_row(), parameters.build_grid()
     zone = parameters.parse_timezone()
     schema = get_result_schema(grid, parameters.column)
+    revision = (await delivery.get_catalog()).revision
     sensors = await admission.admit_query(reservations, scope, parameters)
     if parameters.address is not None:
         sensors = await delivery.query_workers.run_function(
@@ -109,8 +112,10 @@ async def _answer_query(
         catalog = await delivery.get_catalog()
         await workers.run_function(plan.continue_result, catalog, last_row, snapshot)
     snapshot_text = await workers.run_sized(plan.encode_snapshot, sensor_count=len(sensors))
+    # A correction can have preceded the selection of `sensors`.
+    revision_text = str(max(revision, plan.revision))
     if parameters.format is formats.ResultFormat.ARROW:
-        schema = schema.with_metadata({SNAPSHOT_KEY: snapshot_text})
+        schema = schema.with_metadata({SNAPSHOT_KEY: snapshot_text, REVISION_KEY: revision_text})
     row_count = await workers.run_sized(plan.count_rows, sensor_count=len(sensors))
     if parameters.format is formats.ResultFormat.PARQUET and row_count > MAX_PARQUET_ROWS:
         raise InvalidInputError(
@@ -131,6 +136,7 @@ async def _answer_query(
         arrow_compression=parameters.compression,
     )
     headers = {} if parameters.state else {ROW_COUNT_HEADER: str(row_count)}
+    headers[REVISION_HEADER] = revision_text
     if len(snapshot_text) <= MAX_SNAPSHOT_HEADER_BYTES:
         headers[SNAPSHOT_HEADER] = snapshot_text
     if parameters.format is not formats.ResultFormat.JSON:

@@ -7,21 +7,33 @@ from typing import Annotated
 
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
+from msgspec.structs import astuple
 
 from rokstad.configuration.register import Author, EditableFields, SensorFields
 from rokstad.configuration.sensor_changes import edit_sensors
 from rokstad.context.node_context import NodeContext
-from rokstad.delivery.register_views import InstallationList, build_installation_list
+from rokstad.delivery.register_views import (
+    ExcludedList,
+    InclusionResult,
+    InstallationList,
+    build_excluded_list,
+    build_installation_list,
+)
+from rokstad.delivery.selection import select_device
+from rokstad.delivery.serving.installation_reports import fetch_complete_reports
 from rokstad.delivery.serving.link_times import fetch_link_seconds
 from rokstad.delivery.serving.service import DeliveryService
+from rokstad.delivery.times import convert_to_datetime, parse_time_range
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.corrections import Inclusion, include_readings
+from rokstad.series.register import has_bounds
 from rokstad.web.api.admission import Admission, Reservations
 from rokstad.web.api.bodies import JsonBody
 from rokstad.web.api.limits import MAX_EDITED_SENSORS
 from rokstad.web.api.parameters import SelectionParameters
 from rokstad.web.api.responses import encode_json_response
 from rokstad.web.auth.authentication import Operator
-from rokstad.web.auth.dam_scope import CallerScope
+from rokstad.web.auth.dam_scope import CallerScope, OutOfScopeError
 
 _SensorIds = Annotated[list[str], msgspec.Meta(min_length=1, max_length=MAX_EDITED_SENSORS)]
 
@@ -40,6 +52,22 @@ class Abandonment(msgspec.Struct, forbid_unknown_fields=True):
     reason: str = ""
 
 
+class InclusionRequest(msgspec.Struct, forbid_unknown_fields=True):
+    """The device at `address` is to supply its excluded readings in `[start, end)`.
+
+    Without `start` or `end`, that side stops at the readings of the sensor's other devices. `link`
+    is needed only if the sensor has had that address on several links.
+    """
+
+    sensor: str
+    address: int
+    link: str | None = None
+    start: str | None = None
+    end: str | None = None
+    reason: str = ""
+
+
+_INCLUSION_BODY = JsonBody[InclusionRequest](InclusionRequest)
 _EDIT_BODY = JsonBody[SensorEdit](SensorEdit)
 _ABANDONMENT_BODY = JsonBody[Abandonment](Abandonment)
 # Gives up the backlogs of the sensors that have ended with one, and returns those sensors.
@@ -49,7 +77,7 @@ AbandonBacklogs = Callable[[NodeContext, Sequence[SensorInfo], Author], Awaitabl
 def create_register_router(
     context: NodeContext, delivery: DeliveryService, admission: Admission, abandon: AbandonBacklogs
 ) -> APIRouter:
-    """Return the routes that list installations, edit sensors and abandon backlogs."""
+    """Return the routes that list installations, and edit, abandon or correct them."""
     router = APIRouter(prefix="/api/v1", tags=["register"])
 
     @router.get("/installations", response_model=InstallationList)
@@ -103,5 +131,54 @@ def create_register_router(
         author = Author(caller.name, int(time.time()), body.reason)
         abandoned = await abandon(context, sensors, author)
         return encode_json_response(build_installation_list(abandoned))
+
+    @router.get("/installations/excluded", response_model=ExcludedList)
+    async def list_excluded_readings(
+        parameters: Annotated[SelectionParameters, Query()],
+        reservations: Reservations,
+        scope: CallerScope,
+    ) -> Response:
+        """The stored readings that are outside their sensor's series."""
+        sensors = await admission.admit_query(reservations, scope, parameters)
+        bounded = await delivery.query_workers.run_function(list, filter(has_bounds, sensors))
+        reports = await fetch_complete_reports(context, bounded)
+        return encode_json_response(build_excluded_list(reports))
+
+    @router.post(
+        "/installations/inclusions",
+        response_model=InclusionResult,
+        openapi_extra=_INCLUSION_BODY.openapi,
+    )
+    async def include_excluded_readings(
+        caller: Operator, request: Request, reservations: Reservations, scope: CallerScope
+    ) -> Response:
+        """Bring a device's excluded readings into its sensor's series, as a new revision."""
+        body = await _INCLUSION_BODY.read_value(request)
+        scope.require_sensors([body.sensor])
+        start, end = parse_time_range(body.start, body.end)
+        chain = await admission.admit_query(
+            reservations, scope, SelectionParameters(sensor=[body.sensor])
+        )
+        if len(chain) < len((await delivery.get_catalog()).chains.get(body.sensor, ())):
+            raise OutOfScopeError(f"an installation of sensor {body.sensor!r}")
+        (device,) = select_device((e for e in chain if body.link in (None, e.link)), body.address)
+        inclusion = Inclusion(
+            device.link,
+            device.address,
+            None if body.start is None else start,
+            None if body.end is None else end,
+        )
+        configuration = await context.update_configuration(
+            partial(
+                include_readings,
+                reports=await fetch_complete_reports(context, chain),
+                inclusion=inclusion,
+                author=Author(caller.name, int(time.time()), body.reason),
+            )
+        )
+        revision, *changed = astuple(
+            configuration.links[device.link][device.address].corrections[-1]
+        )
+        return encode_json_response(InclusionResult(revision, *map(convert_to_datetime, changed)))
 
     return router

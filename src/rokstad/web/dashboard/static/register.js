@@ -74,7 +74,7 @@ function openRegisterForm(sensor) {
 export function confirmAbandonment({ sensor_id: id }) {
   const text =
     "The readings that its former device has not delivered become lost, and streams continue without them. " +
-    "This cannot be undone.";
+    "Readings that arrive later stay excluded until an operator includes them.";
   const content = [
     createElement("p", {}, text),
     createTextField("Reason", "reason", "", { required: true }),

@@ -1,0 +1,69 @@
+"""What the owners have stored of installations, for the commands that change the register."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery.messages import GatherRequest
+from rokstad.delivery.selection import group_addresses
+from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.errors import UnavailableError
+from rokstad.net.calls import Call
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.corrections import InstallationReport, report_installation
+
+
+class LinkInstallations(msgspec.Struct, array_like=True):
+    """`second` is the extrapolated link time, or None if the owner has had no tick."""
+
+    second: int | None
+    idle_seconds: float
+    has_read_quorum: bool
+    # The link's edge collector has uploaded all that it collected before this second.
+    drained_second: int
+    reports: dict[int, InstallationReport]
+
+
+_INSTALLATIONS = Call("inventory/2/reports", GatherRequest, dict[str, LinkInstallations])
+
+
+def register_report_handler(context: NodeContext, served_links: ServedLinks) -> None:
+    """Answer `gather_installations` for the links that this node owns."""
+
+    async def answer_request(request: GatherRequest) -> dict[str, LinkInstallations]:
+        return {
+            link: LinkInstallations(
+                None if served.owned.second is None else served.estimate_second(),
+                served.sample_idle_seconds(),
+                served.has_read_quorum,
+                served_links.get_drained_second(link),
+                {each: report_installation(served.source.get_series(each)) for each in addresses},
+            )
+            for link, addresses in request.addresses.items()
+            if (served := served_links.links.get(link))
+            and max(addresses) < len(sensors := served.source.sensors)
+            and request.checksums[link] == calls.compute_inventory_checksum(sensors, addresses)
+        }
+
+    _INSTALLATIONS.register_handler(context.transport, answer_request)
+
+
+async def gather_installations(
+    context: NodeContext, sensors: Sequence[SensorInfo]
+) -> dict[str, LinkInstallations]:
+    """Return the answer of each link of `sensors`, with or without a read quorum."""
+    request = GatherRequest(group_addresses(sensors))
+    return await calls.gather_from_owners(context, _INSTALLATIONS, request)
+
+
+async def fetch_complete_reports(
+    context: NodeContext, sensors: Sequence[SensorInfo]
+) -> list[InstallationReport]:
+    """Return the report of each of `sensors`, or raise UnavailableError if one may lack records."""
+    links = await gather_installations(context, sensors)
+    for link, answer in links.items():
+        if not answer.has_read_quorum:
+            raise UnavailableError(f"link {link!r} has no recovered majority of replicas")
+    return [links[sensor.link].reports[sensor.address] for sensor in sensors]

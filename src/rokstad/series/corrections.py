@@ -1,0 +1,147 @@
+"""An operator's command that brings a device's excluded readings into its sensor's series."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from rokstad.configuration import sensor_changes
+from rokstad.configuration.model import Configuration
+from rokstad.configuration.register import Author
+from rokstad.errors import ConflictError, InvalidInputError
+from rokstad.protocol.inventory import Correction, SealedGaps, SensorInfo
+from rokstad.protocol.ranges import Range, add_range, subtract_ranges
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
+from rokstad.series.register import get_installed_range, needs_seal
+from rokstad.series.stored import StoredSeries
+from rokstad.storage.coverage import clip_ranges
+
+
+class InstallationReport(msgspec.Struct, frozen=True, array_like=True):
+    """What the owner has stored of `sensor`, which is the installation as that owner knows it."""
+
+    sensor: SensorInfo
+    # The first second and the end of its readings in the series, if it has any.
+    reading_range: Range | None
+    stored_end: int
+    first_sample: int | None
+    # Whether it has an end, and streams would wait for its device after that.
+    has_backlog: bool
+    excluded: list[Range]
+
+
+class Inclusion(NamedTuple):
+    """Selects the excluded readings of an installation within `[start, end)`.
+
+    Without `start` or `end`, that side stops at the readings of the other installations.
+    """
+
+    link: str
+    address: int
+    start: int | None = None
+    end: int | None = None
+
+
+def report_installation(series: StoredSeries) -> InstallationReport:
+    """Return the report of `series`."""
+    covered, sensor = series.covered, series.sensor
+    return InstallationReport(
+        replace(sensor, description="", attributes=(), changes=()),
+        (covered[0][0], covered[-1][1]) if covered else None,
+        series.get_stored_end(),
+        series.first_sample,
+        series.has_backlog(series.end),
+        series.list_excluded(),
+    )
+
+
+def include_readings(
+    configuration: Configuration,
+    reports: Sequence[InstallationReport],
+    inclusion: Inclusion,
+    author: Author,
+) -> Configuration:
+    """Extend an installation over its excluded readings, as a new revision.
+
+    `reports` are those of all the sensor's installations, in time order. The others give up the
+    seconds that it gains, and their readings of those seconds become excluded ones.
+    """
+    sensor_id = reports[0].sensor.sensor_id
+    chain = sensor_changes.index_installations(configuration, [sensor_id])[sensor_id]
+    states = [_get_state(each.sensor) for each in reports]
+    if list(map(_get_state, chain)) != states or any(map(needs_seal, chain)):
+        raise ConflictError(f"a change of sensor {sensor_id!r} is in progress; retry")
+    index = [(each.link, each.address) for each in chain].index(inclusion[:2])
+    included = _select_seconds(reports, index, inclusion)
+    extended, changed = _extend_installation(chain[index], included)
+    start = get_installed_range(extended)[0]
+    predecessors = [_truncate_installation(each, start) for each in chain[:index]]
+    corrected = sensor_changes.align_chain([*predecessors, extended, *chain[index + 1 :]])
+    correction = Correction(configuration.register_revision + 1, *changed)
+    updated = [
+        sensor_changes.log_correction(
+            new, correction, author, sensor_changes.compare_bounds(old, new)
+        )
+        for old, new in zip(chain, corrected, strict=True)
+        if new != old
+    ]
+    configuration = sensor_changes.update_installations(configuration, updated)
+    return replace(configuration, correction_revision=correction.revision)
+
+
+def _get_state(sensor: SensorInfo) -> tuple[object, ...]:
+    return sensor.link, sensor.address, get_installed_range(sensor), sensor.sealed_gaps
+
+
+def _select_seconds(
+    reports: Sequence[InstallationReport], index: int, inclusion: Inclusion
+) -> list[Range]:
+    report, (_, address, start, end) = reports[index], inclusion
+    sensor, available = report.sensor, list(report.excluded)
+    if report.first_sample is not None and not sensor.is_abandoned:
+        # The collector requests these seconds anyway, but only after the newer ones.
+        add_range(available, report.first_sample, get_installed_range(sensor)[0])
+    earlier, later = (
+        [each.reading_range for each in others if each.reading_range]
+        for others in (reports[:index], reports[index + 1 :])
+    )
+    if start is None:
+        start = earlier[-1][1] if earlier else MIN_SECOND
+    if end is None:
+        end = later[0][0] if later else MAX_SECOND
+    if included := clip_ranges(available, start, end):
+        return included
+    name = f"address {address} of sensor {sensor.sensor_id!r}"
+    if not available:
+        raise InvalidInputError(f"{name} has no excluded readings")
+    raise InvalidInputError(
+        f"{name} has excluded readings from {format_time(available[0][0])} to "
+        f"{format_time(available[-1][1])}, but none that were selected; to replace the readings "
+        "of another device, give start or end"
+    )
+
+
+def _extend_installation(sensor: SensorInfo, included: Sequence[Range]) -> tuple[SensorInfo, Range]:
+    """Return `sensor` with the seconds `included`, and the range whose rows that changes."""
+    (old_start, old_end), first, last = get_installed_range(sensor), included[0][0], included[-1][1]
+    if first < old_start:
+        sensor = replace(sensor, valid_from=first)
+    if last > old_end:
+        sensor = replace(sensor, valid_until=last)
+    changed_start, changed_end = min(first, old_end), max(last, old_start)
+    if gaps := sensor.sealed_gaps:
+        ranges = list(gaps.ranges)
+        add_range(ranges, first, old_start)
+        add_range(ranges, old_end, last)
+        remaining = tuple(subtract_ranges(ranges, included))
+        sensor = replace(sensor, sealed_gaps=SealedGaps(min(first, gaps.first_sample), remaining))
+        changed_end = max(changed_end, gaps.first_sample)
+    return sensor, (changed_start, changed_end)
+
+
+def _truncate_installation(sensor: SensorInfo, end: int) -> SensorInfo:
+    if get_installed_range(sensor)[1] <= end:
+        return sensor
+    valid_from = None if sensor.valid_from is None else min(sensor.valid_from, end)
+    return replace(sensor, valid_from=valid_from, valid_until=end)
