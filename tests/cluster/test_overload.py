@@ -7,7 +7,7 @@ from itertools import product
 import pytest
 
 from rokstad.protocol.records import ChunkHeader, LogChunk, LostRange, SeriesStart
-from rokstad.replication import frames, messages
+from rokstad.replication import frames, merges, messages, transfers
 from rokstad.storage.range_list import RangeList
 from rokstad.storage.summary import get_newest_second
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND
@@ -225,3 +225,26 @@ def test_new_owner_collects_and_serves_a_link_with_many_lost_ranges():
         cluster.run_for(20)
         summary = cluster.get_owned_link().summary
         assert type(summary.lost[0]) is RangeList and len(summary.lost[0]) == archived_count // 4
+
+
+def test_source_that_dies_during_a_recovery_delays_it_by_one_timeout(monkeypatch):
+    monkeypatch.setattr(merges, "_SMALL_REPAIR_READINGS", 0)
+    monkeypatch.setattr(transfers, "_MAX_ACTIVE_READINGS", 1)
+    with run_cluster(link_count=LINK_COUNT, sensor_count=2, sample_count=20) as cluster:
+        cluster.wait_for_convergence()
+        stop_writes(cluster)
+        for node in cluster.nodes.values():
+            node.read_delay_seconds = 0.1
+        returning = cluster.nodes["E"]
+        returning.replace_disk()
+        returning.start_process()
+        cluster.wait_until(lambda: returning.counters["repaired_blocks"])
+        shards = returning.plane._shards.values()
+        batches = filter(None, (each.replica.repairer._merger._batch for each in shards))
+        [(source, batch_count)] = Counter(each.merge.peer for each in batches).most_common(1)
+        assert batch_count >= 5
+        cluster.kill_nodes(source)
+        cluster.wait_until(
+            lambda: {returning.get_replica_state(link) for link in cluster.links} == {"recovered"},
+            9,
+        )

@@ -22,8 +22,6 @@ from rokstad.storage.coverage import MAX_SECOND
 from rokstad.storage.packed_summary import PackedSummary, Period
 from rokstad.storage.range_table import RangeTable
 
-# A merge is given up if its peer has answered no request of any link for this long.
-_PEER_TIMEOUT_SECONDS = 3.0
 # A repair of at most this size, as after a failover, does not queue behind bulk transfers.
 _SMALL_REPAIR_READINGS = 20_000
 # For the limit of the transfers, a chunk counts as this many readings.
@@ -125,10 +123,8 @@ class Merger:
         self._end_batch()
 
     def advance_time(self) -> None:
-        oldest_time = self._context.runtime.clock.now - _PEER_TIMEOUT_SECONDS
         for peer, merge in list(self.merges.items()):
-            request = self._requests.get(peer)
-            if request and max(request.start_time, self._window.get_reply_time(peer)) < oldest_time:
+            if peer in self._requests and self._window.is_unresponsive(peer):
                 self._abort_merge(merge)
 
     def _is_current(self, merge: Merge) -> bool:

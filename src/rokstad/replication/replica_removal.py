@@ -12,9 +12,6 @@ from rokstad.replication.timers import RetryTimer
 from rokstad.storage.coverage import MAX_SECOND
 from rokstad.storage.packed_summary import PackedSummary
 
-# A round of comparisons is not cut short for a member that has answered within this time.
-_MEMBER_TIMEOUT_SECONDS = 3.0
-
 
 class ReplicaRemoval:
     """Has the members merge from this node, and deletes the link once a recovered quorum has."""
@@ -37,11 +34,7 @@ class ReplicaRemoval:
         self._requests = {}
 
     def advance_time(self) -> None:
-        oldest_time = self._context.runtime.clock.now - _MEMBER_TIMEOUT_SECONDS
-        is_comparing = any(
-            max(request.start_time, self._window.get_reply_time(member)) > oldest_time
-            for member, request in self._requests.items()
-        )
+        is_comparing = not all(map(self._window.is_unresponsive, self._requests))
         if not (self._is_deleting or is_comparing) and self._timer.poll_expiry():
             local = self._local = self._context.get_local_summary()
             self._complete_members.clear()

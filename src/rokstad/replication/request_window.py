@@ -11,6 +11,8 @@ from rokstad.replication.probes import PeerProbes
 
 # The limit of the outstanding requests to one peer.
 _WINDOW_SIZE = 16
+# A peer is unresponsive once it has answered none of them for this long.
+_PEER_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass(eq=False)
@@ -20,8 +22,7 @@ class RepairRequest:
     peer: str
     send_message: Callable[[int], None]
     on_reply: Callable[[RepairReply | None], None]
-    # The time of its submission, and later that of its transmission.
-    start_time: float = 0.0
+    sent_time: float = 0.0
     # A cancelled request is not sent. If it has been sent, its reply is dropped.
     is_cancelled: bool = False
 
@@ -45,9 +46,15 @@ class RequestWindow:
         """Return when `peer` last answered a request of any link."""
         return self._queues[peer].reply_time
 
+    def is_unresponsive(self, peer: str) -> bool:
+        """Return whether `peer` seems dead or stalled, so that no link should wait for it."""
+        queue = self._queues[peer]
+        oldest = next(iter(queue.outstanding.values()), None)
+        start_time = max(oldest.sent_time, queue.reply_time) if oldest else math.inf
+        return self._clock.now - start_time > _PEER_TIMEOUT_SECONDS
+
     def submit_request(self, request: RepairRequest, *, is_continuation: bool = False) -> None:
         """Queue `request`. A continuation goes first, so that links finish before others start."""
-        request.start_time = self._clock.now
         queue = self._queues[request.peer]
         if is_continuation:
             queue.waiting.appendleft(request)
@@ -70,7 +77,7 @@ class RequestWindow:
     def advance_time(self) -> None:
         for peer, queue in list(self._queues.items()):
             for request_id, request in list(queue.outstanding.items()):
-                if not self._probes.has_processed(peer, request.start_time):
+                if not self._probes.has_processed(peer, request.sent_time):
                     break
                 self._finish_request(queue, request_id, None)
 
@@ -87,6 +94,6 @@ class RequestWindow:
     def _send_requests(self, queue: _PeerQueue) -> None:
         while queue.waiting and len(queue.outstanding) < _WINDOW_SIZE:
             request, request_id = queue.waiting.popleft(), self._rng.getrandbits(63)
-            request.start_time = self._clock.now
+            request.sent_time = self._clock.now
             queue.outstanding[request_id] = request
             request.send_message(request_id)
