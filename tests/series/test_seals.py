@@ -8,6 +8,8 @@ from rokstad.configuration.sensor_changes import apply_seals
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.link import LinkConfig
+from rokstad.series.continuity import StoredRanges
+from rokstad.series.stored import find_series_coverage
 from tests.support.register import AUTHOR, LINKS, Register, get_values
 
 
@@ -173,3 +175,14 @@ def test_added_sensor_gets_an_installation_id():
     register = Register()
     command = AddSensors((replace(register.chain[0], sensor_id="new"),))
     assert command.apply_to(register.configuration).links[LINKS[0]][-1].installation_id
+
+
+def test_alarms_wait_for_no_excluded_reading():
+    register, outdated = create_register(5)
+    register.end_installation(10, abandons_backlog=True)
+    register.seal_installations()
+    register.collect_samples(outdated, 0, 5, 8)
+    summary = register.harness.summaries[LINKS[0]]
+    stored = StoredRanges(summary.series_starts, summary.covered, summary.lost)
+    assert stored.find_empty_ranges(register.chain[0]) == [(MIN_SECOND, 0), (5, 10)]
+    assert find_series_coverage(register.chain, summary) == {0: [(0, 5)]}

@@ -17,7 +17,6 @@ from rokstad.alarms.moves import (
 )
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.series import StoredRanges
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers
 from rokstad.alarms.values import ValueEvaluator
@@ -25,7 +24,8 @@ from rokstad.arrays import FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
-from rokstad.series.register import get_installed_range, has_ended
+from rokstad.series.continuity import StoredRanges
+from rokstad.series.register import get_installed_range, has_ended, has_start
 from rokstad.storage.coverage import MIN_SECOND, SensorRange, clip_ranges
 
 _CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
@@ -80,7 +80,7 @@ class SeriesHandovers:
         sensor = self._update.sensors[address]
         is_last = predecessor is self._state.predecessors[address][-1]
         shelf_request = self.create_shelf_request(address) if is_last else None
-        if (end := sensor.valid_from) is None or end > self._update.second:
+        if not has_start(sensor) or (end := get_installed_range(sensor)[0]) > self._update.second:
             return shelf_request
         installed, missing, start = get_installed_range(predecessor.sensor), [], None
         if is_sealed := not awaits_seal(sensor, self._update.second):
@@ -104,7 +104,10 @@ class SeriesHandovers:
     def export_series(self, request: HandoverRequest) -> Handover | None:
         """Return the handover without its readings, or None if it would have nothing yet."""
         address, update = request.address, self._update
-        if address >= len(update.sensors) or update.sensors[address].valid_until != request.end:
+        if (
+            address >= len(update.sensors)
+            or get_installed_range(update.sensors[address])[1] != request.end
+        ):
             return None
         shelves = self._export_shelves(address) if request.needs_shelves else None
         needs_final_end = request.start is not None or bool(request.missing_ranges)
@@ -176,7 +179,7 @@ class SeriesHandovers:
             self._continue_silence(address, handover.silence, now)
         if (
             handover.request.start is None
-            or end != sensor.valid_from
+            or end != get_installed_range(sensor)[0]
             or not self._is_pending(sensor)
         ):
             return

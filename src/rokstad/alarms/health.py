@@ -147,7 +147,7 @@ class HealthEvaluator:
                 progress.return_seconds[address] = seconds[0]
         elif return_second is not None:
             return_second = min([return_second, *seconds[:1]])
-            start = max(since, self._update.sensors[address].valid_from or since)
+            start = max(since, get_installed_range(self._update.sensors[address])[0])
             if find_gaps(progress.evaluated[address], start, return_second):
                 progress.return_seconds[address] = return_second
             elif return_second - since > timeout:

@@ -13,6 +13,7 @@ from rokstad.arrays import FloatArray
 from rokstad.configuration.actions import OperatorAction
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import NewestReading
+from rokstad.series.register import has_ended
 
 Condition = Literal[
     "low_low",
@@ -205,9 +206,7 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return [
             each
             for each in sensors
-            if each.dam not in self.former_dams
-            or each.valid_until is None
-            or each.valid_until > self.last_raise.second
+            if each.dam not in self.former_dams or not has_ended(each, self.last_raise.second)
         ]
 
     def is_open_at(self, second: int) -> bool:

@@ -15,14 +15,14 @@ from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.series import StoredRanges
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import reconstruct_runs
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import NewestReading, SymbolRecord
-from rokstad.series.register import has_ended
+from rokstad.series.continuity import StoredRanges
+from rokstad.series.register import has_ended, list_boundaries
 from rokstad.storage.coverage import SensorRange
 
 # For this long, a new owner waits for link time before the wall clock ends an installation.
@@ -78,8 +78,7 @@ class LinkMonitor:
         self._values = ValueEvaluator(update, self._stored)
         self.handovers = SeriesHandovers(update, self._stored, self._values, self._max_age)
         self._health.apply_update(update, second=second, now=now)
-        bounds = (bound for each in self._sensors for bound in (each.valid_from, each.valid_until))
-        self._change_seconds = sorted({bound for bound in bounds if bound is not None})
+        self._change_seconds = list_boundaries(self._sensors)
         self._retired_addresses = {
             each.address for each in self._sensors if has_ended(each, update.second)
         }

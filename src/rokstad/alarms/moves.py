@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import Alarm, Sample, Trigger
 from rokstad.alarms.persistence import Run
-from rokstad.alarms.series import is_successor
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.sensor_changes import index_installations, is_scheduled
@@ -22,6 +21,7 @@ from rokstad.delivery.times import MAX_SECOND
 from rokstad.protocol.inventory import SensorInfo, is_collectable
 from rokstad.protocol.ranges import Range, add_ranges
 from rokstad.protocol.records import Block
+from rokstad.series.continuity import is_successor
 from rokstad.series.register import get_installed_range, has_bounds, has_ended
 
 

@@ -11,13 +11,13 @@ from itertools import pairwise
 import numpy as np
 
 from rokstad.alarms.history import BlockHistory, compute_changes, get_pairing_tolerance
-from rokstad.alarms.series import Series, StoredRanges, has_same_offset
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.arrays import FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import SymbolRecord
-from rokstad.series.register import get_installed_range
+from rokstad.series.continuity import Series, StoredRanges, has_same_offset
+from rokstad.series.register import get_installed_range, has_start
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, SensorRange, clip_ranges
 
 _Coverage = Mapping[int, list[Range]]
@@ -112,7 +112,8 @@ class SeriesPairing:
         shifted: list[Range] = []
         for start, end in known:
             add_range(shifted, start + self._window - margin, end + self._window + margin)
-        if (second := self._sensor.valid_from) is not None and second < self._progress.legacy_end:
+        second = get_installed_range(self._sensor)[0]
+        if has_start(self._sensor) and second < self._progress.legacy_end:
             legacy_range = second, min(second + self._window, self._progress.legacy_end)
             shifted = subtract_ranges(shifted, [legacy_range])
         for second, step in self._steps.items():

@@ -13,7 +13,6 @@ from rokstad.alarms.limit_changes import LimitChange
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Condition, Sample, Trigger
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.rules import Rule
-from rokstad.alarms.series import index_series
 from rokstad.alarms.state import ComparedRanges, LinkAlarmState
 from rokstad.alarms.triggers import (
     list_triggers,
@@ -25,7 +24,8 @@ from rokstad.configuration.sensor_changes import is_scheduled
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps
 from rokstad.protocol.records import SymbolRecord
-from rokstad.series.register import find_installation, has_ended
+from rokstad.series.continuity import index_series
+from rokstad.series.register import find_installation, get_installed_range, has_ended, has_start
 from rokstad.storage.coverage import MIN_SECOND, SensorRange
 
 # (address, condition)
@@ -71,7 +71,7 @@ class RuleUpdate:
         for address in self._newest_seconds:
             if self.get_moved_samples(address):
                 # The second before the move stands for the old link's readings.
-                self._newest_seconds[address] = (self.sensors[address].valid_from or 0) - 1
+                self._newest_seconds[address] = get_installed_range(self.sensors[address])[0] - 1
         self._former_limits = {
             (address, condition): limit
             for (condition, limit, window), addresses in in_force.items()
@@ -84,8 +84,8 @@ class RuleUpdate:
     def find_value_second(self, address: int) -> int | None:
         """Return the second of the newest value that the series of `address` has on this link."""
         address = self.find_reporting_address(address)
-        end, start = self._progress.get_value_end(address), self.sensors[address].valid_from
-        if end is None or (start is not None and end <= start):
+        end = self._progress.get_value_end(address)
+        if end is None or end <= get_installed_range(self.sensors[address])[0]:
             return None
         return (
             None if find_gaps(self._progress.evaluated.get(address, ()), end - 1, end) else end - 1
@@ -116,7 +116,7 @@ class RuleUpdate:
         ):
             return None
         ends = (
-            each.valid_until or 0
+            get_installed_range(each)[1]
             for each in series
             if has_ended(each, self.second) and self._is_compared(each.address, condition)
         )
@@ -217,8 +217,9 @@ class RuleUpdate:
 
     def _find_cancellation_second(self, alarm: Alarm, second: int) -> int:
         """Return `second`, or the end of the alarm's series if that is earlier."""
-        end = None if alarm.address == LINK_ADDRESS else self.series[alarm.address][-1].valid_until
-        return second if end is None else min(second, end)
+        if alarm.address == LINK_ADDRESS:
+            return second
+        return min(second, get_installed_range(self.series[alarm.address][-1])[1])
 
     def _continue_run(self, alarm: Alarm) -> None:
         """Keep the persistence time of an active alarm from starting again."""
@@ -330,7 +331,7 @@ class RuleUpdate:
         previous, self._progress.move_thresholds = self._progress.move_thresholds, {}
         for sensor in self.sensors:
             address = sensor.address
-            if sensor.valid_from is None or sensor is not self.series[address][0]:
+            if not has_start(sensor) or sensor is not self.series[address][0]:
                 continue
             if self.find_value_second(address) is None:
                 thresholds = [

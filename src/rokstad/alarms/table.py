@@ -1,6 +1,5 @@
 """The life cycle of a link's alarms: raise, clear, acknowledge, shelve."""
 
-import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import pairwise
 from typing import Literal
@@ -25,9 +24,10 @@ from rokstad.alarms.model import (
     derive_id,
 )
 from rokstad.alarms.rules import SEVERITY_RANKS, Severity
-from rokstad.alarms.series import Series
 from rokstad.alarms.shelves import ConditionShelf, SeriesShelves
 from rokstad.protocol.ranges import Range, find_gaps
+from rokstad.series.continuity import Series
+from rokstad.series.register import get_installed_range, has_end
 
 # The comments that an alarm shows besides that of its acknowledgement. The log has all.
 _MAX_COMMENT_COUNT = 5
@@ -65,11 +65,11 @@ class AlarmTable:
         self._newest_addresses = {
             address: series[-1].address
             for address, series in enumerate(series_by_address)
-            if series[0].valid_until is not None
+            if has_end(series[0])
         }
         self._dam_ends = {}
         for *_, sensor in series_by_address:
-            end = math.inf if sensor.valid_until is None else sensor.valid_until
+            end = get_installed_range(sensor)[1]
             self._dam_ends[sensor.dam] = max(end, self._dam_ends.get(sensor.dam, end))
         self._index_alarms(self.get_alarms())
 

@@ -20,10 +20,10 @@ from rokstad.alarms.rules import (
     RuleIndex,
     Severity,
 )
-from rokstad.alarms.series import index_series
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, quantize_values, reconstruct_values
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Limits
+from rokstad.series.continuity import index_series
 from rokstad.series.register import find_installation
 from rokstad.storage.coverage import MIN_SECOND
 

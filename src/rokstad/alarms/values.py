@@ -26,13 +26,13 @@ from rokstad.alarms.persistence import (
     extend_excursions,
 )
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.series import StoredRanges
 from rokstad.alarms.triggers import list_value_triggers, select_triggers
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps
 from rokstad.protocol.records import SymbolRecord
 from rokstad.protocol.validity import get_validity
+from rokstad.series.continuity import StoredRanges
 from rokstad.series.register import find_installation
 
 

@@ -20,7 +20,7 @@ from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.validity import find_invalid_values
-from rokstad.series.register import get_installed_range
+from rokstad.series.register import get_installed_range, has_start
 from rokstad.series.stored import GapReport
 
 # More than the gaps that `a51c5a4` left in the longest backlog of a link.
@@ -91,10 +91,10 @@ def _omit_future_installations(
         has_readings = report is not None and report.age is not None
         if report and (has_readings or sensor.sensor_id not in link_seconds):
             link_seconds[sensor.sensor_id] = report.link_second
-        second, start = link_seconds.get(sensor.sensor_id), sensor.valid_from
+        second, start = link_seconds.get(sensor.sensor_id), get_installed_range(sensor)[0]
         if second is None:
             second = int(time.time())  # No owner has answered with its link time.
-        if has_readings or start is None or start <= second + 1:
+        if has_readings or start <= second + 1:
             units[sensor.sensor_id] = sensor.unit
         elif sensor.sensor_id in units and is_scheduled(sensor, second):
             continue
@@ -136,7 +136,7 @@ def build_latest_list(
     # A reading has no unit, so consumers take that of the last installation that has begun.
     units = {sensor.sensor_id: sensor.unit for sensor in newest.values()}
     for sensor in sensors:
-        if sensor.valid_from is not None and (source := newest.get(sensor.sensor_id)):
+        if has_start(sensor) and (source := newest.get(sensor.sensor_id)):
             report = reports[source.link][source.address]
             if sensor is source or _has_begun(sensor, report):
                 units[sensor.sensor_id] = sensor.unit
@@ -201,16 +201,17 @@ def find_unselected_predecessors(
     sampled_starts: dict[str, int] = {}
     for sensor in sensors:
         report = reports.get(sensor.link, {}).get(sensor.address)
-        if report is None or sensor.valid_from is None:
+        if report is None or not has_start(sensor):
             continue
+        start = get_installed_range(sensor)[0]
         if not math.isnan(report.value):
-            sampled_starts[sensor.sensor_id] = sensor.valid_from
+            sampled_starts[sensor.sensor_id] = start
         sampled_start = sampled_starts.get(sensor.sensor_id, MIN_SECOND)
         # By link time, so that a silent device does not make the query depend on a link forever.
         current = LatestReport(report.second + report.age, report.value, 0)
         for earlier in catalog.chains.get(sensor.sensor_id, ()):
             if (
-                sampled_start < get_installed_range(earlier)[1] <= sensor.valid_from
+                sampled_start < get_installed_range(earlier)[1] <= start
                 and earlier.link not in selection.links
                 and other_selectors.matches_sensor(earlier)
                 and _may_have_latest_sample(earlier, sensor, current)
@@ -231,7 +232,7 @@ def merge_installations(
 
 def _has_begun(sensor: SensorInfo, report: LatestReport) -> bool:
     """Return whether the installation has begun at the link time of `report`."""
-    return sensor.valid_from is None or sensor.valid_from <= report.second + report.age + 1
+    return get_installed_range(sensor)[0] <= report.second + report.age + 1
 
 
 def compute_delay(sensor: SensorInfo, age: int) -> int:

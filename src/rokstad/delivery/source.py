@@ -22,7 +22,15 @@ from rokstad.protocol.records import (
     NewestReading,
     Record,
 )
-from rokstad.series.register import get_installed_range, get_revision, has_unsealed_gaps, needs_seal
+from rokstad.series.register import (
+    get_installed_range,
+    get_revision,
+    get_source,
+    has_end,
+    has_start,
+    has_unsealed_gaps,
+    needs_seal,
+)
 from rokstad.series.stored import SpanPlan, StoredSeries
 from rokstad.storage.summary import get_horizon, get_sealed_generation
 
@@ -49,13 +57,11 @@ class LinkSource:
         self._summary = summary
         self._recent_blocks: dict[int, list[Block]] = defaultdict(list)
         self._installation_ends = {
-            sensor.address: sensor.valid_until
-            for sensor in sensors
-            if sensor.valid_until is not None
+            sensor.address: get_source(sensor).end for sensor in filter(has_end, sensors)
         }
         # A device's readings before these seconds are stored, but are not part of the series.
         self._installation_starts = {
-            sensor.address: sensor.valid_from for sensor in sensors if sensor.valid_from is not None
+            sensor.address: get_source(sensor).start for sensor in filter(has_start, sensors)
         }
         # The end of the last covered or lost range. No position is below the initial value.
         self._series_ends = np.full(MAX_LINK_ADDRESSES, LATEST, np.int64)

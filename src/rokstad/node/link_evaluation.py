@@ -26,7 +26,7 @@ from rokstad.processes import wait_for_event
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, NewestReading, Record, SymbolRecord
 from rokstad.series.register import get_source, has_bounds
-from rokstad.series.stored import StoredSeries
+from rokstad.series.stored import find_series_coverage
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange
 
 # The period of a worker's steps, unless its queue or a request asks for one earlier.
@@ -124,12 +124,8 @@ class ReadingFeed:
         if not self.is_behind:
             return [], False
         self.is_behind = False
-        covered = self._owned.summary.covered.copy()
         sensors = self._context.configuration.links[self._owned.link]
-        for sensor in filter(has_bounds, sensors):
-            covered.pop(sensor.address, None)
-            if installed := StoredSeries(sensor, self._owned.summary).covered:
-                covered[sensor.address] = list(installed)
+        covered = find_series_coverage(sensors, self._owned.summary)
         ranges = list(islice(find_missing(covered), _MAX_CATCH_UP_RANGES))
         blocks = await self.read_blocks(ranges, _MAX_CATCH_UP_READINGS)
         is_partial = sum(block.end - block.start for block in blocks) < _count_readings(ranges)

@@ -65,11 +65,6 @@ class SeriesReport(msgspec.Struct, frozen=True):
         """The first second of the series or of its inherited samples."""
         return min(self.first_second, self.oldest_second)
 
-    @property
-    def is_reassigned(self) -> bool:
-        """Whether the first inherited samples were taken at another address."""
-        return self.start < self.first_second and bool(self.series_id & REASSIGNED_MASK)
-
 
 class RateReport(msgspec.Struct, frozen=True):
     """The version of a sensor's rate, and a digest of all its fields."""

@@ -50,6 +50,22 @@ def has_bounds(sensor: SensorInfo) -> bool:
     return sensor.valid_from is not None or sensor.valid_until is not None
 
 
+def list_boundaries(sensors: Iterable[SensorInfo]) -> list[int]:
+    """Return the sorted seconds at which any of `sensors` begins or ends."""
+    bounds = (bound for each in sensors for bound in (each.valid_from, each.valid_until))
+    return sorted({bound for bound in bounds if bound is not None})
+
+
+def has_start(sensor: SensorInfo) -> bool:
+    """Return whether an installation succeeds another one."""
+    return sensor.valid_from is not None
+
+
+def has_end(sensor: SensorInfo) -> bool:
+    """Return whether an installation has ended, or is scheduled to."""
+    return sensor.valid_until is not None
+
+
 def has_unsealed_gaps(sensor: SensorInfo) -> bool:
     """Return whether an installation is abandoned, and its `lost` seconds are not yet recorded."""
     return sensor.is_abandoned and sensor.sealed_gaps is None

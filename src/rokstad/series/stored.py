@@ -5,7 +5,7 @@ sample, until `valid_until`. Those before the first sample have no reading. Its 
 outside that range or in a sealed gap are excluded: only a query of the device returns them.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -16,8 +16,8 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import LinkSummary
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
-from rokstad.series.register import get_source, has_ended, has_unsealed_gaps
-from rokstad.storage.coverage import clip_ranges
+from rokstad.series.register import get_source, has_bounds, has_ended, has_unsealed_gaps
+from rokstad.storage.coverage import Coverage, clip_ranges
 from rokstad.storage.summary import get_horizon
 
 
@@ -199,3 +199,13 @@ class StoredSeries:
     def _find_known_start(self) -> int:
         starts = [ranges[0][0] for ranges in (self.covered, self._lost) if ranges]
         return min([*starts, self._valid_until])
+
+
+def find_series_coverage(sensors: Iterable[SensorInfo], summary: LinkSummary) -> Coverage:
+    """Return `summary.covered` without the readings that a link's `sensors` exclude."""
+    covered = summary.covered.copy()
+    for sensor in filter(has_bounds, sensors):
+        covered.pop(sensor.address, None)
+        if ranges := StoredSeries(sensor, summary).covered:
+            covered[sensor.address] = list(ranges)
+    return covered

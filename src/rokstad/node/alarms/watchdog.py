@@ -19,7 +19,6 @@ from msgspec.structs import replace
 
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Acknowledgement, AlarmEvent, Trigger
 from rokstad.alarms.request_router import AlarmRequestRouter
-from rokstad.alarms.series import index_series
 from rokstad.alarms.settings import AlarmSettingsHandle
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.configuration.actions import get_queued_actions, remove_logged_actions
@@ -30,6 +29,7 @@ from rokstad.node.alarms.outage_file import Outage, OutageFile
 from rokstad.node.alarms.sites import describe_zones, find_down_zones
 from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.notifications.notifier import EventSource, LinkNotifier
+from rokstad.series.continuity import index_series
 
 # The pause between surveys, and the time for which a node's answer is waited for.
 SURVEY_INTERVAL_SECONDS = 3.0

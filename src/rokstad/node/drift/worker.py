@@ -27,6 +27,7 @@ from rokstad.ownership.edge_messages import SpoolStatus
 from rokstad.ownership.upload_replay import create_replay_progress, get_replay_position
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.series.register import get_installed_range
+from rokstad.series.stored import find_series_coverage
 from rokstad.storage.coverage import MAX_SECOND, subtract_coverage
 from rokstad.storage.summary import copy_summary, get_newest_second
 
@@ -102,7 +103,7 @@ class DriftWorker(LinkEvaluator):
             async with self._load_lock, self._checkpoint.lock:
                 retained = monitor.list_retained_references() if monitor else self._retained
                 monitor = DriftMonitor(sensors, (self.monitor or self).departures, retained)
-                covered = copy_summary(self.owned.summary).covered
+                covered = find_series_coverage(self.owned.sensors, copy_summary(self.owned.summary))
                 if (end := get_replay_position(self.owned.summary)) is not None:
                     covered = subtract_coverage(
                         covered, {key: [(end, MAX_SECOND)] for key in covered}

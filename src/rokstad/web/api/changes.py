@@ -14,6 +14,7 @@ from rokstad.context.forwarded_requests import require_valid_token
 from rokstad.context.node_context import EDIT_GUARD, ConfigurationEdit, NodeContext
 from rokstad.delivery.schemas import GENERATION_HEADER, IDEMPOTENCY_HEADER
 from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.series.register import has_start
 from rokstad.web.auth.authentication import PUBLIC_PATHS, READ_METHODS
 
 
@@ -43,7 +44,7 @@ class _RequestGuard:
     def _refuse_moved_sensors(self, inventory: Inventory, dams: tuple[str, ...]) -> None:
         for link, sensors in inventory.items():
             for address in range(len(self.inventory.get(link, ())), len(sensors)):
-                if sensors[address].valid_from is not None and sensors[address].dam not in dams:
+                if has_start(sensors[address]) and sensors[address].dam not in dams:
                     raise UnavailableError("the inventory changed during the request; repeat it")
 
 

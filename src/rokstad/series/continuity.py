@@ -1,10 +1,10 @@
-"""The series of a link: consecutive installations of a sensor that share their alarm state."""
+"""Which consecutive installations of a sensor continue one measurement, and share its alarms."""
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_range, find_gaps
+from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps
 from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import clip_ranges
 
@@ -20,15 +20,19 @@ class StoredRanges(NamedTuple):
     lost: Mapping[int, list[Range]]
 
     def find_empty_ranges(self, sensor: SensorInfo) -> list[Range]:
-        """Return the seconds of an installation for which no block will arrive."""
+        """Return the seconds of an installation for which its series will have no reading."""
         start, end = get_installed_range(sensor)
         ranges = list(self.lost.get(sensor.address, ()))
         first = end if sensor.is_abandoned else self.series_starts.get(sensor.address, start)
         add_range(ranges, start, first)
         covered = self.covered.get(sensor.address, ())
-        return [
+        empty = [
             gap for each in clip_ranges(ranges, start, end) for gap in find_gaps(covered, *each)
         ]
+        add_ranges(
+            empty, clip_ranges(sensor.sealed_gaps.ranges if sensor.sealed_gaps else (), start, end)
+        )
+        return empty
 
 
 def index_series(sensors: Sequence[SensorInfo]) -> list[Series]:
