@@ -249,3 +249,18 @@ def test_administrator_creates_and_revokes_a_limited_token(page, cluster):
         re.compile("Revoked.*guest.*owner")
     )
     assert get_token() is None
+
+
+def test_admin_reinstates_a_token_after_a_recovery(cluster, page):
+    run_command("token", "create", "visitor", "--cluster", cluster.directory)
+    run_command("cluster", "recover", cluster.directory)
+    cluster.wait_until_healthy()
+    sign_in(page, cluster, "successor", "admin", route="#tokens")
+    row = page.get_by_label("Issued tokens").get_by_role("row", name="visitor")
+    expect(row).to_contain_text("Suspended")
+    row.get_by_role("button", name="Reinstate").click()
+    confirm_dialog(page, "Reinstate", "visitor")
+    expect(row).not_to_contain_text("Suspended")
+    expect(page.get_by_label("Log").locator("tbody tr").first).to_contain_text(
+        re.compile("Reinstated.*visitor.*successor")
+    )

@@ -10,6 +10,7 @@ from rokstad.configuration.model import Incarnation
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.simulation.live.verification import verify_readings
 from tests.support.cluster import run_command, start_cluster
+from tests.support.stopped_node import StoppedNode
 
 A, B, C = NODES = ("node-00", "node-01", "node-02")
 
@@ -120,3 +121,24 @@ def test_restore_without_a_node_waits_for_the_administrator(scenario, tmp_path):
         with pytest.raises(InvalidInputError, match="suspended"):
             send_query(cluster, revoked)
         assert "suspended" in run_command("token", "list", "--cluster", directory).stdout
+
+
+def test_backup_of_a_trial_restore_does_not_take_over_a_running_cluster(scenario, tmp_path):
+    directory, backup = tmp_path / "cluster", tmp_path / "backup"
+    with start_cluster(directory, scenario.sensors, node_count=3) as cluster:
+        run_command("cluster", "set", directory, "--retention-days=9000")
+        cluster.wait_until(lambda: cluster.read_configuration(A).retention_days == 9000)
+        cluster.kill_nodes(A)
+        trial = StoppedNode(directory / A)
+        trial.begin_incarnation()
+        trial.create_backup(backup)
+        cluster.delete_disks(A)
+        restore_nodes(cluster, backup, A)
+        cluster.start_nodes(A)
+        cluster.wait_until(lambda: f"another history than {B}, {C}" in read_refusal(cluster, A))
+        cluster.wait_until(lambda: cluster.get_live_nodes() == {B, C})
+        cluster.stop_nodes(A)
+        run_command("rejoin", directory / A)
+        cluster.start_nodes(A)
+        cluster.wait_until_healthy()
+        assert {cluster.read_configuration(name).incarnation for name in NODES} == {Incarnation()}

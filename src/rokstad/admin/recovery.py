@@ -46,12 +46,15 @@ class RecoveryPlan:
 
     @property
     def intact_nodes(self) -> set[str]:
-        """The nodes that answered with a disk that was not restored."""
-        states = {name: each.status.disk_state for name, each in self.copies.items()}
-        return {name for name, state in states.items() if state is not DiskState.RESTORED}
+        """The nodes that answered with a disk that was not restored, old or empty."""
+        return {
+            name
+            for name, each in self.copies.items()
+            if each.status.disk_state is DiskState.MEMBER and not each.status.is_pristine
+        }
 
     def list_incomplete_links(self) -> list[str]:
-        """Return the links of which a majority of replicas is silent or restored."""
+        """Return the links of which a majority of replicas is not intact."""
         placements = sorted(self.base.placements.items())
         nodes = self.intact_nodes
         return [link for link, each in placements if not each.intersects_every_majority(nodes)]

@@ -82,7 +82,7 @@ class ControlPlane:
         try:
             await run_concurrently(
                 watch_supervisor(),
-                self._membership.run(),
+                self._run_membership(),
                 self._writer.run(),
                 self._follow_configuration(),
                 watch_etcd_majority(context, self._writer),
@@ -108,6 +108,12 @@ class ControlPlane:
             self.context.configuration_freshness = self._copy.freshness
             self.context.notify_listeners()
             self._membership.request_refresh()
+
+    async def _run_membership(self) -> None:
+        """A node that waits for the operator must not be elected as an owner or the coordinator."""
+        while self._copy.disk_state is not DiskState.MEMBER:  # noqa: ASYNC110
+            await asyncio.sleep(_INTERVAL_SECONDS)
+        await self._membership.run()
 
     async def _follow_configuration(self) -> None:
         name, membership = self._settings.name, self._membership
