@@ -35,6 +35,14 @@ Record the operator's choice, and choose nothing else.
 - On the last site, an owner that stays would have continued its collector, although the other sites had other owners and rates meanwhile. A new incarnation ends every ownership, and has the sensors report their rates.
 - A gateway kept a replica set of the lost sites if its version was one or two higher. Versions now begin at the incarnation's number times 1,024.
 
+## Found on real processes
+- The last site had owners 31 s after the command, since its etcd member waited for a quorum of the lost sites. It now discards its log at a new incarnation: 6.8 s, and a new reading after 18 s instead of 56. That is one run each, with one of three nodes left, a restarted gateway and `max_age` 10.
+- The last node of a shrunk cluster is a majority by itself, and answered the administrator before the restored nodes had. A session now awaits the nodes that a reply does not list.
+- That node takes the restored ones for removed, so it runs until the administrator's next command reaches it. `status` names it, and gateways refuse it.
+
+## Size
+The change removed 1,141 lines of source and added 1,356, so the aim of clearly shorter code is missed. About 370 of the added lines are new functions, `cluster recover` and `token reinstate`. What shrank is the number of rules: no clock or count of nodes decides between histories. Most of the remaining cases in `local_copy.py` exist so that the released runbook, "restore and start", needs no further command.
+
 ## Costs and limits
 - A node no longer rewrites `node-NN/configuration`. An erased node whose copy is from a one-node cluster answers as that cluster until another node reaches it, normally within 0.5 s.
 - If such a node is *restored* from a backup of that time, and no other node reaches it for 3 s, it begins an incarnation, and the others stop. No data is lost; the runbook "the restore was a mistake" undoes it.
@@ -47,4 +55,5 @@ Write each node's configuration with `save_disk_state(RESTORED)`, as `restore_ba
 ## Evidence
 - `tests/control/test_recovery_simulation.py`: 600 seeds of 8 episodes each passed, with 3 to 7 nodes. Two injected defects are detected.
 - `tests/cluster/test_last_site.py` with the data plane and sensors, and `tests/processes/test_{restore,last_site}.py` on real processes.
-- The scripts of L1, L4, L5, L7, H7 and W7 pass unchanged.
+- The scripts of L1, L4, L5, L7, L11, H1, H7 and W7 pass unchanged.
+- A cluster that `5d861fb` had restored, with a revocation only in `revoked-tokens.bin`, was upgraded once by a script: its nodes agreed, and the token stayed invalid.
