@@ -28,17 +28,13 @@ from rokstad.ownership.worker_processes import (
     WorkerProcesses,
     count_available_cores,
 )
+from rokstad.ownership.write_pacing import WritePacer
 from rokstad.protocol.records import Record
 from rokstad.replication.frames import is_bulk_frame
 from rokstad.replication.messages import CHANNEL
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 from rokstad.storage.identities import IdentityMap
 
-# The node is saturated if a worker is busy for this share of the time. Below it, delaying a round
-# would slow each step of a query, and save little.
-_SATURATED_SHARE = 0.5
-# That share is averaged over about this many steps of the timer.
-_BUSY_STEP_COUNT = 10
 # After this long, a gather request uses the previous statuses of a busy worker's collectors.
 _STATUS_TIMEOUT_SECONDS = 0.5
 
@@ -71,7 +67,8 @@ class DataPlaneService:
         self.drained_seconds = runtime.drained_seconds
         self.owned_links: dict[str, events.OwnedLink] = {}
         self._listeners: list[Callable[[events.LinkEvent], None]] = []
-        self._rounds, self._busy_share = RoundScheduler(self._is_saturated), 0.0
+        self._rounds = RoundScheduler()
+        self._pacer = WritePacer(self.workers, runtime.disk, self._rounds.request_round)
         self._requests: dict[str, set[asyncio.Future[bool]]] = {}
         self._change_committer = ChangeCommitter(context)
         self._disk = DiskThreads(
@@ -165,16 +162,13 @@ class DataPlaneService:
     def _advance_time(self) -> None:
         """One step of the clock is queued at a time, so a backlog slows retries and timeouts."""
         self._plane.advance_time(time.monotonic())
-        self._busy_share += (self.workers.is_busy - self._busy_share) / _BUSY_STEP_COUNT
+        self._pacer.sample_load()
         due_time = time.monotonic() + TIMER_INTERVAL_SECONDS
         asyncio.get_running_loop().call_later(TIMER_INTERVAL_SECONDS, self._handle_timer, due_time)
 
     def _handle_timer(self, due_time: float) -> None:
         self.load.record_probe(max(time.monotonic() - due_time, 0.0))
         self._rounds.queue_input(self._advance_time)
-
-    def _is_saturated(self) -> bool:
-        return self._busy_share > _SATURATED_SHARE and self.workers.is_busy
 
     async def _prepare_ownership(self, link: str) -> bool:
         self._rounds.request_round()
@@ -190,17 +184,18 @@ class DataPlaneService:
 
     def _receive_frame(self, peer: str, frame: bytes) -> None:
         if get_peer_kind(peer) is not PeerKind.NODE:
-            self._rounds.queue_frame(partial(self._plane.receive_gateway_frame, peer, frame))
+            self._rounds.queue_input(partial(self._plane.receive_gateway_frame, peer, frame))
             return
         apply_frame = partial(self._plane.receive_node_frame, peer, frame)
         if not is_bulk_frame(frame):
-            self._rounds.queue_frame(apply_frame)
+            self._rounds.queue_input(apply_frame)
         elif not self._rounds.queue_bulk_frame(apply_frame, len(frame)):
             self.counters["dropped_frames"] += 1
 
     def _finish_round(self, processes: WorkerProcesses) -> None:
         # The workers need not wait for the disk.
         processes.flush_output()
+        self._pacer.update_hold()
         for operation in self._plane.start_disk_operations():
             self._disk.start_operation(operation, may_block=True)
         output = self._plane.drain_output()

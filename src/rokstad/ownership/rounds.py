@@ -17,8 +17,6 @@ _MAX_DEFERRED_INPUTS = 256
 _MAX_BULK_BYTES = 32 << 20
 # The memory of a queued input, apart from its frame.
 _INPUT_BYTES = 512
-# On a saturated node, a frame waits this long for others that can share its round.
-_SATURATED_DELAY_SECONDS = 0.01
 
 
 class RoundScheduler:
@@ -27,14 +25,12 @@ class RoundScheduler:
     The inputs of a round share their frames and their fsync. Use this on the event loop only.
     """
 
-    def __init__(self, is_saturated: Callable[[], bool]) -> None:
-        self._is_saturated = is_saturated
+    def __init__(self) -> None:
         self._inputs: deque[Input] = deque()
         self._bulk_inputs: deque[tuple[Input, int]] = deque()
         self._bulk_bytes = 0
         self._finish_round: Callable[[], None] | None = None
-        self._next_round: asyncio.Handle | None = None
-        self._is_delayed = False
+        self._is_round_scheduled = False
 
     async def run(self, finish_round: Callable[[], None]) -> None:
         """Run rounds until cancelled. The first exception of a round is raised."""
@@ -49,26 +45,13 @@ class RoundScheduler:
 
     def request_round(self) -> None:
         """Run a round as soon as the event loop has read its sockets."""
-        if self._next_round and self._is_delayed:
-            self._next_round.cancel()
-            self._next_round = None
-        if self._finish_round and not self._next_round:
-            self._next_round, self._is_delayed = self._loop.call_soon(self._run_round), False
+        if self._finish_round and not self._is_round_scheduled:
+            self._is_round_scheduled = True
+            self._loop.call_soon(self._run_round)
 
     def queue_input(self, apply_input: Input) -> None:
         self._inputs.append(apply_input)
         self.request_round()
-
-    def queue_frame(self, apply_frame: Input) -> None:
-        """Like `queue_input`, but on a saturated node the round starts after a short delay."""
-        self._inputs.append(apply_frame)
-        if self._next_round:
-            return
-        if self._finish_round and self._is_saturated():
-            self._next_round = self._loop.call_later(_SATURATED_DELAY_SECONDS, self._run_round)
-            self._is_delayed = True
-        else:
-            self.request_round()
 
     def queue_bulk_frame(self, apply_frame: Input, byte_count: int) -> bool:
         """Queue an input behind all others. Return False if it is dropped instead."""
@@ -83,10 +66,9 @@ class RoundScheduler:
         """Consumers must not run between a commit and its event, so this is no coroutine."""
         if self._finish_round is None or self._failure.done():
             return
-        self._is_delayed = False
         try:
             self._apply_inputs()
-            self._next_round = None
+            self._is_round_scheduled = False
             self._finish_round()
         except Exception as error:  # noqa: BLE001
             self._failure.set_exception(error)

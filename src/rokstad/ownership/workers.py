@@ -187,6 +187,8 @@ class WorkerPool:
         self._ids = itertools.count(1)
         self._stopped_ids: list[int] = []
         self.workers: dict[int, Worker] = {}
+        # The number of frames that workers have sent.
+        self.answer_count = 0
 
     @property
     def is_busy(self) -> bool:
@@ -238,6 +240,7 @@ class WorkerPool:
         return stopped_ids
 
     def receive_frame(self, worker_id: int, frame: bytes) -> None:
+        self.answer_count += 1
         if worker := self.workers.get(worker_id):
             worker.receive_frame(frame)
 

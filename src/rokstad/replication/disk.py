@@ -104,6 +104,8 @@ class DiskQueue:
     def __init__(self) -> None:
         # What the addresses of the records that are submitted from now on denote.
         self.identities: IdentityMap = {}
+        # While this is set, no write starts.
+        self.is_held = False
         self._next_write = WriteOperation()
         self._reads: deque[ReadOperation] = deque()
         self._active_write: WriteOperation | None = None
@@ -162,7 +164,7 @@ class DiskQueue:
     def start_operations(self) -> list[DiskOperation]:
         """Return the operations to execute now: at most one write and one read."""
         operations: list[DiskOperation] = []
-        if self._next_write.deadline <= self._now and self._active_write is None:
+        if self._next_write.deadline <= self._now and not (self._active_write or self.is_held):
             operations.append(self._next_write)
             self._active_write, self._next_write = self._next_write, WriteOperation()
         if self._reads and not self._is_reading:
