@@ -80,7 +80,7 @@ def test_completeness_gives_every_second_of_the_period_one_state():
         "not_installed": 50,
     }
     assert new.seconds == {"not_installed": 50, "not_received": 50}
-    assert (old.missing_count, new.missing_count) == (43, 50)
+    assert (old.missing_count, new.missing_count) == (28, 35)
     old, new = compute_completeness(readings, PERIOD, due_end=143)
     assert (old.seconds["not_received"], old.seconds["not_due"], old.missing_count) == (3, 7, 36)
     assert (new.seconds["not_due"], new.expected_count, new.missing_count) == (50, 0, 0)

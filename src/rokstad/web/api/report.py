@@ -1,12 +1,10 @@
 """The route of the periodic report, and the collection of its inputs."""
 
+import asyncio
 import time
-from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import aclosing
 from typing import Annotated
 
-import msgspec
 from fastapi import APIRouter, Query
 from fastapi.responses import HTMLResponse
 from pydantic import BaseModel, ConfigDict, Field
@@ -16,13 +14,12 @@ from rokstad.alarms.request_router import AlarmRequestRouter, ListAlarms
 from rokstad.alarms.settings import AlarmSettingsHandle
 from rokstad.alarms.views import ActionView
 from rokstad.context.node_context import NodeContext
-from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.selection import Selection, group_addresses
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.times import parse_time, parse_zone
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidFieldError, InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.storage.coverage import DAY_SECONDS
@@ -32,18 +29,19 @@ from rokstad.web.auth.authentication import Viewer
 from rokstad.web.auth.dam_scope import CallerScope
 from rokstad.web.report.alarm_history import MAX_ALARM_COUNT, AlarmHistory
 from rokstad.web.report.limit_history import (
-    LimitSpan,
     date_addition,
     get_addition_second,
     list_limit_spans,
 )
 from rokstad.web.report.page import Report, render_report
-from rokstad.web.report.readings import Aggregate, SpanReadings
+from rokstad.web.report.plots import Plot, build_plot
+from rokstad.web.report.reader import ReportReader
+from rokstad.web.report.readings import SpanReadings, find_plotted_period
 
 # The number of reports that a node builds at once.
 MAX_CONCURRENT_REPORTS = 2
-# The longest period: a leap year, and a margin for a change of the UTC offset.
-MAX_PERIOD_DAYS = 367
+# The number of instruments that a report plots. Each adds up to 40 kB.
+MAX_PLOT_COUNT = 200
 # The log before the period is scanned in ranges, so that no call to an owner exceeds its timeout.
 _MIN_SCAN_SECONDS = 7 * DAY_SECONDS
 _MAX_SCAN_COUNT = 200
@@ -58,15 +56,33 @@ class ReportParameters(BaseModel):
     start: str = Field(description="A date or an RFC 3339 time, inclusive.")
     end: str = Field(description="A date or an RFC 3339 time, exclusive.")
     timezone: str = Field("UTC", description="Of the report, and of a time without an offset.")
+    plot: list[str] = Field(
+        [],
+        max_length=MAX_PLOT_COUNT,
+        description="Sensors to plot. Default: those that reached a limit.",
+    )
+    reservoir: str | None = Field(
+        None, description="The sensor beside them. Default: the first whose kind has 'reservoir'."
+    )
+
+    def find_reservoir(self, sensors: Sequence[SensorInfo]) -> str | None:
+        """Return the id of the reservoir level. Raise if a chosen sensor is not in `sensors`."""
+        sensor_ids = {sensor.sensor_id for sensor in sensors}
+        for name, value in (("reservoir", self.reservoir), *(("plot", each) for each in self.plot)):
+            if value is not None and value not in sensor_ids:
+                raise InvalidFieldError(
+                    name, f"{name} must be a sensor of dam {self.dam!r}, got {value[:80]!r}"
+                )
+        matches = (each.sensor_id for each in sensors if "reservoir" in each.kind.casefold())
+        return next(matches, None) if self.reservoir is None else self.reservoir
 
     def parse_period(self) -> Range:
         """Return `[start, end)` in Unix seconds."""
         zone = parse_zone(self.timezone)
         start, end = parse_time("start", self.start, zone), parse_time("end", self.end, zone)
-        if not 0 < end - start <= MAX_PERIOD_DAYS * DAY_SECONDS:
+        if end <= start:
             raise InvalidInputError(
-                f"end must be after start, by at most {MAX_PERIOD_DAYS} days, "
-                f"got start {self.start} and end {self.end}"
+                f"end must be after start, got start {self.start} and end {self.end}"
             )
         return start, end
 
@@ -77,7 +93,7 @@ def create_report_router(
     """Return /report."""
     router = APIRouter(prefix="/api/v1", tags=["report"])
     quota = Quota(MAX_CONCURRENT_REPORTS, "reports")
-    run_function = delivery.query_workers.run_function
+    run_function = delivery.large_query_workers.run_function
 
     @router.get("/report", response_class=HTMLResponse)
     async def get_report(
@@ -88,6 +104,7 @@ def create_report_router(
         selection = scope.restrict_selection(Selection(dams=(parameters.dam,)))
         with quota.reserve_units():
             sensors = (await delivery.get_catalog()).select_installations(selection)
+            reservoir_id = parameters.find_reservoir(sensors)
             # Read before the log, so that the log has every change that led to them.
             rules = settings.get_rules()
             alarms = ScopedAlarms(context, settings, scope)
@@ -95,15 +112,20 @@ def create_report_router(
             installations = await _date_additions(context, sensors, period)
             spans = await run_function(list_limit_spans, installations, period, rules, actions)
             annotations = delivery.get_annotations().log
+            reader = ReportReader(context, delivery, sensors)
+            readings = await reader.read_spans(spans, period)
+            created_at = int(time.time())
+            plot_period = find_plotted_period(readings, period, created_at)
             report = Report(
                 dam=parameters.dam,
                 period=period,
                 zone=parse_zone(parameters.timezone),
                 user=caller.name,
-                created_at=int(time.time()),
+                created_at=created_at,
                 due_seconds=2 * context.configuration.max_age,
                 sensors=sensors,
-                readings=await _read_spans(context, delivery, sensors, spans, period),
+                readings=readings,
+                plots=await _build_plots(reader, parameters, readings, reservoir_id, plot_period),
                 history=history,
                 annotations=[each for each in annotations if scope.includes_dam(each.dam)],
             )
@@ -173,35 +195,26 @@ async def _date_additions(
     ]
 
 
-async def _read_spans(
-    context: NodeContext,
-    delivery: DeliveryService,
-    sensors: Sequence[SensorInfo],
-    spans: Sequence[LimitSpan],
+async def _build_plots(
+    reader: ReportReader,
+    parameters: ReportParameters,
+    readings: Sequence[SpanReadings],
+    reservoir_id: str | None,
     period: Range,
-) -> list[SpanReadings]:
-    """Return the readings of each of `spans`. Those with the same range share a query."""
-    request = GatherRequest(group_addresses(sensors), *period)
-    extents = await calls.gather_from_owners(context, calls.EXTENTS, request)
-    ids_by_range: dict[Range, set[str]] = defaultdict(set)
-    for span in spans:
-        ids_by_range[span.start, span.end].add(span.sensor.sensor_id)
-    aggregates: dict[tuple[str, int], Aggregate] = defaultdict(Aggregate)
-    for (start, end), ids in ids_by_range.items():
-        members = [sensor for sensor in sensors if sensor.sensor_id in ids]
-        plan = await delivery.plan_query(members, start, end, FixedGrid(end - start, start))
-        async with aclosing(delivery.execute_query(plan)) as batches:
-            async for batch in batches:
-                for row in batch.to_pylist():
-                    aggregates[row["sensor_id"], start] = msgspec.convert(row, Aggregate)
-    # Read last, so that it covers an expiry during the queries.
-    reports = await calls.gather_from_owners(context, calls.SENSORS, request)
-    return [
-        SpanReadings(
-            span,
-            aggregates[span.sensor.sensor_id, span.start],
-            extents[span.sensor.link][span.sensor.address],
-            reports[span.sensor.link][span.sensor.address].horizon,
-        )
-        for span in spans
-    ]
+) -> list[Plot]:
+    """Plot the chosen instruments, or by default the first ones that reached a limit."""
+    reached = (each.span.sensor.sensor_id for each in readings if each.list_reached_limits())
+    sensor_ids = list(dict.fromkeys(parameters.plot or reached))[:MAX_PLOT_COUNT]
+    reservoir_ids = [] if reservoir_id is None else [reservoir_id]
+    if not (sensor_ids := sensor_ids or reservoir_ids):
+        return []
+    series = await reader.read_series([*sensor_ids, *reservoir_ids], period)
+    zone, plots = parse_zone(parameters.timezone), []
+    for sensor_id in sensor_ids:
+        spans = [each.span for each in readings if each.span.sensor.sensor_id == sensor_id]
+        reservoir = None if reservoir_id in (None, sensor_id) else series[reservoir_ids[0]][-1]
+        for each in series[sensor_id]:
+            own_spans = [span for span in spans if span.sensor.unit == each.sensor.unit]
+            plots.append(build_plot(each, own_spans, reservoir, period, zone))
+            await asyncio.sleep(0)
+    return plots

@@ -18,7 +18,13 @@ from rokstad.delivery.times import convert_to_datetime, format_duration
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.web.report.alarm_history import AlarmHistory
-from rokstad.web.report.readings import SECOND_STATES, SpanReadings, compute_completeness
+from rokstad.web.report.plots import HEIGHT, WIDTH, Plot
+from rokstad.web.report.readings import (
+    SECOND_STATES,
+    SpanReadings,
+    compute_completeness,
+    find_present_second,
+)
 
 _DRIFT_CONDITIONS = ("drift", "link_change")
 
@@ -38,6 +44,7 @@ class Report:
     due_seconds: int
     sensors: Sequence[SensorInfo]
     readings: Sequence[SpanReadings]
+    plots: Sequence[Plot]
     history: AlarmHistory
     annotations: Sequence[Annotation]
 
@@ -71,9 +78,7 @@ def render_report(report: Report) -> str:
         "grouped": "{:,}".format,
     }
     environment.tests["in_period"] = is_in_period
-    # A link's time can be ahead of the wall clock.
-    ends = (each.extent[1] for each in report.readings if not each.span.sensor.is_abandoned)
-    now = max([report.created_at, *ends])
+    now = find_present_second(report.readings, report.created_at)
     completeness = compute_completeness(report.readings, report.period, now - report.due_seconds)
     alarms = report.history.list_alarms()
     annotations = build_annotation_list(
@@ -81,6 +86,8 @@ def render_report(report: Report) -> str:
     )
     return environment.get_template("template.html").render(
         report=report,
+        width=WIDTH,
+        height=HEIGHT,
         limit_labels=LIMIT_LABELS,
         second_states=SECOND_STATES,
         completeness=completeness,

@@ -1,7 +1,8 @@
 """The extremes of each span of limits, and the state of every second of each installation."""
 
+import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import groupby
 
@@ -25,7 +26,10 @@ SECOND_STATES = {
     "not_received": "Not received",
     "not_due": "Not yet due",
     "not_installed": "Not installed",
+    "between_samples": "Between samples",
 }
+# The states of a second in which a sample was due, but that has no reading.
+_MISSING_STATES = ("undecoded", "lost", "not_received", "no_reading")
 
 
 class Aggregate(msgspec.Struct, frozen=True):
@@ -62,8 +66,8 @@ class SpanReadings:
             if any(trigger.compute_level(value) >= trigger.raise_level for value in extremes)
         ]
 
-    def count_seconds(self, due_end: int) -> Counter[str]:
-        """Return the number of the span's seconds in each of `SECOND_STATES`."""
+    def count_seconds(self, due: Range) -> Counter[str]:
+        """Return the number of the span's seconds in each state, as if each had a sample."""
         aggregate, (first, last) = self.aggregate, self.extent
         counts = Counter(
             valid=aggregate.ok_count - aggregate.invalid_count,
@@ -75,11 +79,12 @@ class SpanReadings:
         outside_count = self.span.end - self.span.start - counts.total()
         counts["expired"] = min(max(self.horizon - self.span.start, 0), outside_count)
         outside_count -= counts["expired"]
-        if first < last:
-            retained_start = self.span.start + counts["expired"]
-            counts["before_series"] = min(max(first - retained_start, 0), outside_count)
+        # Nothing shows when a device without any reading began, except the rest of its dam.
+        first = first if first < last else due[0]
+        retained_start = self.span.start + counts["expired"]
+        counts["before_series"] = min(max(first - retained_start, 0), outside_count)
         later_count = outside_count - counts["before_series"]
-        counts["not_due"] = min(max(self.span.end - due_end, 0), later_count)
+        counts["not_due"] = min(max(self.span.end - due[1], 0), later_count)
         counts["not_received"] = later_count - counts["not_due"]
         return counts
 
@@ -94,29 +99,60 @@ class Completeness:
 
     @property
     def expected_count(self) -> int:
-        """The number of samples that the installation's interval has called for, unless expired."""
-        start, end = self.installed
-        excluded_count = self.seconds["not_due"] + self.seconds["expired"]
-        return (end - start - excluded_count) // self.sensor.interval_seconds
+        """The number of samples that were due, and have not expired."""
+        return sum(self.seconds[state] for state in ("valid", "invalid", *_MISSING_STATES))
 
     @property
     def missing_count(self) -> int:
         """The number of expected samples that have no valid reading."""
-        return max(self.expected_count - self.seconds["valid"], 0)
+        return self.expected_count - self.seconds["valid"]
 
 
 def compute_completeness(
-    readings: Iterable[SpanReadings], period: Range, due_end: int
+    readings: Sequence[SpanReadings], period: Range, due_end: int
 ) -> list[Completeness]:
     """Return a row per installation. Its `readings` must be adjacent and in time order.
 
     A reading of `due_end` or later is not missing yet.
     """
-    rows = []
+    rows, due = [], (_find_first_second(readings), due_end)
     for sensor, group in groupby(readings, lambda each: each.span.sensor):
         members = list(group)
-        seconds = sum((each.count_seconds(due_end) for each in members), Counter[str]())
+        seconds = sum((each.count_seconds(due) for each in members), Counter[str]())
+        _separate_pauses(seconds, sensor.interval_seconds)
         start, end = members[0].span.start, members[-1].span.end
         seconds["not_installed"] = (start - period[0]) + (period[1] - end)
         rows.append(Completeness(sensor, (start, end), seconds))
     return rows
+
+
+def find_plotted_period(readings: Sequence[SpanReadings], period: Range, now: int) -> Range:
+    """Return `period` without the time before the dam's first reading, and after the present."""
+    start = max(period[0], _find_first_second(readings))
+    end = min(period[1], find_present_second(readings, now))
+    return (start, end) if start < end else period
+
+
+def find_present_second(readings: Sequence[SpanReadings], now: int) -> int:
+    """Return the wall clock's `now`, or a link's time if that is ahead."""
+    return max([now, *(each.extent[1] for each in readings if not each.span.sensor.is_abandoned)])
+
+
+def _find_first_second(readings: Sequence[SpanReadings]) -> int:
+    starts = (first for first, last in (each.extent for each in readings) if first < last)
+    return min(starts, default=MIN_SECOND)
+
+
+def _separate_pauses(seconds: Counter[str], interval_seconds: int) -> None:
+    """Leave a second in `_MISSING_STATES` for each sample that was due, and move the others."""
+    sample_count = seconds["valid"] + seconds["invalid"]
+    second_count = sample_count + sum(seconds[state] for state in _MISSING_STATES)
+    missing_count = max(second_count // interval_seconds - sample_count, 0)
+    for state in _MISSING_STATES:
+        count = min(missing_count, seconds[state])
+        if state != "no_reading":
+            count = min(count, math.ceil(seconds[state] / interval_seconds))
+        if count < seconds[state]:
+            seconds["between_samples"] += seconds[state] - count
+            seconds[state] = count
+        missing_count -= count

@@ -1,7 +1,7 @@
 // The dialog that downloads a dam's periodic report.
 
 import { formatUrl, sendRequest } from "./api.js";
-import { openDialog } from "./dialog.js";
+import { createField, createTextField, openDialog } from "./dialog.js";
 import { createCaption, createElement } from "./dom.js";
 import { createCalendarGrid } from "./series.js";
 import { getTimeZone } from "./time.js";
@@ -16,12 +16,23 @@ export function openReportForm(dam) {
   const period = [-1, 0].map((offset) => getEdge(Date.now() / 1000, offset));
   const content = [
     createRangeFields(period),
-    createCaption(
-      "The report is one HTML file that can be printed or sent. A long period takes a while.",
+    createField(
+      "Sensors to plot, one per line",
+      createElement("textarea", { name: "plot", placeholder: "Those that reached a limit" }),
     ),
+    createTextField("Sensor of the reservoir level", "reservoir", null, {
+      placeholder: "The first whose kind has “reservoir”",
+    }),
+    createCaption("The report is one HTML file that can be printed or sent."),
   ];
   openDialog(`Report for ${dam}`, content, "Download", async (form) => {
-    const url = formatUrl("report", { dam, ...readRange(form), timezone: getTimeZone() });
+    const url = formatUrl("report", {
+      dam,
+      ...readRange(form),
+      timezone: getTimeZone(),
+      plot: form.elements.plot.value.split("\n").filter((id) => id.trim()),
+      reservoir: form.elements.reservoir.value || null,
+    });
     const html = await sendRequest("GET", url, undefined, REPORT_TIMEOUT_MS);
     const href = URL.createObjectURL(new Blob([html], { type: "text/html" }));
     const download = `${dam} ${form.elements.start.value.slice(0, 10)}.html`;
