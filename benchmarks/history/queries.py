@@ -41,7 +41,6 @@ from rokstad.storage.tier_set import LAYOUT_SUFFIX, TierSetReader
 from tests.support.cluster import ProcessCluster, wait_until
 
 _YEAR_SECONDS = 365 * DAY_SECONDS
-REPORT_OPTIONS = []
 
 
 def download_result(directory: Path, is_kept: bool = True, **parameters: object) -> bytes:
@@ -238,12 +237,14 @@ class Queries:
             command = [sys.executable, "-m", "rokstad", "report", "--dam=dam", f"--output={path}"]
             command += [f"--cluster={self.cluster.directory}", "--timezone=Europe/Oslo"]
             command += [f"--start={format_time(start)}", f"--end={format_time(end)}"]
-            command += REPORT_OPTIONS
+            command += [f"--plot=link-00/{address:04}" for address in range(1, 21)]
+            command += ["--reservoir=link-00/0000"]
             count = len(self.links) * len(self.history.symbols) * (end - start)
             count -= count // DAY_SECONDS * 60 * self.history.gaps_per_day
 
             def check_report(_result, count=count):
                 assert re.search(f"valid {count:,};", path.read_text())
+                assert path.read_text().count("<figure>") == 20
 
             call = partial(subprocess.run, command, check=True)
             self.time_calls(f"the dam's report of {name}", call, check_report, 3)

@@ -22,6 +22,12 @@ def cluster(tmp_path_factory):
         yield started
 
 
+@pytest.fixture
+def disable_packing(monkeypatch):
+    """A packed result would be in the socket's buffers before its node fails."""
+    monkeypatch.setattr("rokstad.client.api.PACKING_VERSION", "none")
+
+
 def connect_to_node_first(cluster, name, monkeypatch):
     """Return a client of all nodes that begins with node `name`."""
     with monkeypatch.context() as patch:
@@ -50,6 +56,7 @@ def test_stream_leaves_a_paused_node_with_no_gap_or_repeat(cluster, monkeypatch)
 
 
 @pytest.mark.parametrize("is_started", [False, True])
+@pytest.mark.usefixtures("disable_packing")
 def test_query_leaves_a_paused_node_before_its_timeout(cluster, monkeypatch, is_started):
     monkeypatch.setattr("rokstad.client.api._QUERY_TIMEOUT_SECONDS", 3600)
     cluster.wait_until_healthy()
@@ -69,6 +76,21 @@ def test_query_leaves_a_paused_node_before_its_timeout(cluster, monkeypatch, is_
     check_long_series(pa.Table.from_batches([batch.readings for batch in batches]))
 
 
+def test_packed_result_continues_after_a_lost_connection(cluster, monkeypatch):
+    def fail_once(*_arguments):
+        monkeypatch.undo()
+        raise httpx.ReadError("connection reset")
+
+    with cluster.create_client() as client:
+        result = client.iterate_readings(sensor="long")
+        batches = [next(result)]
+        monkeypatch.setattr("rokstad.client.api.unpack_readings", fail_once)
+        batches += result
+    assert len(batches) > 1 and batches[-1].remaining_row_count == 0
+    check_long_series(pa.Table.from_batches([batch.readings for batch in batches]))
+
+
+@pytest.mark.usefixtures("disable_packing")
 def test_query_survives_one_killed_node_and_fails_visibly_after_two(cluster, monkeypatch, tmp_path):
     cluster.wait_until_healthy()
     owner = cluster.get_owner("long")

@@ -7,11 +7,15 @@ import io
 import json
 import re
 import subprocess
+from datetime import date, timedelta
 from itertools import islice
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import httpx
 import numpy as np
+import pandas
+import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -61,6 +65,56 @@ def test_range_and_step(client):
         pytest.approx(("a", START + 60, 60, 79.5, 99, 40, 0, 0, 0, 0), abs=0.05),
     ]
     assert client.read_readings(sensor="silent").num_rows == 0
+
+
+@pytest.mark.parametrize("step", ["60s", "1m", "60000ms"])
+def test_grafana_times_and_intervals(http, step):
+    parameters = {"sensor": "a", "start": 1000 * START + 29_500, "end": START + 70, "step": step}
+    for response in (
+        http.get("/api/v1/readings", params=parameters),
+        http.post("/api/v1/readings", json=parameters | {"sensor": ["a"]}),
+    ):
+        assert [row["ok_count"] for row in response.json()["readings"]] == [30, 10]
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"start": np.int64(START), "step": np.int64(60), "sensor": np.array(["a"])},
+        {"start": np.datetime64(START * 10**9, "ns"), "step": np.timedelta64(60 * 10**9, "ns")},
+        {"start": pa.scalar(START, pa.timestamp("s", "UTC")), "sensor": pa.scalar("a")},
+        {"start": date(2026, 1, 1), "step": timedelta(minutes=1), "sensor": pa.array(["a"])},
+        {"start": pandas.Timestamp("2026-01-01T01:00+01:00"), "sensor": pandas.Series(["a"])},
+        {"start": START - 0.5, "step": pandas.Timedelta("1min"), "sensor": polars.Series(["a"])},
+        {"end": pa.scalar(date(2026, 1, 2)), "step": "1m", "sensor": pa.chunked_array([["a"]])},
+        {"step": pa.scalar(60), "address": np.int32(0)},
+    ],
+)
+def test_client_takes_the_values_of_data_frames(client, arguments):
+    table = client.read_readings(**({"sensor": "a", "step": 60} | arguments))
+    assert table["ok_count"].to_pylist() == [60, 40]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("start", np.datetime64("NaT", "s")),
+        ("start", pandas.NaT),
+        ("end", [1]),
+        ("step", 1.5),
+        ("step", np.timedelta64("NaT", "s")),
+        ("sensor", [None]),
+        ("sensor", pa.scalar(None, pa.string())),
+    ],
+)
+def test_client_names_an_argument_that_is_no_value(client, name, value):
+    with pytest.raises(InvalidInputError, match=f"^{name} must be"):
+        client.read_readings(**{name: value})
+
+
+def test_year_begins_at_local_midnight(client):
+    table = client.read_readings(sensor="a", step="year", timezone=ZoneInfo("Europe/Oslo"))
+    assert [(row[1], row[5]) for row in list_rows([table])] == [(START - 3600, SHORT_SECONDS)]
 
 
 def test_post_combines_its_body_with_the_query_string(http):

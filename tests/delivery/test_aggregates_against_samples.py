@@ -1,5 +1,6 @@
 """Aggregates equal those of the raw samples, whichever tiers, segments and log entries exist."""
 
+import functools
 import itertools
 import random
 from contextlib import closing
@@ -41,6 +42,7 @@ ZONES = [
 # Readings surround these days: changes of clocks, ends of months and of the tiers' periods.
 DATES = ["2025-12-08", "2026-01-01", "2026-03-08", "2026-03-29", "2026-04-05", "2026-04-07"]
 LAST_DATES = ["2026-04-20", "2026-05-01"]
+PATTERNS = {"day": "%Y%m%d", "week": "%G%V", "month": "%Y%m", "year": "%Y"}
 SPECIAL_VALUES = [np.nan, -9999.0, -6999.0, 1e15, -3e200, 1.7e308, np.inf, 500.0]
 
 
@@ -48,20 +50,21 @@ def parse_date(date):
     return int(np.datetime64(date, "s").astype(int))
 
 
+@functools.cache
+def list_calendar_edges(grid):
+    """Return the seconds at which the local date shows a later unit than ever before."""
+    zone, pattern = ZoneInfo(grid.zone), PATTERNS[grid.unit]
+    seconds = range(parse_date("2024-12-01"), parse_date("2027-02-01"), 900)
+    labels = [int(datetime.fromtimestamp(each, zone).strftime(pattern)) for each in seconds]
+    return np.array(seconds)[1:][np.diff(np.maximum.accumulate(labels)) > 0]
+
+
 def find_edges(grid, start, end):
     """Return the edges that enclose `[start, end)`, without the grid's own arithmetic."""
     if isinstance(grid, FixedGrid):
         return np.arange(start - (start - grid.origin) % grid.step, end + grid.step, grid.step)
-    zone, pattern = ZoneInfo(grid.zone), "%Y%m%d" if grid.unit == "day" else "%Y%m"
-    if grid not in find_edges.cache:
-        seconds = range(parse_date("2025-10-01"), parse_date("2026-08-01"), 900)
-        labels = [int(datetime.fromtimestamp(each, zone).strftime(pattern)) for each in seconds]
-        find_edges.cache[grid] = np.array(seconds)[1:][np.diff(np.maximum.accumulate(labels)) > 0]
-    edges = find_edges.cache[grid]
+    edges = list_calendar_edges(grid)
     return edges[edges.searchsorted(start, "right") - 1 : edges.searchsorted(end) + 1]
-
-
-find_edges.cache = {}
 
 
 class History:
@@ -184,7 +187,9 @@ class History:
 
     def choose_grid(self):
         if self.random.random() < 0.6:
-            return CalendarGrid(self.random.choice(["day", "month"]), self.random.choice(ZONES))
+            return CalendarGrid(
+                self.random.choice(["day", "month", *PATTERNS]), self.random.choice(ZONES)
+            )
         step = self.random.choice([900, 1001, 3600, 43_200, 86_400, 315_300, 315_360, 10**7])
         return FixedGrid(step, self.random.choice([0, 0, self.start]))
 

@@ -5,7 +5,11 @@ import csv
 import io
 from zoneinfo import ZoneInfo
 
+import duckdb
 import numpy as np
+import pandas
+import polars
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
@@ -102,8 +106,8 @@ def test_spreadsheet_has_local_times_whose_offsets_tell_the_repeated_hour_apart(
     zone = ZoneInfo("Europe/Oslo")
     assert encode_document(batches, "csv", "excel", zone=zone).decode("utf-8-sig").splitlines() == [
         "sensor_id,timestamp,value,state,utc_offset",
-        f"s,{date} 02:59:59,0,ok,UTC+02:00",
-        f"s,{date} 02:00:00,0,ok,UTC+01:00",
+        f"s,{date} 02:59:59,0.0,ok,UTC+02:00",
+        f"s,{date} 02:00:00,0.0,ok,UTC+01:00",
     ]
     assert f"{date}T00:59:59Z" in encode_document(batches, "csv", "standard", zone=zone).decode()
 
@@ -117,3 +121,19 @@ def test_standard_dialect_has_a_byte_order_mark_only_if_needed(is_ascii):
 def test_excel_dialect_protects_ids_that_a_spreadsheet_would_convert(sensor_id):
     data = encode_document([create_batch(sensor_id, [1])], "csv", "excel")
     assert data.decode().splitlines()[1].startswith(f'"=""{sensor_id}""",')
+
+
+@pytest.mark.parametrize(("dialect", "decimal"), [("standard", "."), ("excel-semicolon", ",")])
+@pytest.mark.parametrize("first", [0.0, -999.0, 1e9, 1e22])
+def test_csv_that_begins_with_whole_numbers_loads_as_floats(tmp_path, dialect, decimal, first):
+    batches = [create_batch("a", [first] * 30_000), create_batch("a", [0.5, np.nan, -np.inf])]
+    path, separator = tmp_path / "readings.csv", CsvDialect(dialect).delimiter
+    path.write_bytes(encode_document(batches, "csv", dialect))
+    columns = [
+        pandas.read_csv(path, sep=separator, decimal=decimal)["value"],
+        polars.read_csv(path, separator=separator, decimal_comma=decimal == ",")["value"],
+        duckdb.read_csv(str(path), sep=separator, decimal=decimal).df()["value"],
+    ]
+    expected = pa.Table.from_batches(batches)["value"].to_numpy()
+    for column in columns:
+        np.testing.assert_array_equal(column.to_numpy(), expected)

@@ -102,7 +102,7 @@ def test_queued_queries_outlast_the_timeout_and_a_small_one_passes_them(monkeypa
 
 def test_queries_without_progress_fail(monkeypatch):
     async def check_node(node):
-        for task in node.start_large_queries(5):
+        for task in node.start_large_queries(4):
             with pytest.raises(UnavailableError, match="live made no progress"):
                 await task
 
@@ -116,7 +116,7 @@ def test_replica_answers_for_a_busy_owner_if_it_has_the_same_readings(monkeypatc
         block = create_block(0, int(defect == "lacks the second"), [1, 50])
         sensor = SENSORS[defect == "has another sensor"]
         node.add_replica([block], list_identities([sensor]))
-        tasks = node.start_large_queries(node.service.large_query_workers.thread_count + 1)
+        tasks = node.start_large_queries(read_scheduler.MAX_RUNNING_READS + 1)
         done, _ = await asyncio.wait(
             tasks, timeout=2 if defect else 20, return_when="FIRST_COMPLETED"
         )

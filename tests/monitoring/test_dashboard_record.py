@@ -186,10 +186,16 @@ def test_report_of_the_button_and_of_the_command_accounts_for_every_second(page,
     page.get_by_role("button", name="Report").click()
     page.get_by_label("From (Europe/Oslo)").fill("2099-03-01T00:00")
     page.get_by_label("Until (Europe/Oslo)").fill("2099-04-01T00:00")
+    page.get_by_label("Sensors to plot").fill("joint\nlevel\n")
+    page.get_by_label("Sensor of the reservoir level").fill("lake")
+    page.get_by_role("button", name="Download").click()
+    expect(page.get_by_role("dialog")).to_contain_text("must be a sensor of dam")
+    page.get_by_label("Sensor of the reservoir level").fill("level")
     downloaded = download_text(page, page.get_by_role("button", name="Download"))
     path = tmp_path / "report.html"
     options = [f"--cluster={cluster.directory}", f"--dam={DAM}", f"--output={path}"]
     options += ["--timezone=Europe/Oslo", "--start=2099-03-01"]
+    options += ["--plot=joint", "--plot=level", "--reservoir=level"]
     error = run_command("report", *options, "--end=2099-02-01", expected_status=2).stderr
     assert "end must be after start" in error and not path.exists()
     run_command("report", *options, "--end=2099-04-01")
@@ -210,7 +216,24 @@ def test_report_of_the_button_and_of_the_command_accounts_for_every_second(page,
     # Summer time begins in March, which therefore has 743 hours.
     assert [sum(row) for row in seconds] == [743 * HOUR] * 3
     assert seconds[0][0] + seconds[1][0] == 743
-    assert seconds[2] == [718, 1, 719 * (HOUR - 1), 0, DAY, 0, 0, 0, 0, 0]
+    assert seconds[2] == [718, 1, 0, 0, 24, 0, 0, 0, 0, 0, 743 * (HOUR - 1)]
+    joint, level = page.locator("#plots figure").all()
+    expect(joint.locator("figcaption")).to_have_text(re.compile("joint .* mm.*level .* m,", re.S))
+    expect(level.locator("text.limit")).to_have_text(["L -5", "H 80"])
+    # The invalid reading and the lost day interrupt the level's line. Pauses do not.
+    for figure, name, part_count in (joint, "instrument", 1), (joint, "reservoir", 3):
+        assert figure.locator(f"path.{name}.line").get_attribute("d").count("M") == part_count
+
+
+def test_report_of_a_century_expects_no_sample_before_the_first_reading(cluster):
+    with cluster.create_client() as client:
+        period = {"dam": DAM, "start": "1999-01-01", "end": "2099-02-01"}
+        report = client.send_request("GET", "/api/v1/report", period).text
+        assert "Expected samples without a valid reading: 0 of 0" in report
+        report = client.send_request("GET", "/api/v1/report", period | {"end": "2099-04-03"}).text
+    assert f"without a valid reading: 26 of {2 * 24 * len(DAYS):,}" in report
+    # The level has reached a limit, so it is plotted by default.
+    assert re.findall('<svg .* aria-label="(.*)">', report) == ["level"]
 
 
 def test_report_of_an_unfinished_period_does_not_count_the_future_as_missing(cluster):

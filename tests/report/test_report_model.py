@@ -1,6 +1,7 @@
 """The limits in force, the alarms and the account of seconds, from which a report is made."""
 
 import random
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -80,9 +81,9 @@ def test_completeness_gives_every_second_of_the_period_one_state():
         "not_installed": 50,
     }
     assert new.seconds == {"not_installed": 50, "not_received": 50}
-    assert (old.missing_count, new.missing_count) == (28, 35)
+    assert (old.missing_count, new.missing_count) == (28, 50)
     old, new = compute_completeness(readings, PERIOD, due_end=143)
-    assert (old.seconds["not_received"], old.seconds["not_due"], old.missing_count) == (3, 7, 36)
+    assert (old.seconds["not_received"], old.seconds["not_due"], old.missing_count) == (3, 7, 21)
     assert (new.seconds["not_due"], new.expected_count, new.missing_count) == (50, 0, 0)
 
 
@@ -108,3 +109,21 @@ def test_history_has_the_newest_state_of_each_alarm_that_overlaps_the_period():
         create_alarm("across", 20, 300),
         create_alarm("inside", 120, 130),
     ]
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected"),
+    [
+        ({"ok_count": 10, "no_reading_count": 90}, {}),
+        ({"ok_count": 7, "no_reading_count": 93}, {"no_reading": 3}),
+        ({"ok_count": 9, "no_reading_count": 89, "lost_count": 2}, {"lost": 1}),
+        ({"ok_count": 10, "no_reading_count": 88, "undecoded_count": 2}, {}),
+        ({"ok_count": 5, "no_reading_count": 36}, {"not_received": 5}),
+    ],
+)
+def test_only_the_due_samples_of_a_slow_sensor_can_be_missing(counts, expected):
+    sensor = SensorInfo("slow", "dam", "link", "strain", interval_seconds=10)
+    readings = SpanReadings(LimitSpan(sensor, *PERIOD, {}), Aggregate(**counts), (100, 141))
+    [row] = compute_completeness([readings], PERIOD, due_end=200)
+    assert row.seconds == Counter(valid=counts["ok_count"], between_samples=90, **expected)
+    assert (row.expected_count, row.missing_count) == (10, sum(expected.values()))

@@ -9,9 +9,8 @@ import typer
 
 from rokstad.cli.options import ClusterOption, SelectorOption
 from rokstad.cli.progress import create_progress
-from rokstad.delivery.times import parse_time_range, parse_zone
+from rokstad.delivery.times import parse_step, parse_time_range, parse_zone
 from rokstad.delivery.views import ChangedRange, Checkpoint
-from rokstad.errors import InvalidInputError
 
 
 def export_readings(
@@ -33,7 +32,9 @@ def export_readings(
     end: Annotated[str | None, typer.Option(metavar="T", help="RFC 3339, exclusive.")] = None,
     step: Annotated[
         str | None,
-        typer.Option(metavar="SECONDS|day|month", help="Write min, mean and max per interval."),
+        typer.Option(
+            metavar="30s|1h|day|week|month|year", help="Write min, mean and max per interval."
+        ),
     ] = None,
     timezone: Annotated[
         str | None,
@@ -60,7 +61,7 @@ def export_readings(
 
     file_format = choose_file_format(output)
     parse_time_range(start, end)
-    parsed_step = None if step is None else _parse_step(step)
+    parsed_step = None if step is None else parse_step("--step", step)
     zone = None if timezone is None else parse_zone(timezone)
     is_spreadsheet = file_format is ResultFormat.CSV and CsvDialect(dialect).is_for_spreadsheets
     if is_spreadsheet and not isinstance(parsed_step, str):
@@ -148,14 +149,6 @@ def follow_readings(
             if notice != last_notice:
                 typer.echo(notice or "no longer waiting", err=True)
                 last_notice = notice
-
-
-def _parse_step(text: str) -> int | Literal["day", "month"]:
-    if text in ("day", "month"):
-        return cast('Literal["day", "month"]', text)
-    if not (text.isdecimal() and len(text) < 10):
-        raise InvalidInputError(f"--step must be seconds, 'day' or 'month', got {text[:80]!r}")
-    return int(text)
 
 
 def _describe_change(changed: ChangedRange, revision: int) -> str:

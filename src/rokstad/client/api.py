@@ -4,7 +4,6 @@ import secrets
 import time
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import datetime
 from pathlib import Path
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
@@ -13,6 +12,14 @@ import httpx
 import msgspec
 import pyarrow as pa
 
+from rokstad.client.arguments import (
+    Names,
+    Step,
+    Time,
+    build_parameters,
+    convert_scalar,
+    format_step,
+)
 from rokstad.client.failover import NodePool, ResponseFile
 from rokstad.client.settings import load_client_settings
 from rokstad.client.tables import (
@@ -25,7 +32,12 @@ from rokstad.client.tables import (
 )
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationType
-from rokstad.delivery.grids import CalendarUnit
+from rokstad.delivery.packed_readings import (
+    PACKED_SCHEMA,
+    PACKING_HEADER,
+    PACKING_VERSION,
+    unpack_readings,
+)
 from rokstad.delivery.register_views import (
     AnnotationList,
     AnnotationView,
@@ -47,15 +59,10 @@ from rokstad.delivery.schemas import (
     decode_dictionaries,
     get_result_schema,
 )
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_to_datetime
+from rokstad.delivery.times import format_time
 from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
-from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.errors import UnavailableError
 
-# A datetime, RFC 3339 text or Unix seconds. A time with no offset is UTC.
-Time = datetime | str | int | None
-# Seconds per interval, a calendar unit, or None for a row per reading.
-Step = int | CalendarUnit | None
-Names = str | Sequence[str] | None
 _Body = TypeVar("_Body")
 
 # A stream sends a checkpoint every second, so a longer silence means a paused or partitioned node.
@@ -173,9 +180,8 @@ class Client:
     ) -> pa.Table:
         """Return the readings of `[start, end)`, or their aggregates per `step`."""
         batches = self.iterate_readings(start=start, end=end, step=step, **options)
-        readings = [batch.readings for batch in batches]
-        schema = get_result_schema(step, _build_parameters(options).get("column", ()))
-        return decode_dictionaries(pa.Table.from_batches(readings, schema))
+        schema = get_result_schema(step, build_parameters(options).get("column", ()))
+        return decode_dictionaries((batch.readings for batch in batches), schema)
 
     def iterate_readings(
         self,
@@ -186,8 +192,9 @@ class Client:
         **options: Unpack[QueryOptions],
     ) -> Generator[ResultBatch, None, None]:
         """Yield the rows of `read_readings` in batches, for results larger than memory."""
-        body = _build_parameters(options, start, end)
-        body.update(format="arrow", compression="zstd", step=step)
+        body = build_parameters(options, start, end)
+        body.update(format="arrow", compression="zstd", step=format_step(step))
+        schema = get_result_schema(step, body.get("column", ()))
 
         def parse_response(response: httpx.Response) -> Iterator[ResultBatch]:
             header = response.headers.get(ROW_COUNT_HEADER)
@@ -199,11 +206,13 @@ class Client:
             for batch in reader:
                 if not batch.num_rows:
                     continue
+                if batch.schema == PACKED_SCHEMA:
+                    batch = unpack_readings(batch, schema)
                 if remaining_row_count is not None:
                     remaining_row_count -= batch.num_rows
                 body["snapshot"] = snapshot
                 body["after_sensor"] = batch["sensor_id"][-1].as_py()
-                body["after_time"] = _format_time(batch["timestamp"][-1].value // 1_000_000)
+                body["after_time"] = format_time(batch["timestamp"][-1].value // 1_000_000)
                 yield ResultBatch(batch.replace_schema_metadata(), remaining_row_count, revision)
             # Reading to the end of the body also lets the connection be reused.
             if file.read() or remaining_row_count:
@@ -214,6 +223,7 @@ class Client:
             "/api/v1/readings",
             parse_response,
             timeout_seconds=_QUERY_TIMEOUT_SECONDS,
+            headers={PACKING_HEADER: PACKING_VERSION},
             json=body,
         )
 
@@ -225,7 +235,7 @@ class Client:
         `start` is a time, "latest" for each sensor's newest reading, or None for its first.
         `cursor` resumes an earlier stream, and replaces all other arguments.
         """
-        body = _build_parameters(selectors, start) | {"format": "arrow", "cursor": cursor}
+        body = build_parameters(selectors, start) | {"format": "arrow", "cursor": cursor}
 
         def parse_response(response: httpx.Response) -> Iterator[StreamBatch]:
             reader = pa.ipc.open_stream(ResponseFile(response))
@@ -236,7 +246,7 @@ class Client:
                     body.pop(name, None)
                 body["cursor"] = checkpoint.cursor
                 yielded_at = time.monotonic()
-                yield StreamBatch(decode_dictionaries(pa.Table.from_batches([batch])), checkpoint)
+                yield StreamBatch(decode_dictionaries([batch], batch.schema), checkpoint)
                 available_at += max(time.monotonic() - yielded_at - _MAX_CONSUMER_SECONDS, 0)
                 if not checkpoint.unavailable_links or self._node_count == 1:
                     available_at = time.monotonic()
@@ -255,12 +265,12 @@ class Client:
 
     def get_sensors(self, **selectors: Unpack[Selectors]) -> pa.Table:
         """Return the inventory, with each sensor's mode, rate version and age."""
-        body = self._get_json("sensors", views.SensorList, _build_parameters(selectors))
+        body = self._get_json("sensors", views.SensorList, build_parameters(selectors))
         return build_table(body.sensors, SENSOR_SCHEMA)
 
     def get_latest(self, **selectors: Unpack[Selectors]) -> pa.Table:
         """Return each sensor's newest verified reading and its age in seconds."""
-        body = self._get_json("latest", views.LatestList, _build_parameters(selectors))
+        body = self._get_json("latest", views.LatestList, build_parameters(selectors))
         for reading in body.readings:
             if isinstance(reading.value, str):
                 reading.value = float(reading.value)
@@ -270,30 +280,31 @@ class Client:
         self, *, start: Time = None, end: Time = None, **selectors: Unpack[Selectors]
     ) -> pa.Table:
         """Return the undecoded and lost ranges within `[start, end)`."""
-        body = self._get_json("gaps", views.GapList, _build_parameters(selectors, start, end))
+        body = self._get_json("gaps", views.GapList, build_parameters(selectors, start, end))
         return build_table(body.gaps, GAP_SCHEMA)
 
     def get_installations(self, **selectors: Unpack[Selectors]) -> list[InstallationView]:
         """Return each sensor's installations in time order, with the log of their changes."""
-        parameters = _build_parameters(selectors)
+        parameters = build_parameters(selectors)
         return self._get_json("installations", InstallationList, parameters).installations
 
     def edit_sensors(
         self, sensor: Names, *, reason: str = "", **fields: Unpack[SensorEdit]
     ) -> list[InstallationView]:
         """Correct fields of sensors, and return their installations."""
-        body = {**_build_parameters({"sensor": sensor}), "reason": reason, **fields}
+        body = {**build_parameters({"sensor": sensor}), "reason": reason}
+        body |= {name: convert_scalar(value) for name, value in fields.items()}
         return self._send_change("PATCH", "sensors", body, InstallationList).installations
 
     def abandon_backlogs(self, sensor: Names, *, reason: str = "") -> list[InstallationView]:
         """Give up what the sensors' ended installations have not delivered, and return those."""
-        body = {**_build_parameters({"sensor": sensor}), "reason": reason}
+        body = {**build_parameters({"sensor": sensor}), "reason": reason}
         resource = "installations/abandonments"
         return self._send_change("POST", resource, body, InstallationList).installations
 
     def get_excluded_readings(self, **selectors: Unpack[Selectors]) -> list[ExcludedRange]:
         """Return the ranges of stored readings that are outside their sensor's series."""
-        parameters = _build_parameters(selectors)
+        parameters = build_parameters(selectors)
         return self._get_json("installations/excluded", ExcludedList, parameters).excluded
 
     def include_readings(
@@ -310,7 +321,7 @@ class Client:
 
         Without `start` or `end`, that side stops at the readings of the sensor's other devices.
         """
-        body = _build_parameters({}, start, end)
+        body = build_parameters({}, start, end)
         body.update(sensor=sensor, address=address, link=link, reason=reason)
         return self._send_change("POST", "installations/inclusions", body, InclusionResult)
 
@@ -323,7 +334,7 @@ class Client:
         **selectors: Unpack[Selectors],
     ) -> list[AnnotationView]:
         """Return the flags and notes that overlap `[start, end)`; with `undone`, those too."""
-        parameters = _build_parameters(selectors, start, end) | {"undone": undone}
+        parameters = build_parameters(selectors, start, end) | {"undone": undone}
         return self._get_json("annotations", AnnotationList, parameters).annotations
 
     def add_annotation(
@@ -337,8 +348,9 @@ class Client:
         dam: str | None = None,
     ) -> AnnotationView:
         """Flag `[start, end)` of a sensor as invalid, or add a note on a sensor or a dam."""
-        body = {"type": annotation_type, "text": text, "sensor": sensor, "dam": dam}
-        body |= _build_parameters({}, start, end)
+        body: dict[str, object] = {"type": annotation_type, "text": text}
+        body |= {"sensor": convert_scalar(sensor), "dam": convert_scalar(dam)}
+        body |= build_parameters({}, start, end)
         return self._send_change("POST", "annotations", body, AnnotationView)
 
     def undo_annotation(self, annotation_id: str) -> None:
@@ -347,21 +359,21 @@ class Client:
 
     def get_departures(self, **selectors: Unpack[Selectors]) -> pa.Table:
         """Return the sensors that depart from their expected values."""
-        body = self._get_json("drift", DepartureList, _build_parameters(selectors))
+        body = self._get_json("drift", DepartureList, build_parameters(selectors))
         return build_table(body.departures, DEPARTURE_SCHEMA)
 
     def read_expected_values(
-        self, sensor: str, *, start: Time = None, end: Time = None, step: int = 60
+        self, sensor: str, *, start: Time = None, end: Time = None, step: Step = 60
     ) -> ExpectedValues:
         """Return what a sensor's neighbours predict for it, per `step` seconds."""
-        parameters = _build_parameters({"sensor": sensor}, start, end) | {"step": step}
+        parameters = build_parameters({"sensor": sensor}, start, end) | {"step": format_step(step)}
         body = self._get_json("drift/series", DriftSeries, parameters)
         neighbours = {each.sensor_id: each.weight for each in body.neighbours}
         return ExpectedValues(build_table(body.series, DRIFT_POINT_SCHEMA), neighbours)
 
     def accept_departures(self, *, comment: str = "", **selectors: Unpack[Selectors]) -> pa.Table:
         """Accept the new behaviour of each `sensor`, or else each `link`'s link-wide change."""
-        body = _build_parameters(selectors) | {"comment": comment}
+        body = build_parameters(selectors) | {"comment": comment}
         accepted = self._send_change("POST", "drift/acceptances", body, AcceptedList).accepted
         return build_table(accepted, DEPARTURE_SCHEMA)
 
@@ -430,30 +442,3 @@ class Client:
         path = f"/api/v1/{resource}"
         response = self.send_request("GET", path, parameters, timeout_seconds=timeout_seconds)
         return msgspec.json.decode(response.content, type=body_type)
-
-
-def _build_parameters(
-    selectors: Mapping[str, Any], start: Time = None, end: Time = None
-) -> dict[str, Any]:
-    parameters: dict[str, Any] = {}
-    for name, values in selectors.items():
-        if name in ("address", "timezone"):
-            parameters[name] = values
-        elif values is not None:
-            parameters[name] = [values] if isinstance(values, str) else list(values)
-            if not parameters[name]:  # In a URL it would be no selector, and select all sensors.
-                raise InvalidInputError(f"{name} must not be an empty list")
-    for name, value in (("start", start), ("end", end)):
-        if value is not None:
-            parameters[name] = _format_time(value)
-    return parameters
-
-
-def _format_time(value: datetime | str | int) -> str:
-    if isinstance(value, str):
-        return value
-    if not isinstance(value, datetime) and not MIN_SECOND <= value <= MAX_SECOND:
-        raise InvalidInputError(
-            f"a time in Unix seconds must be in [{MIN_SECOND}, {MAX_SECOND}], got {value}"
-        )
-    return (value if isinstance(value, datetime) else convert_to_datetime(value)).isoformat()

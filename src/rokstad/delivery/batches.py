@@ -51,18 +51,22 @@ def build_reading_batch(
     error_bounds = [sensor.error_bound for sensor in sensors]
     values = reconstruct_runs(symbols, error_bounds, row_counts)
     states = np.zeros(symbols.size, np.int8)
-    is_null = (symbols >= MISSING) & (symbols <= LOST)
-    states[is_null] = symbols[is_null] - (MISSING - 1)
+    is_null = symbols >= MISSING
+    if has_nulls := is_null.any():
+        is_null &= symbols <= LOST
+        states[is_null] = symbols[is_null] - (MISSING - 1)
     columns = [
         *_build_key_columns(runs, SECONDS),
-        pa.array(values, mask=is_null if is_null.any() else None),
+        pa.array(values, mask=is_null if has_nulls else None),
         pa.DictionaryArray.from_arrays(pa.array(states), _STATE_DICTIONARY, safe=False),
     ]
     for name in options.schema.names[len(columns) :]:
         if name == "is_invalid":
             is_invalid = find_invalid_values(values, sensors, row_counts)
             _mark_flagged_rows(is_invalid, runs, options.annotations)
-            columns.append(pa.array(is_invalid & ~is_null))
+            # Arrow converts Booleans one at a time.
+            bits = pa.py_buffer(np.packbits(is_invalid & ~is_null, bitorder="little"))
+            columns.append(pa.Array.from_buffers(pa.bool_(), symbols.size, [None, bits]))
         elif name == "error_bound":
             columns.append(pa.array(np.repeat(np.array(error_bounds, np.float64), row_counts)))
         else:
@@ -88,9 +92,12 @@ def _build_key_columns(runs: Sequence[Run], grid: Grid) -> list[pa.Array]:
     sensors, first_indices, row_counts = zip(*runs, strict=True)
     counts = np.array(row_counts, np.int64)
     encoded_ids = pa.array([each.sensor_id for each in sensors], pa.string()).dictionary_encode()
-    indices = np.repeat(encoded_ids.indices.to_numpy(), counts)
-    timestamps = grid.list_starts(np.array(first_indices, np.int64), counts)
-    timestamps *= MICROSECONDS
+    indices = (
+        np.zeros(counts.sum(), np.int32)
+        if len(encoded_ids.dictionary) == 1
+        else np.repeat(encoded_ids.indices.to_numpy(), counts)
+    )
+    timestamps = grid.list_starts(np.array(first_indices, np.int64), counts, MICROSECONDS)
     return [
         pa.DictionaryArray.from_arrays(pa.array(indices), encoded_ids.dictionary, safe=False),
         pa.array(timestamps, TIMESTAMP_TYPE),

@@ -1,20 +1,26 @@
-"""Divisions of time into numbered intervals: of a fixed length, or days and months of a zone."""
+"""Divisions of time into numbered intervals: of a fixed length, or of the calendar of a zone."""
 
 import math
 from datetime import datetime
 from functools import lru_cache
-from typing import Annotated, Literal
+from typing import Annotated
 from zoneinfo import ZoneInfo
 
 import msgspec
 import numpy as np
 
 from rokstad.arrays import IntArray
-from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, convert_to_datetime, parse_zone
+from rokstad.delivery.times import (
+    MAX_SECOND,
+    MIN_SECOND,
+    CalendarUnit,
+    convert_to_datetime,
+    parse_zone,
+)
 from rokstad.storage.coverage import DAY_SECONDS, expand_runs
 
-CalendarUnit = Literal["day", "month"]
-
+# The days or else the months in each calendar unit.
+_DAY_COUNTS, _MONTH_COUNTS = {"day": 1, "week": 7}, {"month": 1, "year": 12}
 # `datetime` cannot represent the intervals around the first or the last second.
 _CALENDAR_MARGIN_SECONDS = 1000 * DAY_SECONDS
 # All the sensors of a query have the same edges, and a conversion takes several microseconds.
@@ -41,13 +47,16 @@ class FixedGrid(msgspec.Struct, frozen=True, array_like=True, tag=0):
         """Return the first second of an interval."""
         return self.origin + index * self.step
 
-    def list_starts(self, first_indices: IntArray, counts: IntArray) -> IntArray:
-        """Return the concatenated first seconds of runs of consecutive intervals."""
-        return expand_runs(self.origin + first_indices * self.step, counts, self.step)
+    def list_starts(self, first_indices: IntArray, counts: IntArray, scale: int = 1) -> IntArray:
+        """Return the first seconds of concatenated runs of intervals, times `scale`."""
+        starts, step = (self.origin + first_indices * self.step) * scale, self.step * scale
+        if starts.size == 1:
+            return np.arange(starts[0], starts[0] + counts[0] * step, step)
+        return expand_runs(starts, counts, step)
 
 
 class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """The days or months of the IANA time zone `zone`, whose lengths follow its clock changes."""
+    """Units of the IANA time zone `zone`, which follow its clock changes. Weeks begin on Monday."""
 
     unit: CalendarUnit
     zone: str
@@ -58,7 +67,7 @@ class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
     @property
     def step(self) -> int:
         """The typical length of an interval in seconds."""
-        return DAY_SECONDS if self.unit == "day" else 30 * DAY_SECONDS
+        return DAY_SECONDS * (_DAY_COUNTS.get(self.unit) or 30 * _MONTH_COUNTS[self.unit])
 
     @property
     @lru_cache(maxsize=_CACHED_EDGE_COUNT)  # noqa: B019
@@ -72,7 +81,10 @@ class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
         second = max(second, MIN_SECOND + _CALENDAR_MARGIN_SECONDS)
         second = min(second, MAX_SECOND - _CALENDAR_MARGIN_SECONDS)
         local = convert_to_datetime(second).astimezone(ZoneInfo(self.zone))
-        index = local.toordinal() if self.unit == "day" else 12 * local.year + local.month - 1
+        if self.unit in _DAY_COUNTS:
+            index = (local.toordinal() - 1) // _DAY_COUNTS[self.unit]
+        else:
+            index = (12 * local.year + local.month - 1) // _MONTH_COUNTS[self.unit]
         # A clock that is set back across midnight shows the previous date again.
         return index + (second >= self.get_start(index + 1))
 
@@ -80,22 +92,23 @@ class CalendarGrid(msgspec.Struct, frozen=True, array_like=True, tag=1):
     def get_start(self, index: int) -> int:
         """Return the first second of an interval, or the limit of time that it is beyond."""
         try:
-            if self.unit == "day":
-                midnight = datetime.fromordinal(index)
+            if self.unit in _DAY_COUNTS:
+                midnight = datetime.fromordinal(index * _DAY_COUNTS[self.unit] + 1)
             else:
-                midnight = datetime(index // 12, index % 12 + 1, 1)
+                year, month_index = divmod(index * _MONTH_COUNTS[self.unit], 12)
+                midnight = datetime(year, month_index + 1, 1)
         except ValueError:
             return MIN_SECOND if index < self.find_index(0) else MAX_SECOND
         return int(midnight.replace(tzinfo=ZoneInfo(self.zone)).timestamp())
 
-    def list_starts(self, first_indices: IntArray, counts: IntArray) -> IntArray:
-        """Return the concatenated first seconds of runs of consecutive intervals."""
+    def list_starts(self, first_indices: IntArray, counts: IntArray, scale: int = 1) -> IntArray:
+        """Return the first seconds of concatenated runs of intervals, times `scale`."""
         first, end = int(first_indices.min()), int((first_indices + counts).max())
         indices = expand_runs(first_indices - first, counts, 1)
-        is_used, starts = np.zeros(end - first, np.bool_), np.empty(end - first, np.int64)
+        is_used, starts = np.zeros(end - first, np.bool_), np.zeros(end - first, np.int64)
         is_used[indices] = True
         starts[is_used] = list(map(self.get_start, (np.flatnonzero(is_used) + first).tolist()))
-        return starts[indices]
+        return (starts * scale)[indices]
 
 
 Grid = FixedGrid | CalendarGrid
@@ -104,6 +117,7 @@ Grid = FixedGrid | CalendarGrid
 SECONDS = FixedGrid(1)
 
 
+@lru_cache(maxsize=256)
 def find_indices(grid: Grid, start: int, end: int) -> range:
     """Return the intervals that the non-empty range `[start, end)` overlaps."""
     return range(grid.find_index(start), grid.find_index(end - 1) + 1)

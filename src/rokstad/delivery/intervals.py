@@ -1,6 +1,6 @@
 """Aggregates per interval.
 
-An owner's reply has the packed int64 columns of `storage.statistics`, and then three counts.
+An owner's reply has the columns of `storage.statistics`, and then three counts.
 """
 
 from collections.abc import Sequence
@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray
-from rokstad.codec.packing import unpack_symbols
+from rokstad.delivery.columns import decode_columns
 from rokstad.storage.statistics import (
     INVALID_COUNT,
     STATISTIC_COUNT,
@@ -69,7 +69,7 @@ def decode_intervals(
     replies: Sequence[bytes], error_bounds: Sequence[float], row_counts: Sequence[int]
 ) -> Intervals:
     """Return the concatenated rows of `replies`, given the bound and length of each span."""
-    parts = [unpack_symbols([reply]).reshape(REPLY_COLUMN_COUNT, -1) for reply in replies]
+    parts = list(map(decode_columns, replies))
     columns = parts[0] if len(parts) == 1 else np.concatenate(parts, axis=1)
     return Intervals(
         *reconstruct_statistics(columns, error_bounds, row_counts),

@@ -64,8 +64,7 @@ class ReadRequest(_Message):
 
     Aggregates count the readings in `flagged`, which is keyed by address, as invalid. `sensors`
     has the sender's installations by address, since the owner may lack a confirmed change.
-    With `is_large`, it is part of a query that must not delay others. The sender asks for its
-    progress by `read_id`.
+    The sender asks for its progress by `read_id`.
     """
 
     link: str
@@ -73,7 +72,6 @@ class ReadRequest(_Message):
     grid: Grid | None
     flagged: dict[int, list[Range]] = {}
     sensors: dict[int, SensorInfo] = {}
-    is_large: bool = False
     read_id: int = 0
     is_device_query: bool = False
 

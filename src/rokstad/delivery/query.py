@@ -17,21 +17,20 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
-from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.batches import (
     DEFAULT_ROW_OPTIONS,
     RowOptions,
     Run,
     build_interval_batch,
-    build_reading_batch,
 )
 from rokstad.delivery.grids import SECONDS, Grid, find_indices
 from rokstad.delivery.intervals import decode_intervals
 from rokstad.delivery.messages import ReadRequest
+from rokstad.delivery.packed_readings import build_batch_from_replies, pack_readings
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
 from rokstad.delivery.selection import Catalog, SelectedDevice
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
-from rokstad.delivery.times import MIN_SECOND
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
@@ -43,6 +42,8 @@ _WINDOW_ROWS = 3600
 _ADDRESS_GROUP_SIZE = 32
 # A page ends at the first change of address group after the work of this many rows.
 _PAGE_ROWS = 100_000
+# A packed row takes about a byte, and the client gets huge pages for columns of over 4 MiB.
+_PACKED_PAGE_ROWS = 540_000
 # A query with more work than this many rows is large.
 _SMALL_QUERY_ROWS = 2 * _PAGE_ROWS
 # The work of a span, and that of reading the rows of tiers, in rows of a page.
@@ -65,7 +66,6 @@ class Page:
     segments: list[Segment]
     grid: Grid | None
     options: RowOptions
-    is_large: bool
 
     def build_requests(self) -> list[ReadRequest]:
         """Return a request per link, with the installations from which the spans were planned."""
@@ -76,7 +76,6 @@ class Page:
                     sensor.link,
                     [],
                     self.grid,
-                    is_large=self.is_large,
                     is_device_query=isinstance(sensor, SelectedDevice),
                 )
             request = requests[sensor.link]
@@ -93,13 +92,14 @@ class Page:
         """Return the rows of the page, given the reply to each link's request."""
         if self.grid is not None:
             return self._build_interval_batch(replies, self.grid)
-        symbols = {link: unpack_symbols([reply]) for link, reply in replies.items()}
-        runs, parts = [], []
-        for run, rows in self._locate_runs(SECONDS):
-            runs.append(run)
-            parts.append(symbols[run[0].link][rows].data)
-        # `np.concatenate` would release the GIL for each part, and wait for the event loop.
-        return build_reading_batch(runs, np.frombuffer(b"".join(parts), np.int64), self.options)
+        return build_batch_from_replies(self._list_runs(), replies, self.options)
+
+    def build_packed_batch(self, replies: Mapping[str, bytes]) -> pa.RecordBatch:
+        """Return the readings of the page in the form of `delivery.packed_readings`."""
+        return pack_readings(self._list_runs(), replies, self.options)
+
+    def _list_runs(self) -> list[Run]:
+        return [(sensor, start, end - start) for sensor, start, end in self.segments]
 
     def _build_interval_batch(self, replies: Mapping[str, bytes], grid: Grid) -> pa.RecordBatch:
         located = list(self._locate_runs(grid))
@@ -216,19 +216,20 @@ class QueryPlan:
                 last_row_key = sensor.sensor_id, indices[-1]
         return row_count
 
-    def iterate_pages(self) -> Iterator[Page]:
+    def iterate_pages(self, *, is_packed: bool = False) -> Iterator[Page]:
         """Yield the pages in result order."""
+        page_rows = _PACKED_PAGE_ROWS if is_packed else _PAGE_ROWS
         segments: list[Segment] = []
         weight = 0
-        for segment in self._iterate_segments():
-            if weight >= _PAGE_ROWS and not self._share_read(segments[-1], segment):
-                yield Page(segments, self._grid, self._options, self.is_large)
+        for segment in self._iterate_segments(page_rows):
+            if weight >= page_rows and not self._share_read(segments[-1], segment):
+                yield Page(segments, self._grid, self._options)
                 segments, weight = [], 0
             segments.append(segment)
             row_count = len(find_indices(self._row_grid, segment.start, segment.end))
             weight += row_count * self._row_weight + _SPAN_OVERHEAD_ROWS
         if segments:
-            yield Page(segments, self._grid, self._options, self.is_large)
+            yield Page(segments, self._grid, self._options)
 
     def _refuse_unknown_positions(self, series_starts: IntArray, last_sensor_id: str) -> None:
         """A series may have ended anywhere in its skipped rows, and have grown since."""
@@ -247,17 +248,26 @@ class QueryPlan:
         first_index = grid.find_index(second) // _WINDOW_ROWS * _WINDOW_ROWS
         return grid.get_start(first_index), grid.get_start(first_index + _WINDOW_ROWS)
 
-    def _iterate_segments(self) -> Iterator[Segment]:
+    def _iterate_segments(self, page_rows: int) -> Iterator[Segment]:
         starts = self._starts.copy()
         indices = np.flatnonzero(starts < self._ends)
         while indices.size:
             _, window_end = self._find_window(int(starts[indices].min()))
             active = indices[starts[indices] < window_end]
+            if active.size == 1:
+                window_end = self._extend_window(window_end, starts[indices], page_rows)
             ends = np.minimum(self._ends[active], window_end).tolist()
             sensors = map(self._sensors.__getitem__, active.tolist())
             yield from map(Segment, sensors, starts[active].tolist(), ends)
             starts[active] = window_end
             indices = indices[self._ends[indices] > window_end]
+
+    def _extend_window(self, window_end: int, starts: IntArray, page_rows: int) -> int:
+        """Return the end of up to a page of windows, in which none of the later `starts` lies."""
+        window_count = page_rows // (self._row_weight * _WINDOW_ROWS)
+        end = window_end + window_count * _WINDOW_ROWS * self._row_grid.step
+        end = int(starts[starts >= window_end].min(initial=min(end, MAX_SECOND)))
+        return max(self._find_window(end)[0], window_end)
 
     def _share_read(self, first: Segment, second: Segment) -> bool:
         """Return whether two adjacent segments can share a result row or a unit of the archive."""

@@ -14,6 +14,7 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING
 from rokstad.delivery import intervals
 from rokstad.delivery.batches import LOST, UNDECODED
+from rokstad.delivery.columns import encode_columns
 from rokstad.delivery.grids import Grid, find_indices, list_edges
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import subtract_ranges
@@ -38,9 +39,9 @@ class PlannedRead(msgspec.Struct, array_like=True):
 
 
 def read_page(store: Store, read: PlannedRead) -> Steps[bytes]:
-    """Return the packed symbols of `read`, or with a grid the columns of `delivery.intervals`."""
+    """Return the encoded symbols of `read`, or with a grid the columns of `intervals`."""
     if read.grid is None:
-        return pack_symbols(read_symbols(store, read.link, read.plans))
+        return encode_columns([read_symbols(store, read.link, read.plans)])
     row_indices = [find_indices(read.grid, plan.start, plan.end) for plan in read.plans]
     offsets = np.cumsum([0, *map(len, row_indices)])
     result = np.empty((intervals.REPLY_COLUMN_COUNT, offsets[-1]), np.int64)
@@ -48,11 +49,12 @@ def read_page(store: Store, read: PlannedRead) -> Steps[bytes]:
         plans, edges = [read.plans[each] for each in members], list_edges(read.grid, indices)
         columns = yield from _read_intervals(store, read, plans, edges)
         if columns.size == result.size and len(members) == len(read.plans):
-            return pack_symbols(columns.ravel())  # All the plans have the same intervals.
+            # All the plans have the same intervals.
+            return encode_columns(columns.reshape(result.shape))
         for member, row_columns in zip(members, columns.swapaxes(0, 1), strict=True):
             first, end = row_indices[member].start - indices.start, offsets[member + 1]
             result[:, offsets[member] : end] = row_columns[:, first:][:, : len(row_indices[member])]
-    return pack_symbols(result.ravel())
+    return encode_columns(result)
 
 
 def read_symbols(store: Store, link: str, plans: Sequence[SpanPlan]) -> IntArray:

@@ -1,8 +1,9 @@
 """Arrow schemas of query results and streams."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Literal, get_args
 
+import numpy as np
 import pyarrow as pa
 
 State = Literal["ok", "no_reading", "undecoded", "lost"]
@@ -26,6 +27,8 @@ IDEMPOTENCY_HEADER = "Idempotency-Key"
 CHECKPOINT_KEY = b"checkpoint"
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
 
+# A shorter column is decoded in less time than a comparison of its rows takes.
+_MIN_SHARED_ROWS = 1000
 _TEXT_TYPE = pa.dictionary(pa.int32(), pa.string())
 _KEY_FIELDS = [("sensor_id", _TEXT_TYPE), ("timestamp", TIMESTAMP_TYPE)]
 _OPTIONAL_TYPES: dict[OptionalColumn, pa.DataType] = {
@@ -58,10 +61,29 @@ def get_result_schema(step: object, columns: Collection[OptionalColumn] = ()) ->
     return get_stream_schema(["is_invalid", *columns]) if step is None else INTERVAL_SCHEMA
 
 
-def decode_dictionaries(table: pa.Table) -> pa.Table:
-    """Return `table` with plain string columns, which Arrow can sort, group and join."""
-    fields = [
+def decode_dictionaries(batches: Iterable[pa.RecordBatch], schema: pa.Schema) -> pa.Table:
+    """Return `batches` with plain string columns, which Arrow can sort, group and join.
+
+    Columns that repeat one string share their memory, which halves that of a long series.
+    """
+    schema = pa.schema(
         field.with_type(pa.string()) if pa.types.is_dictionary(field.type) else field
-        for field in table.schema
-    ]
-    return table.cast(pa.schema(fields))
+        for field in schema
+    )
+    repetitions: dict[str, pa.Array] = {}
+
+    def decode_column(column: pa.Array) -> pa.Array:
+        if not pa.types.is_dictionary(column.type):
+            return column
+        if (
+            len(column) < _MIN_SHARED_ROWS
+            or (indices := np.asarray(column.indices)).min() < indices.max()
+        ):
+            return column.cast(pa.string())
+        text = column[0].as_py()
+        if len(repetitions.get(text, ())) < len(column):
+            repetitions[text] = column.cast(pa.string())
+        return repetitions[text][: len(column)]
+
+    decoded = (pa.record_batch(list(map(decode_column, each.columns)), schema) for each in batches)
+    return pa.Table.from_batches(decoded, schema)

@@ -1,6 +1,7 @@
 """CRC-32 protection of stored values and files."""
 
 import errno
+import functools
 import io
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -21,6 +22,10 @@ from rokstad.storage.files import evict_cached_pages
 EXTENT_BYTES = 1 << 15
 
 _CHECKSUM_BYTES = 4
+# The CRC-32 of any data that is followed by its own.
+_CRC_RESIDUE = 0x2144DF1C
+# A gap of this size, such as the rest of a tile, is read in less time than another call takes.
+_MAX_SKIPPED_BYTES = 1 << 17
 # Other errors, such as EMFILE or EACCES, say nothing about the data.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG)
 # The number of consecutive failures with EIO after which a read counts as a media error.
@@ -140,22 +145,38 @@ def read_verified_ranges(
 ) -> list[memoryview]:
     """Return the bytes of each sorted `(start, end)` of `file`, or raise `DamagedDataError`.
 
-    Ranges in the same or adjacent extents share a read.
+    Nearby ranges share a read, and all share one computation of a CRC. Each such call releases
+    the GIL, and regaining it from another thread takes longer than checking an extent.
     """
     parts: list[memoryview] = []
+    extents: dict[int, memoryview] = {}
     while len(parts) < len(ranges):
         first = last = len(parts)
-        while last + 1 < len(ranges) and ranges[last + 1][0] - ranges[last][1] < EXTENT_BYTES:
+        while last + 1 < len(ranges) and ranges[last + 1][0] - ranges[last][1] < _MAX_SKIPPED_BYTES:
             last += 1
         start, end = ranges[first][0] - ranges[first][0] % EXTENT_BYTES, ranges[last][1]
         file.seek(start)
-        data = memoryview(file.read(min(end + -end % EXTENT_BYTES, checksums.size) - start))
-        for offset in range(start, end, EXTENT_BYTES):
-            extent = data[offset - start :][:EXTENT_BYTES]
-            if zlib.crc32(extent) != checksums.extents[offset // EXTENT_BYTES]:
-                raise DamagedDataError(f"{file.name}: checksum mismatch at {offset=}")
-        parts += [data[each[0] - start : each[1] - start] for each in ranges[first : last + 1]]
+        size = min(end + -end % EXTENT_BYTES, checksums.size) - start
+        if len(data := memoryview(file.read(size))) != size:
+            raise DamagedDataError(f"{file.name}: the file ends before offset {start + size}")
+        for part_start, part_end in ranges[first : last + 1]:
+            parts.append(data[part_start - start : part_end - start])
+            for index in range(part_start // EXTENT_BYTES, -(-part_end // EXTENT_BYTES)):
+                extents[index] = data[index * EXTENT_BYTES - start :][:EXTENT_BYTES]
+    # An extent that is followed by its adjusted CRC leaves the running CRC at `_CRC_RESIDUE`.
+    chain: list[bytes | memoryview] = []
+    for index, extent in extents.items():
+        checksum = checksums.extents[index] ^ _compute_crc_adjustment(len(extent))
+        chain += extent, checksum.to_bytes(_CHECKSUM_BYTES, "little")
+    if zlib.crc32(b"".join(chain), _CRC_RESIDUE) != _CRC_RESIDUE:
+        raise DamagedDataError(f"{file.name}: checksum mismatch from offset {ranges[0][0]} on")
     return parts
+
+
+@functools.lru_cache(maxsize=256)
+def _compute_crc_adjustment(size: int) -> int:
+    """Return the XOR of the CRCs of any `size` bytes from the values 0 and `_CRC_RESIDUE`."""
+    return zlib.crc32(bytes(size)) ^ zlib.crc32(bytes(size), _CRC_RESIDUE)
 
 
 class VerifiedFile(io.RawIOBase):

@@ -134,6 +134,32 @@ def _add_row(
     return True
 
 
+@inline_kernel
+def _add_full_rows(
+    totals: Totals, values: IntArray, row: int, column: int, offset: int, stride: int, count: int
+) -> bool:
+    """Add `count` rows in one vectorized pass, unless one of them has a gap or a float sum."""
+    valid_count = invalid_count = total = digests = 0
+    lowest, highest = INDEX_LIMIT - 1, 1 - INDEX_LIMIT
+    for index in range(np.uint64(offset), np.uint64(offset + count)):
+        row_count = values[index + np.uint64(VALID_COUNT * stride)]
+        minimum = values[index + np.uint64(MINIMUM * stride)]
+        maximum = values[index + np.uint64(MAXIMUM * stride)]
+        lowest = min(lowest, minimum if row_count else INDEX_LIMIT)
+        highest = max(highest, maximum if row_count else -INDEX_LIMIT)
+        valid_count += row_count
+        invalid_count += values[index + np.uint64(INVALID_COUNT * stride)]
+        total += values[index + np.uint64(SUM * stride)]
+        digests |= values[index + np.uint64(GAP_DIGEST * stride)]
+    if digests or has_float_sum(lowest, highest):
+        return False
+    totals.cells[INVALID_COUNT, row, column] += invalid_count
+    if valid_count:
+        _add_valid(totals.cells, row, column, valid_count, lowest, highest)
+        totals.cells[SUM, row, column] += total
+    return True
+
+
 @threaded_kernel
 def add_stored_rows(
     totals: Totals, stored: StoredRows, ranges: IntArray, remaining: IntArray
@@ -144,7 +170,8 @@ def add_stored_rows(
     """
     edges, length = totals.edges, stored.bucket_seconds
     index = remaining_count = column = group_start = group_end = group_offset = 0
-    bucket = start = end = 0
+    # `[run_start, run_end)` are stored rows that must be added one by one.
+    bucket = run_start = run_end = 0
     is_continued = False
     while index < len(ranges):
         row = ranges[index, 0]
@@ -164,7 +191,15 @@ def add_stored_rows(
                 group_end = min(group_start + stored.group_rows, stored.row_count)
             offset, stride = group_offset + stored_row - group_start, group_end - group_start
             if group_offset >= 0 and stored.values[offset + GAP_DIGEST * stride] == digest:
-                is_used = _add_row(totals, stored, row, column, offset, stride)
+                run_seconds = min(ranges[index, 2], edges[column + 1]) - start
+                is_run = run_seconds >= 2 * length and first == start
+                if is_run and stored.has_same_rule[row] and not run_start <= stored_row < run_end:
+                    count = min(run_seconds // length, group_end - stored_row)
+                    if _add_full_rows(totals, stored.values, row, column, offset, stride, count):
+                        is_used, bucket, end = True, bucket + count - 1, start + count * length
+                    else:
+                        run_start, run_end = stored_row, stored_row + count
+                is_used = is_used or _add_row(totals, stored, row, column, offset, stride)
         is_continued = False
         while index < len(ranges) and ranges[index, 0] == row and ranges[index, 1] < end:
             if not is_used:

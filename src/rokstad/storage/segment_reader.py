@@ -44,7 +44,7 @@ from rokstad.storage.segment import (
 )
 
 # The pages of several tiles are decoded together up to this size, to share the cost of a call.
-_DECODED_ROWS = 200_000
+_DECODED_ROWS = 420_000
 
 # The row groups of rollups that are read together, which have at most 12,000 rows each.
 _ROLLUP_GROUP_COUNT = 4

@@ -34,8 +34,10 @@ _RETRY_DELAY_SECONDS = 0.25
 NODE_HEALTH = Call("node.health", type(None), NodeHealth)
 POLL = Call("delivery/2/poll", messages.PollRequest, dict[str, messages.LinkDelta])
 READ = Call("delivery/2/read", messages.ReadRequest, bytes)
+# The same for a large query, whose replies must not queue before those of a small one.
+LARGE_READ = Call("delivery/1/large-read", messages.ReadRequest, bytes, is_bulk=True)
 # An owner sends it to another replica of the link.
-PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes)
+PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes, is_bulk=True)
 # The reply is a number that changes while a `read_id` advances. It fails for an unknown one.
 READ_PROGRESS = Call("delivery/1/read-progress", int, int)
 EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])

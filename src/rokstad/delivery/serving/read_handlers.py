@@ -2,6 +2,7 @@
 
 import random
 import time
+from functools import partial
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import reader
@@ -31,6 +32,9 @@ class ReadHandlers:
         self._scheduler = scheduler
         calls.POLL.register_handler(context.transport, self._answer_poll)
         calls.READ.register_handler(context.transport, self._answer_read)
+        calls.LARGE_READ.register_handler(
+            context.transport, partial(self._answer_read, is_large=True)
+        )
         calls.STORED_ENDS.register_handler(context.transport, self._answer_stored_ends)
 
     async def _answer_stored_ends(self, links: list[str]) -> dict[str, list[int]]:
@@ -83,7 +87,7 @@ class ReadHandlers:
                 del deltas[link]
         return deltas, reads
 
-    async def _answer_read(self, request: ReadRequest) -> bytes:
+    async def _answer_read(self, request: ReadRequest, *, is_large: bool = False) -> bytes:
         served = self._served.links.get(request.link)
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
@@ -93,4 +97,4 @@ class ReadHandlers:
         read = reader.PlannedRead(
             request.link, plans, request.grid, request.flagged, request.read_id
         )
-        return await self._scheduler.execute_read(read, is_large=request.is_large)
+        return await self._scheduler.execute_read(read, is_large=is_large)

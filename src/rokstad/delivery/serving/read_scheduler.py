@@ -7,9 +7,10 @@ whose symbols never change: a replica returns exactly those, or fails.
 
 import asyncio
 import random
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.reader import PlannedRead, read_page
@@ -20,6 +21,8 @@ from rokstad.errors import UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.storage.identities import list_identities
 
+# The number of large reads that run at once. More would mostly wait for the GIL.
+MAX_RUNNING_READS = 3
 # About a round trip between sites. A shorter wait for a thread costs less than another replica.
 _SHARING_DELAY_SECONDS = 0.05
 # The interval at which a read on another replica checks that this is still reachable.
@@ -30,9 +33,13 @@ _REACHABILITY_INTERVAL_SECONDS = 0.25
 class _Progress:
     step_count: int = 0
     is_queued: bool = False
+    polled_at: float = field(default_factory=time.monotonic)
 
     def count_step(self) -> None:
+        """Raise UnavailableError if the sender has given up, so that its retry adds no work."""
         self.step_count += 1
+        if time.monotonic() - self.polled_at > calls.FAILOVER_TIMEOUT_SECONDS:
+            raise UnavailableError("the sender of the read has stopped asking for its progress")
 
 
 class ReadScheduler:
@@ -48,7 +55,7 @@ class ReadScheduler:
         self._context, self._data_plane = context, data_plane
         self._small_workers, self._large_workers = small_workers, large_workers
         # A large read that has begun holds several megabytes, so the others wait in order.
-        self._large_slots = asyncio.Semaphore(large_workers.thread_count)
+        self._large_slots = asyncio.Semaphore(MAX_RUNNING_READS)
         self._large_step_count = 0
         self._progress_by_id: dict[int, _Progress] = {}
         calls.PLANNED_READ.register_handler(context.transport, self._answer_shared_read)
@@ -82,6 +89,7 @@ class ReadScheduler:
         """A queued read advances whenever those before it do."""
         if (progress := self._progress_by_id.get(read_id)) is None:
             raise UnavailableError(f"no running read has {read_id=}")
+        progress.polled_at = time.monotonic()
         return -self._large_step_count if progress.is_queued else progress.step_count
 
     async def _acquire_slot(self, timeout_seconds: float) -> bool:
@@ -96,6 +104,7 @@ class ReadScheduler:
             self._large_step_count += 1
 
         try:
+            note_progress()
             steps = read_page(self._context.store, read)
             return await self._large_workers.run_steps(steps, note_progress)
         finally:

@@ -58,8 +58,9 @@ async def send_read(
         calls.discard_tasks(tasks)
 
 
-async def read_from_owner(context: NodeContext, request: ReadRequest) -> bytes:
+async def read_from_owner(context: NodeContext, request: ReadRequest, *, is_large: bool) -> bytes:
     """Return the reply of the link's owner, or of its successor."""
+    call = calls.LARGE_READ if is_large else calls.READ
     replies: list[bytes] = []
     progress_times = [-math.inf]
 
@@ -67,7 +68,7 @@ async def read_from_owner(context: NodeContext, request: ReadRequest) -> bytes:
         progress_times[0] = time.monotonic()
 
     async def read_from_node(node: str, links: list[str]) -> list[str]:
-        replies.append(await send_read(context, node, calls.READ, request, note_progress))
+        replies.append(await send_read(context, node, call, request, note_progress))
         return links
 
     await calls.request_from_owners(

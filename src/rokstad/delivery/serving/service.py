@@ -18,6 +18,7 @@ from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.grids import Grid
 from rokstad.delivery.messages import GatherRequest
+from rokstad.delivery.packed_readings import PACKED_SCHEMA
 from rokstad.delivery.query import Page, QueryPlan
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
@@ -27,7 +28,7 @@ from rokstad.delivery.serving.installation_reports import register_report_handle
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.delivery.serving.polling import OwnerPoller, resolve_latest_positions
 from rokstad.delivery.serving.read_handlers import ReadHandlers
-from rokstad.delivery.serving.read_scheduler import ReadScheduler
+from rokstad.delivery.serving.read_scheduler import MAX_RUNNING_READS, ReadScheduler
 from rokstad.delivery.serving.remote_reads import read_from_owner
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.delivery.stream import OrderedStream
@@ -40,8 +41,8 @@ from rokstad.protocol.inventory import SensorInfo
 _HEARTBEAT_SECONDS = 1.1
 # Each has up to a megabyte, and can be read by another owner or replica.
 _PREFETCHED_PAGE_COUNT = 6
-# More would mostly wait for the GIL.
-_LARGE_QUERY_THREAD_COUNT = 3
+# Some are left when the most reads are running, to build and encode the pages that have been read.
+_LARGE_QUERY_THREAD_COUNT = MAX_RUNNING_READS + 2
 # A consumer takes a long silence for a failure, so a slow query has empty batches in between.
 _QUERY_HEARTBEAT_SECONDS = 5.0
 
@@ -207,14 +208,21 @@ class DeliveryService:
         """Return the threads that build and encode the rows of `plan`."""
         return self.large_query_workers if plan.is_large else self.query_workers
 
-    async def execute_query(self, plan: QueryPlan) -> AsyncGenerator[pa.RecordBatch, None]:
-        """Yield the rows of `plan`, or raise UnavailableError at the first unreadable page."""
-        pages = plan.iterate_pages()
+    async def execute_query(
+        self, plan: QueryPlan, *, is_packed: bool = False
+    ) -> AsyncGenerator[pa.RecordBatch, None]:
+        """Yield the rows of `plan`, or raise UnavailableError at the first unreadable page.
+
+        With `is_packed`, a plan with no grid and no selection by state has `PACKED_SCHEMA`.
+        """
+        schema = PACKED_SCHEMA if is_packed else plan.schema
+        build_batch = Page.build_packed_batch if is_packed else Page.build_batch
+        pages, workers = plan.iterate_pages(is_packed=is_packed), self.select_workers(plan)
         pending: deque[tuple[Page, dict[str, asyncio.Task[bytes]]]] = deque()
         try:
             while True:
                 while len(pending) < _PREFETCHED_PAGE_COUNT and (page := next(pages, None)):
-                    pending.append((page, self._request_page(page)))
+                    pending.append((page, self._request_page(page, is_large=plan.is_large)))
                 if not pending:
                     return
                 page, tasks = pending[0]
@@ -222,13 +230,12 @@ class DeliveryService:
                 for link, task in tasks.items():
                     while not task.done():
                         if not (await asyncio.wait([task], timeout=_QUERY_HEARTBEAT_SECONDS))[0]:
-                            yield pa.RecordBatch.from_pylist([], plan.schema)
+                            yield pa.RecordBatch.from_pylist([], schema)
                     replies[link] = task.result()
                 pending.popleft()
-                # A row takes at least one byte of a reply.
-                yield await self.select_workers(plan).run_sized(
-                    page.build_batch, replies, row_count=sum(map(len, replies.values()))
-                )
+                # A row takes at least one byte of a reply. Packing only wraps the replies.
+                row_count = len(page.segments) if is_packed else sum(map(len, replies.values()))
+                yield await workers.run_sized(build_batch, page, replies, row_count=row_count)
         finally:
             calls.discard_tasks(task for _, tasks in pending for task in tasks.values())
 
@@ -240,8 +247,10 @@ class DeliveryService:
         finally:
             self._stream_count -= 1
 
-    def _request_page(self, page: Page) -> dict[str, asyncio.Task[bytes]]:
+    def _request_page(self, page: Page, *, is_large: bool) -> dict[str, asyncio.Task[bytes]]:
         return {
-            request.link: asyncio.create_task(read_from_owner(self._context, request))
+            request.link: asyncio.create_task(
+                read_from_owner(self._context, request, is_large=is_large)
+            )
             for request in page.build_requests()
         }

@@ -24,7 +24,6 @@ class WorkerPool:
     """A fixed number of threads that replication never waits for."""
 
     def __init__(self, name: str, thread_count: int) -> None:
-        self.thread_count = thread_count
         self._executor = ThreadPoolExecutor(thread_count, thread_name_prefix=name)
         self._is_closed = False
 

@@ -21,14 +21,14 @@ from rokstad.delivery.selection import Selection, group_addresses
 from rokstad.delivery.serving.calls import LATEST, call_owner, gather_from_owners
 from rokstad.delivery.serving.link_times import fetch_link_seconds
 from rokstad.delivery.serving.service import DeliveryService
-from rokstad.delivery.times import parse_time_range
+from rokstad.delivery.times import parse_step, parse_time_range
 from rokstad.drift import calls
 from rokstad.drift.installations import list_comparable_addresses
 from rokstad.drift.series import SensorDrift, build_series
 from rokstad.drift.views import AcceptedList, DepartureList, DriftSeries
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.web.api.limits import MAX_STEP_SECONDS, Quota
+from rokstad.web.api.limits import Quota
 from rokstad.web.api.parameters import LatestParameters, RangeParameters, SelectionParameters
 from rokstad.web.api.responses import encode_json_response
 from rokstad.web.auth.authentication import Operator
@@ -45,7 +45,12 @@ _COMMENT_WINDOW_SECONDS = 86_400
 class SeriesParameters(RangeParameters):
     """Parameters of /drift/series."""
 
-    step: int = Field(60, ge=1, le=MAX_STEP_SECONDS, description="Seconds per interval.")
+    step: str = Field("60", description="Seconds per interval, or a duration such as 5m.")
+
+    def parse_step(self) -> int:
+        if isinstance(step := parse_step("step", self.step), str):
+            raise InvalidInputError(f"step must be seconds or a duration such as 1d, got {step!r}")
+        return step
 
 
 class AcceptanceBody(SelectionParameters):
@@ -93,7 +98,7 @@ def create_drift_router(context: NodeContext, delivery: DeliveryService) -> APIR
             if not (sensors := await select_sensors(scope, parameters)):
                 raise InvalidInputError(f"no sensor {parameters.sensor[0]!r} matches the selectors")
             series = await _query_series(
-                context, delivery, scope, sensors, start, end, parameters.step
+                context, delivery, scope, sensors, start, end, parameters.parse_step()
             )
         return encode_json_response(series)
 

@@ -18,7 +18,6 @@ SHARED_PREFETCH_BYTES = 12 << 20
 MAX_QUERIED_SENSORS = 250_000
 # The number of sensors in one edit of the register, each of which gets a log entry.
 MAX_EDITED_SENSORS = 1000
-MAX_STEP_SECONDS = 366 * 86_400
 # A Parquet footer is built in the node's memory, and reaches about 15 MiB at this size.
 MAX_PARQUET_ROWS = 500_000_000
 MAX_HEADER_BYTES = 64 << 10

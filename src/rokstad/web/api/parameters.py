@@ -16,18 +16,18 @@ from pydantic import BaseModel, ConfigDict, Field, ValidationError
 
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor
 from rokstad.delivery.formats import ResultFormat
-from rokstad.delivery.grids import CalendarGrid, CalendarUnit, FixedGrid, Grid
+from rokstad.delivery.grids import CalendarGrid, FixedGrid, Grid
 from rokstad.delivery.schemas import OptionalColumn, State
 from rokstad.delivery.selection import MAX_SELECTOR_VALUES, Selection
 from rokstad.delivery.text import CsvDialect
-from rokstad.delivery.times import parse_time, parse_time_range, parse_zone
+from rokstad.delivery.times import parse_step, parse_time, parse_time_range, parse_zone
 from rokstad.errors import InvalidInputError
-from rokstad.web.api.limits import MAX_STEP_SECONDS
 
 _LIST_FIELD = Field(max_length=MAX_SELECTOR_VALUES, fail_fast=True)
 _Selector = Annotated[list[str], _LIST_FIELD]
 _Columns = Annotated[list[OptionalColumn], _LIST_FIELD, Field(description="Columns to add.")]
-_StepSeconds = Annotated[int, Field(ge=1, le=MAX_STEP_SECONDS)]
+# A JSON body can have Unix time as a number. `parse_time` and `parse_step` validate the text.
+_Text = Annotated[str, Field(coerce_numbers_to_str=True)]
 
 
 async def declare_merged_query() -> None:
@@ -82,8 +82,12 @@ class SelectionParameters(BaseModel):
 class RangeParameters(SelectionParameters):
     """Selects sensors and a range of time."""
 
-    start: str | None = Field(None, description="RFC 3339, inclusive. Default: the series start.")
-    end: str | None = Field(None, description="RFC 3339, exclusive. Default: the series end.")
+    start: _Text | None = Field(
+        None, description="RFC 3339 or Unix time, inclusive. Default: the series start."
+    )
+    end: _Text | None = Field(
+        None, description="RFC 3339 or Unix time, exclusive. Default: the series end."
+    )
 
 
 class LatestParameters(SelectionParameters):
@@ -118,8 +122,8 @@ class ReadingParameters(ExportParameters):
 
     format: ResultFormat = ResultFormat.JSON
     compression: Literal["zstd"] | None = Field(None, description="Of the buffers of `arrow`.")
-    step: _StepSeconds | CalendarUnit | None = Field(
-        None, description="Seconds per interval, or a calendar unit."
+    step: _Text | None = Field(
+        None, description="Seconds, a duration such as 5m, or day, week, month or year."
     )
     state: Annotated[list[State], _LIST_FIELD] = []
     column: _Columns = []
@@ -134,14 +138,15 @@ class ReadingParameters(ExportParameters):
         """Return the intervals of `step`, or None for a row per reading."""
         if self.step is not None and (self.state or self.column):
             raise InvalidInputError("state and column must be omitted if step is given")
-        if isinstance(self.step, str):
-            return CalendarGrid(self.step, "UTC" if self.timezone is None else self.timezone)
+        step = None if self.step is None else parse_step("step", self.step)
+        if isinstance(step, str):
+            return CalendarGrid(step, "UTC" if self.timezone is None else self.timezone)
         if self.is_timezone_unused(self.format):
             raise InvalidInputError(
-                "timezone needs step 'day' or 'month', or format 'csv' with an excel dialect, "
+                "timezone needs a calendar step or format 'csv' with an excel dialect, "
                 f"got step {self.step}, format '{self.format}' and dialect '{self.dialect}'"
             )
-        return None if self.step is None else FixedGrid(self.step)
+        return None if step is None else FixedGrid(step)
 
     def parse_last_row(self) -> tuple[str, int] | None:
         """Return the sensor id and second of the row after which the result continues."""
@@ -155,7 +160,9 @@ class ReadingParameters(ExportParameters):
 class StreamParameters(SelectionParameters):
     """Parameters of /stream."""
 
-    start: str | None = Field(None, description="RFC 3339 or 'latest'. Default: the series start.")
+    start: _Text | None = Field(
+        None, description="RFC 3339 or 'latest'. Default: the series start."
+    )
     cursor: str | None = Field(None, description="Resumes a stream, with its selection.")
     format: Literal["ndjson", "arrow"] = "ndjson"
     column: _Columns = []

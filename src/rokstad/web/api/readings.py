@@ -4,11 +4,12 @@ from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
 from contextlib import ExitStack, aclosing
 from typing import Annotated, Any, get_args
 
+import pyarrow as pa
 from fastapi import APIRouter, Depends, Query, Request, Response
 
 from rokstad.delivery import formats
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
-from rokstad.delivery.query import QueryPlan
+from rokstad.delivery.packed_readings import PACKED_SCHEMA, PACKING_HEADER, PACKING_VERSION
 from rokstad.delivery.schemas import (
     REVISION_HEADER,
     REVISION_KEY,
@@ -62,7 +63,10 @@ def create_readings_router(delivery: DeliveryService, admission: Admission) -> A
     ) -> Response:
         """The same as GET, for selections that are too long for a URL."""
         parameters = body.merge_query(request.query_params)
-        return await _answer_query(delivery, admission, parameters, reservations, scope)
+        accepts_packed = request.headers.get(PACKING_HEADER) == PACKING_VERSION
+        return await _answer_query(
+            delivery, admission, parameters, reservations, scope, accepts_packed=accepts_packed
+        )
 
     @router.get("/stream", responses=_STREAM_RESPONSES)
     async def open_stream(
@@ -90,6 +94,8 @@ async def _answer_query(
     parameters: ReadingParameters,
     reservations: ExitStack,
     scope: DamScope,
+    *,
+    accepts_packed: bool = False,
 ) -> Response:
     start, end = parse_time_range(parameters.start, parameters.end)
     last_row, grid = parameters.parse_last_row(), parameters.build_grid()
@@ -114,7 +120,10 @@ async def _answer_query(
     snapshot_text = await workers.run_sized(plan.encode_snapshot, sensor_count=len(sensors))
     # A correction can have preceded the selection of `sensors`.
     revision_text = str(max(revision, plan.revision))
+    is_packed = False
     if parameters.format is formats.ResultFormat.ARROW:
+        is_packed = accepts_packed and grid is None and not parameters.state
+        schema = PACKED_SCHEMA if is_packed else schema
         schema = schema.with_metadata({SNAPSHOT_KEY: snapshot_text, REVISION_KEY: revision_text})
     row_count = await workers.run_sized(plan.count_rows, sensor_count=len(sensors))
     if parameters.format is formats.ResultFormat.PARQUET and row_count > MAX_PARQUET_ROWS:
@@ -141,8 +150,9 @@ async def _answer_query(
         headers[SNAPSHOT_HEADER] = snapshot_text
     if parameters.format is not formats.ResultFormat.JSON:
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
-    chunks = prefetch_chunks(_encode_result(delivery, plan, encoder, row_count), prefetch_bytes)
-    return ChunkedResponse(chunks, encoder.media_type, headers)
+    batches = delivery.execute_query(plan, is_packed=is_packed)
+    chunks = _encode_result(delivery.select_workers(plan), batches, encoder, row_count)
+    return ChunkedResponse(prefetch_chunks(chunks, prefetch_bytes), encoder.media_type, headers)
 
 
 def _iterate_texts(
@@ -180,14 +190,20 @@ async def _answer_stream(
 
 
 async def _encode_result(
-    delivery: DeliveryService, plan: QueryPlan, encoder: formats.ResultEncoder, row_count: int
+    workers: WorkerPool,
+    batches: AsyncGenerator[pa.RecordBatch, None],
+    encoder: formats.ResultEncoder,
+    row_count: int,
 ) -> AsyncGenerator[formats.Chunk, None]:
-    workers = delivery.select_workers(plan)
-    async with aclosing(delivery.execute_query(plan)) as batches:
+    # Unlike Parquet, it encodes each batch by itself. A packed batch is one row.
+    is_arrow = isinstance(encoder, formats.ArrowEncoder)
+    async with aclosing(batches):
         async for batch in batches:
-            chunks = encoder.encode_batch(batch)
+            chunks, batch_rows = encoder.encode_batch(batch), batch.num_rows
             del batch  # A stalled consumer must not pin both a batch and its encoding.
-            async for chunk in _iterate_in_worker(workers, chunks, row_count):
+            async for chunk in _iterate_in_worker(
+                workers, chunks, batch_rows if is_arrow else row_count
+            ):
                 yield chunk
     yield await workers.run_sized(encoder.encode_end, row_count=row_count)
 

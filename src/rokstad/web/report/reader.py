@@ -11,12 +11,13 @@ import pyarrow as pa
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.messages import GatherRequest
-from rokstad.delivery.selection import get_installed_range, group_addresses
+from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.ranges import Range
+from rokstad.series.register import get_installed_range
 from rokstad.web.report.limit_history import LimitSpan
 from rokstad.web.report.plots import Series, choose_step
 from rokstad.web.report.readings import Aggregate, SpanReadings
