@@ -27,6 +27,7 @@ import psutil
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.json
+from msgspec.structs import replace
 
 from benchmarks.history.archive import History
 from benchmarks.storage_workload import measure_size
@@ -40,6 +41,7 @@ from rokstad.storage.files import evict_cached_pages
 from rokstad.storage.tier_set import LAYOUT_SUFFIX, TierSetReader
 from tests.support.cluster import ProcessCluster, wait_until
 
+_DEEP_LINK = "deep"
 _YEAR_SECONDS = 365 * DAY_SECONDS
 
 
@@ -58,16 +60,19 @@ def download_result(directory: Path, is_kept: bool = True, **parameters: object)
         return b"".join(chunk for chunk in chunks if is_kept)
 
 
-def repeat_download(directory: Path, end_time: float, parameters: dict) -> int:
+def repeat_download(directory: Path, stop_path: Path, parameters: dict) -> int:
     count = 0
-    while time.time() < end_time:
+    while not stop_path.exists():
         download_result(directory, False, **parameters)
         count += 1
     return count
 
 
 class Queries:
-    def __init__(self, cluster: ProcessCluster, history: History, links: list[str]) -> None:
+    def __init__(
+        self, cluster: ProcessCluster, history: History, links: list[str], deep: History | None
+    ) -> None:
+        self.deep = deep
         self.cluster, self.history, self.links = cluster, history, links
         self.client = cluster.create_client(retry_seconds=1)
         self.start, self.end = history.start, history.end
@@ -105,9 +110,9 @@ class Queries:
             [item] = table.slice(row, 1).to_pylist()
             first = int(item["timestamp"].timestamp())
             end = min(grid.get_start(grid.find_index(first) + 1), period[1])
-            values = self.history.get_values(
-                int(item["sensor_id"][-4:]), max(first, period[0]), end
-            )
+            values = (
+                self.deep if item["sensor_id"].startswith(_DEEP_LINK) else self.history
+            ).get_values(int(item["sensor_id"][-4:]), max(first, period[0]), end)
             actual = [item[name] for name in ("min", "mean", "max", "ok_count")]
             expected = [each(values) for each in (np.nanmin, np.nanmean, np.nanmax)]
             np.testing.assert_allclose(actual, [*expected, np.isfinite(values).sum()], 0, 1e-8)
@@ -143,16 +148,22 @@ class Queries:
             period = start, start + length * DAY_SECONDS
             self.time_aggregates(f"its {name} by {step} s", period, step, count=50, sensor=sensor)
 
+    def time_plot(self, choose_step: Callable[[int], int], count: int) -> None:
+        """`choose_step` gets a thousandth of the deepest history."""
+        history, link = (self.deep, _DEEP_LINK) if self.deep else (self.history, "link-00")
+        period, step = (
+            (history.start, history.end),
+            choose_step((history.end - history.start) // 1000),
+        )
+        name = f"a sensor's {(period[1] - period[0]) // DAY_SECONDS} days by {step} s"
+        self.time_aggregates(name, period, step, count=count, sensor=f"{link}/0002")
+
     def measure_plot(self) -> None:
-        period, step = (self.start, self.end), (self.end - self.start) // 1000 // 300 * 300
-        name = f"a sensor's history by {step} s"
-        self.time_aggregates(name, period, step, count=40, sensor="link-00/0002")
+        self.time_plot(lambda step: step - step % 300, 40)
 
     def measure_steps(self) -> None:
-        period, step = (self.start, self.end), (self.end - self.start) // 1000
-        for each in step, 4 * DAY_SECONDS:
-            name = f"a sensor's history by {each} s"
-            self.time_aggregates(name, period, each, count=10, sensor="link-00/0003")
+        self.time_plot(lambda step: step, 10)
+        self.time_plot(lambda step: step + -step % DAY_SECONDS, 10)
 
     def measure_raw(self) -> None:
         self.time_readings("a sensor's year, raw", self.year, 5)
@@ -215,20 +226,25 @@ class Queries:
 
     def measure_contention(self) -> None:
         """Plot a sensor while eight users repeat a query of a link's year."""
+        stop_path = self.cluster.directory / "stop"
         for load in (
             {"step": "month"},
+            {"step": DAY_SECONDS, "format": "arrow"},
             {"step": "day", "timezone": "Asia/Kathmandu"},
             {"step": 3600, "format": "csv"},
-            {"step": 86_407},
+            {"step": 86_407, "format": "arrow"},
         ):
             with ProcessPoolExecutor(8, get_context("spawn")) as executor:
-                list(executor.map(time.sleep, [1] * 8))
-                repeat = partial(repeat_download, self.cluster.directory, time.time() + 12)
+                stop_path.unlink(missing_ok=True)
+                repeat = partial(repeat_download, self.cluster.directory, stop_path)
                 start = format_time(self.year[0])
                 loads = [load | {"link": link, "start": start} for link in (self.links * 8)[:8]]
                 counts = executor.map(repeat, loads)
-                time.sleep(2)
-                self.measure_plot()
+                try:
+                    time.sleep(6)  # The processes start.
+                    self.measure_plot()
+                finally:
+                    stop_path.touch()
                 print(f"  during {sum(counts)} complete queries with {load}")
 
     def measure_report(self) -> None:
@@ -259,9 +275,10 @@ class Queries:
         self.cluster.wait_until_healthy()
 
         def has_tiers(directory: Path) -> bool:
+            start = self.deep.start if directory.name.startswith(_DEEP_LINK) else self.start
             paths = directory.glob(f"*{LAYOUT_SUFFIX}")
             tier_sets = [TierSetReader(directory, path.stem).tier_set for path in paths]
-            return min((each.start for each in tier_sets), default=self.end) <= self.start
+            return min((each.start for each in tier_sets), default=self.end) <= start
 
         for archive in self.cluster.directory.glob("*/data/store/archive/*"):
             wait_until(partial(has_tiers, archive.parents[1] / "tiers" / archive.name), 7200)
@@ -276,21 +293,30 @@ def main() -> None:
     parser.add_argument("measures", nargs="+", choices=names)
     parser.add_argument("--links", type=int, default=1, help="17 make a dam")
     parser.add_argument("--nodes", type=int, default=1, help="each is a replica of every link")
+    parser.add_argument("--deep", type=Path, help="a longer history, for a link of another dam")
     options = parser.parse_args()
-    history = History(options.history)
+    history, deep = History(options.history), options.deep and History(options.deep)
     links = [f"link-{index:02}" for index in range(options.links)]
     if is_new := not options.cluster.exists():
         sensors, port = history.list_sensors(links), reserve_base_port(options.nodes)
+        sensors += (
+            [replace(each, dam=_DEEP_LINK) for each in deep.list_sensors([_DEEP_LINK])]
+            if deep
+            else []
+        )
         create_cluster(options.cluster, sensors, base_port=port, node_count=options.nodes)
     with ProcessCluster(options.cluster) as cluster:
         for name in cluster.list_nodes() if is_new else ():
             history.install_links(cluster.get_data_directory(name) / "store", links)
+            if deep:
+                deep.install_links(cluster.get_data_directory(name) / "store", [_DEEP_LINK])
         start_time = time.monotonic()
         cluster.start_nodes(*cluster.list_nodes())
-        queries = Queries(cluster, history, links)
+        queries = Queries(cluster, history, links, deep)
         queries.wait_until_idle()
         store = cluster.get_data_directory("node-00") / "store"
-        count = len(links) * len(history.symbols) * (history.end - history.start)
+        sizes = [len(each.symbols) * (each.end - each.start) for each in (history, deep) if each]
+        count = len(links) * sizes[0] + sum(sizes[1:])
         print(
             f"idle after {time.monotonic() - start_time:.0f} s and {queries.read_node_cpu():.0f} s "
             f"of CPU; bytes per reading: {measure_size(store / 'archive') / count:.4f} in "

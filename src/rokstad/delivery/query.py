@@ -36,7 +36,7 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.series.register import get_installed_range, get_revision
 from rokstad.storage.aggregation import estimate_row_count
-from rokstad.storage.coverage import expand_runs
+from rokstad.storage.coverage import DAY_SECONDS, expand_runs
 
 _WINDOW_ROWS = 3600
 _ADDRESS_GROUP_SIZE = 32
@@ -44,7 +44,7 @@ _ADDRESS_GROUP_SIZE = 32
 _PAGE_ROWS = 100_000
 # A packed row takes about a byte, and the client gets huge pages for columns of over 4 MiB.
 _PACKED_PAGE_ROWS = 540_000
-# A query with more work than this many rows is large.
+# A query with more work than this many rows is large, as is a wide one.
 _SMALL_QUERY_ROWS = 2 * _PAGE_ROWS
 # The work of a span, and that of reading the rows of tiers, in rows of a page.
 _SPAN_OVERHEAD_ROWS = 25
@@ -173,7 +173,9 @@ class QueryPlan:
         self._row_weight = 1 + tier_rows // _TIER_ROWS_PER_ROW
         row_count = int((-(-lengths // self._row_grid.step)).sum())
         weight = row_count * self._row_weight + lengths.size * _SPAN_OVERHEAD_ROWS
-        self.is_large = weight > _SMALL_QUERY_ROWS
+        self.is_large = weight > _SMALL_QUERY_ROWS or is_wide_query(
+            lengths.size, int(lengths.max(initial=0))
+        )
 
     def encode_snapshot(self) -> str:
         """Return the text with which `continue_result` restores these rows."""
@@ -278,6 +280,11 @@ class QueryPlan:
             left.link == right.link
             and left.address // _ADDRESS_GROUP_SIZE == right.address // _ADDRESS_GROUP_SIZE
         )
+
+
+def is_wide_query(sensor_count: int, second_count: int) -> bool:
+    """Return whether a query is neither a plot of a few sensors nor a short look at many."""
+    return sensor_count > _ADDRESS_GROUP_SIZE and second_count > DAY_SECONDS
 
 
 def _join_extents(

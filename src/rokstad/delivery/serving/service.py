@@ -19,7 +19,7 @@ from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.grids import Grid
 from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.packed_readings import PACKED_SCHEMA
-from rokstad.delivery.query import Page, QueryPlan
+from rokstad.delivery.query import Page, QueryPlan, is_wide_query
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.serving import calls
@@ -76,7 +76,9 @@ class DeliveryService:
         # Separate pools, so that no number of queries delays a stream, and no large one another.
         self.stream_workers = WorkerPool("stream", 1)
         self.query_workers = WorkerPool("query", 2)
-        self.large_query_workers = WorkerPool("large-query", _LARGE_QUERY_THREAD_COUNT)
+        self.large_query_workers = WorkerPool(
+            "large-query", _LARGE_QUERY_THREAD_COUNT, self.query_workers
+        )
         self._context = context
         self.served = ServedLinks(context, data_plane)
         self._catalog = Catalog({}, 0)
@@ -194,7 +196,9 @@ class DeliveryService:
 
         With `grid`, the rows have `INTERVAL_SCHEMA`. Otherwise `schema` and `states` apply.
         """
-        workers, count = self.query_workers, len(sensors)
+        count = len(sensors)
+        is_wide = is_wide_query(count, min(end, int(time.time())) - start)
+        workers = self.large_query_workers if is_wide else self.query_workers
         addresses = await workers.run_sized(group_addresses, sensors, sensor_count=count)
         is_device_query = count == 1 and isinstance(sensors[0], SelectedDevice)
         request = GatherRequest(addresses, start, end, is_device_query=is_device_query)

@@ -117,6 +117,9 @@ async def _answer_query(
     if last_row is not None or snapshot is not None:
         catalog = await delivery.get_catalog()
         await workers.run_function(plan.continue_result, catalog, last_row, snapshot)
+    workers = delivery.select_workers(plan)
+    if not plan.is_large:
+        reservations.enter_context(workers.keep_preference())
     snapshot_text = await workers.run_sized(plan.encode_snapshot, sensor_count=len(sensors))
     # A correction can have preceded the selection of `sensors`.
     revision_text = str(max(revision, plan.revision))
@@ -151,7 +154,7 @@ async def _answer_query(
     if parameters.format is not formats.ResultFormat.JSON:
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
     batches = delivery.execute_query(plan, is_packed=is_packed)
-    chunks = _encode_result(delivery.select_workers(plan), batches, encoder, row_count)
+    chunks = _encode_result(workers, batches, encoder, row_count)
     return ChunkedResponse(prefetch_chunks(chunks, prefetch_bytes), encoder.media_type, headers)
 
 
