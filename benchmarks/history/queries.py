@@ -12,6 +12,7 @@ import re
 import ssl
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -39,6 +40,7 @@ from rokstad.delivery.times import format_time
 from rokstad.storage.coverage import DAY_SECONDS
 from rokstad.storage.files import evict_cached_pages
 from rokstad.storage.tier_set import LAYOUT_SUFFIX, TierSetReader
+from tests.support.browser import GET_PLOT, launch_browser, open_page, sign_in
 from tests.support.cluster import ProcessCluster, wait_until
 
 _DEEP_LINK = "deep"
@@ -264,6 +266,34 @@ class Queries:
 
             call = partial(subprocess.run, command, check=True)
             self.time_calls(f"the dam's report of {name}", call, check_report, 3)
+
+    def measure_dashboard(self) -> None:
+        """Time the plot of a sensor's page in Chromium, and keep screenshots in the cluster."""
+        history, link = (self.deep, _DEEP_LINK) if self.deep else (self.history, "link-00")
+        with (
+            tempfile.TemporaryDirectory() as home,
+            launch_browser(self.cluster, Path(home)) as browser,
+            open_page(self.cluster, browser) as page,
+        ):
+            route = f"#sensor/{link}%2F0002?zone=Europe/Oslo"
+            sign_in(page, self.cluster, f"viewer-{time.time_ns()}", route=route)
+            line = f"{GET_PLOT}.data?.findLast((trace) => trace.y?.length)"
+            for span, step, min_days in ("Year", "", 330), ("All", "", 364), ("All", "By day", 364):
+                page.get_by_role("button", name="Hour").click()
+                page.get_by_label("Step").select_option(step or "Auto step")
+                page.wait_for_function(f"() => !({line}?.x.length > 100)")
+                start_time = time.perf_counter()
+                page.get_by_role("button", name=span, exact=True).click()
+                page.wait_for_function(
+                    f"() => {line}?.x.at(-1) - {line}?.x[0] > {min_days * DAY_SECONDS}"
+                )
+                elapsed = time.perf_counter() - start_time
+                x, y = page.evaluate(f"[{line}.x, {line}.y]")
+                if not step:
+                    np.testing.assert_allclose(y[9], np.nanmean(history.get_values(2, x[9], x[10])))
+                days = (x[-1] - x[0]) // DAY_SECONDS
+                print(f"plot of {span} {step}: {elapsed:.2f} s, {len(x)} points of {days} days")
+                page.screenshot(path=self.cluster.directory / f"{span}{step}.png")
 
     def measure_hold(self) -> None:
         """Keep the cluster running, for a browser or a profiler."""

@@ -42,7 +42,7 @@ _STEP_PER_BOUND = Fraction(999, 500)
 
 def compute_step(error_bound: float) -> float:
     """Return the difference between the values of adjacent quantizer indices."""
-    numerator, denominator = _compute_step_ratio(error_bound)
+    numerator, denominator = compute_step_ratio(error_bound)
     return numerator / denominator
 
 
@@ -59,7 +59,7 @@ def quantize_values(values: FloatArray, error_bound: float = ERROR_BOUND) -> Int
 
 def reconstruct_values(symbols: IntArray, error_bound: float = ERROR_BOUND) -> FloatArray:
     """Return values within `error_bound` of the samples, with NaN for `MISSING`."""
-    return _scale_symbols(symbols, *_compute_step_ratio(error_bound))
+    return _scale_symbols(symbols, *compute_step_ratio(error_bound))
 
 
 def reconstruct_runs(
@@ -68,13 +68,13 @@ def reconstruct_runs(
     """Like `reconstruct_values`, for concatenated runs that each have their own bound."""
     if len(set(error_bounds)) == 1:
         return reconstruct_values(symbols, error_bounds[0])
-    ratios = np.array([_compute_step_ratio(bound) for bound in error_bounds]).reshape(-1, 2)
+    ratios = np.array([compute_step_ratio(bound) for bound in error_bounds]).reshape(-1, 2)
     numerators, denominators = np.repeat(ratios.T, np.asarray(run_lengths, np.int64), axis=1)
     return _scale_symbols(symbols, numerators, denominators)
 
 
 @lru_cache(maxsize=4096)
-def _compute_step_ratio(error_bound: float) -> tuple[float, float]:
+def compute_step_ratio(error_bound: float) -> tuple[float, float]:
     """Return the step as two integers, so that values print with few decimal digits."""
     step = Fraction(repr(float(error_bound))) * _STEP_PER_BOUND
     return float(step.numerator), float(step.denominator)

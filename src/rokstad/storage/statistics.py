@@ -10,7 +10,13 @@ from functools import lru_cache
 import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray, inline_kernel
-from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, quantize_values, reconstruct_runs
+from rokstad.codec.quantizer import (
+    INDEX_LIMIT,
+    compute_step,
+    compute_step_ratio,
+    quantize_values,
+    reconstruct_runs,
+)
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.validity import ERROR_CODES, Validity, get_validity
 
@@ -59,11 +65,14 @@ def reconstruct_statistics(
     counts, sums = statistics[VALID_COUNT], statistics[SUM]
     minima = reconstruct_runs(statistics[MINIMUM], error_bounds, run_lengths)
     maxima = reconstruct_runs(statistics[MAXIMUM], error_bounds, run_lengths)
-    steps = {error_bound: compute_step(error_bound) for error_bound in set(error_bounds)}
+    ratios = np.array(list(map(compute_step_ratio, error_bounds))).reshape(-1, 2).T
+    numerators, denominators = (
+        ratios[:, :1] if (ratios == ratios[:, :1]).all() else ratios.repeat(run_lengths, axis=1)
+    )
     indices = _find_float_sums(statistics[MINIMUM], statistics[MAXIMUM])
     with np.errstate(invalid="ignore", over="ignore"):
-        means = sums / counts
-        means *= np.repeat([steps[error_bound] for error_bound in error_bounds], run_lengths)
+        # Both products are usually exact, so that a mean is correctly rounded.
+        means = (sums * numerators) / (counts * denominators)
         means[indices] = sums[indices].view(np.float64) / counts[indices] / SUM_SCALE
     # Rounding could otherwise put the mean of equal values outside their range.
     np.clip(means, minima, maxima, out=means)
