@@ -145,11 +145,11 @@ def _format_timestamps(values: pa.TimestampArray, *, is_rfc_3339: bool = True) -
 
 def _format_numbers(column: pa.Array, *, null: str, quote: str) -> pa.StringArray:
     text = column.cast(pa.string())
-    if pa.types.is_floating(column.type):
+    values = column.to_numpy(zero_copy_only=False) if pa.types.is_floating(column.type) else None
+    if values is not None and (np.floor(values) == values).any():
         # A reader that infers types from the first rows would take the column for integers.
         is_whole = pc.ascii_is_decimal(pc.ascii_ltrim(text, "-"))
-        if pc.any(is_whole).as_py():
-            text = pc.binary_join_element_wise(text, pc.if_else(is_whole, ".0", ""), "")
-        if pc.any(pc.is_inf(column)).as_py():
+        text = pc.binary_join_element_wise(text, pc.if_else(is_whole, ".0", ""), "")
+        if np.isinf(values).any():
             text = pc.replace_substring_regex(text, "^(-?)inf$", rf"{quote}\1Infinity{quote}")
     return text.fill_null(null)
