@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from datetime import datetime
 
 import numpy as np
+import pytest
 
 from benchmarks.upgrade.site import Site, format_device_name
 from benchmarks.upgrade.snapshot import (
@@ -68,7 +69,11 @@ class Checker:
         expected = {tuple(row) for row in old["rows"] if row[3] != "undecoded"}
         missing = sorted(expected - set(map(tuple, new["rows"])))
         self.check_equal(f"{len(expected):,} stored rows", missing, [])
-        self.check_equal("aggregates", new["aggregates"], old["aggregates"])
+        # The last digit of a mean depends on the order of its sum.
+        aggregates = [
+            [low, pytest.approx(mean, rel=1e-12), high] for low, mean, high in old["aggregates"]
+        ]
+        self.check_equal("aggregates", new["aggregates"], aggregates)
         accepted = [name for name, secret in old["secrets"].items() if _is_accepted(site, secret)]
         self.check_equal("accepted tokens", accepted, ["kari"])
 

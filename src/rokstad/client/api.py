@@ -180,7 +180,8 @@ class Client:
     ) -> pa.Table:
         """Return the readings of `[start, end)`, or their aggregates per `step`."""
         batches = self.iterate_readings(start=start, end=end, step=step, **options)
-        schema = get_result_schema(step, build_parameters(options).get("column", ()))
+        columns = build_parameters({"column": options.get("column")}).get("column", ())
+        schema = get_result_schema(step, columns)
         return decode_dictionaries((batch.readings for batch in batches), schema)
 
     def iterate_readings(

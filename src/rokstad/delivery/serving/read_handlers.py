@@ -1,8 +1,11 @@
 """A node's answers to the requests of streams and queries for stored readings."""
 
+import asyncio
 import random
 import time
 from functools import partial
+
+from msgspec.structs import replace
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import reader
@@ -13,6 +16,11 @@ from rokstad.delivery.serving.read_scheduler import ReadScheduler
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
 from rokstad.series.stored import SpanPlan, StoredSeries
+
+# A plan takes time for each gap, so a read lets replication run at this interval.
+_PLANNING_SLICE_SECONDS = 0.005
+# The number of spans that are planned between two readings of the clock.
+_PLANNED_SPAN_COUNT = 16
 
 
 class ReadHandlers:
@@ -88,13 +96,23 @@ class ReadHandlers:
         return deltas, reads
 
     async def _answer_read(self, request: ReadRequest, *, is_large: bool = False) -> bytes:
+        plans: list[SpanPlan] = []
+        deadline = time.monotonic() + _PLANNING_SLICE_SECONDS
+        for offset in range(0, len(request.spans), _PLANNED_SPAN_COUNT):
+            if time.monotonic() >= deadline:
+                await asyncio.sleep(0)
+                deadline = time.monotonic() + _PLANNING_SLICE_SECONDS
+            spans = request.spans[offset : offset + _PLANNED_SPAN_COUNT]
+            plans += self._plan_read(replace(request, spans=spans))
+        read = reader.PlannedRead(
+            request.link, plans, request.grid, request.flagged, request.read_id
+        )
+        return await self._scheduler.execute_read(read, is_large=is_large)
+
+    def _plan_read(self, request: ReadRequest) -> list[SpanPlan]:
         served = self._served.links.get(request.link)
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
         if not served.source.has_all_seals(self._context.configuration):
             raise UnavailableError("its owner lacks the latest change of its devices")
-        plans = served.source.plan_spans(request, has_read_quorum=served.owned.has_read_quorum)
-        read = reader.PlannedRead(
-            request.link, plans, request.grid, request.flagged, request.read_id
-        )
-        return await self._scheduler.execute_read(read, is_large=is_large)
+        return served.source.plan_spans(request, has_read_quorum=served.owned.has_read_quorum)
