@@ -58,7 +58,7 @@ def test_client_builds_the_same_rows_as_the_node(second_count):
     for page in plan.iterate_pages(is_packed=True):
         replies = {}
         for request in page.build_requests():
-            plans = list(map(harness.sources[request.link].plan_span, request.spans))
+            plans = harness.sources[request.link].plan_spans(request)
             read = reader.PlannedRead(request.link, plans, None, {})
             replies[request.link] = run_all_steps(reader.read_page(harness.store, read))
         batches.append(unpack_readings(page.build_packed_batch(replies), schema))

@@ -8,10 +8,10 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.codec.packing import pack_symbols
 from rokstad.configuration.register import Author, SensorFields
 from rokstad.configuration.sensor_changes import apply_seals, index_installations
 from rokstad.configuration.sensor_commands import EndInstallations
+from rokstad.delivery.columns import encode_columns
 from rokstad.delivery.cursor import Cursor, decode_cursor, encode_cursor
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.reader import read_blocks, read_symbols
@@ -194,7 +194,9 @@ class RegisterRun:
             for request in page.build_requests():
                 node, source, _ = owners[request.link]
                 plans = source.plan_spans(request)
-                replies[request.link] = pack_symbols(read_symbols(node.store, request.link, plans))
+                replies[request.link] = encode_columns(
+                    [read_symbols(node.store, request.link, plans)]
+                )
             rows += list_rows([page.build_batch(replies)])
         self.model.record_query(configuration.register_revision, rows)
         self.counts["queries"] += 1
