@@ -1,68 +1,88 @@
-"""Measure how long `operating` takes to recover from a radio outage, while readings continue.
+"""Measure how a link on the FSK radio recovers from an outage or an earthquake.
 
-The link has recovered at the last delivery of a reading older than twice `max_age`. If that comes
-after the last reading, the result is a lower bound: raise --recovery-hours.
+`benchmarks/reference/check_recovery.py` defines the figures, which count from the event's end.
+
+    python -m benchmarks.outage_recovery --fields operating storm --outage-hours 1 6
 """
 
 import argparse
+import itertools
+import re
+import statistics
 import sys
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
-import numpy as np
-import pyarrow.parquet as pq
-
-from benchmarks.link_targets import Workload, write_workload
-from benchmarks.links.reference import generate_stress
+from benchmarks.links.reference import check_recovery, generate_events
 from benchmarks.links.runs import Result, Simulator, add_run_options, measure_all
-from rokstad.formats.scenario import load_scenario
-from rokstad.protocol.link import DEFAULT_MAX_AGE, MICROSECONDS
 
-OUTAGE_START_SECONDS = 1800
-
-
-def find_recovery_time(delivered_path: Path) -> float:
-    """Return the Unix time of the last delivery with an age above twice `max_age`."""
-    last_time_us = 0
-    for batch in pq.ParquetFile(delivered_path).iter_batches(columns=["timestamp", "delivered_at"]):
-        sampled_us, delivered_us = (column.to_numpy().view(np.int64) for column in batch.columns)
-        is_late = delivered_us - sampled_us > 2 * DEFAULT_MAX_AGE * MICROSECONDS
-        last_time_us = delivered_us[is_late].max(initial=last_time_us)
-    return last_time_us / MICROSECONDS
+# In place of a field: the scenario with two minutes of shaking, and no outage.
+EARTHQUAKE = "earthquake"
 
 
-def measure_recovery(simulator: Simulator, task: tuple[int, int, int]) -> Result:
-    seed, duration, recovery_seconds = task
-    outage_end = OUTAGE_START_SECONDS + duration
+class Case(NamedTuple):
+    """A `loss` of None is that of the field's scenario."""
+
+    field: str
+    outage_hours: float
+    link_size: int
+    loss: float | None
+
+
+def measure_recovery(simulator: Simulator, task: tuple[Case, int]) -> Result:
+    case, seed = task
+    name = EARTHQUAKE if case.field == EARTHQUAKE else "radio-outage"
+    outage_seconds = round(3600 * case.outage_hours)
     with tempfile.TemporaryDirectory() as directory:
-        workload = Workload("operating", seed, outage_end + recovery_seconds)
-        path = write_workload(workload, Path(directory))
-        event = {"type": "radio_outage", "start": OUTAGE_START_SECONDS, "duration": duration}
-        path.write_text(path.read_text() + generate_stress.format_event(**event))
-        result = simulator.measure_run(path, path.parent / "run")
+        generate_events.write_event_scenario(
+            name, Path(directory), case.field, outage_seconds, seed, case.link_size
+        )
+        path = Path(directory, "scenario.toml")
+        if case.loss is not None:
+            path.write_text(re.sub(r"(?m)^loss = .*", f"loss = {case.loss}", path.read_text()))
+        result = simulator.measure_run(path, path.with_name("run"))
         if result["status"] == "ok":
-            recovery_time = find_recovery_time(path.parent / "run" / "delivered.parquet")
-            seconds = max(0, recovery_time - load_scenario(path).start - outage_end)
-            result["recovery_hours"] = seconds / 3600
-    return result
+            result |= check_recovery.measure_recovery(path, path.with_name("run"))[0]
+    return case._asdict() | {"seed": seed} | result
+
+
+def format_row(case: Case, results: list[Result]) -> str:
+    cells = [*map(str, case), str(len(results))]
+    figures = [
+        [result[name] for result in results] for name in ("recovery_seconds", "latest_p99_age")
+    ]
+    if case.outage_hours:
+        figures.append([seconds / (3600 * case.outage_hours) for seconds in figures[0]])
+    cells += [f"{statistics.median(values):.4g} ({max(values):.4g})" for values in figures]
+    return " | ".join(cells)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--outage-hours", type=float, default=24)
-    parser.add_argument("--recovery-hours", type=float, default=13, help="input after the outage")
-    parser.add_argument("--seed", type=int, default=1)
+    fields = [*generate_events.FIELDS, EARTHQUAKE]
+    parser.add_argument("--fields", nargs="+", choices=fields, default=["operating"])
+    parser.add_argument("--outage-hours", nargs="+", type=float, default=[1])
+    parser.add_argument("--link-sizes", nargs="+", type=int, default=[300])
+    parser.add_argument("--losses", nargs="+", type=float, default=[None])
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--seed-count", type=int, default=12)
     add_run_options(parser)
     options = parser.parse_args()
-    task = (options.seed, round(3600 * options.outage_hours), round(3600 * options.recovery_hours))
-    (result,) = measure_all(measure_recovery, [task], options)
-    if result["status"] != "ok":
-        sys.exit(str(result))
-    qualifier = "at least " if result["recovery_hours"] > options.recovery_hours else ""
-    print(
-        f"outage of {options.outage_hours:g} h: recovered in "
-        f"{qualifier}{result['recovery_hours']:.2f} h, with a gain of {result['gain']}"
+    settings = options.fields, options.outage_hours, options.link_sizes, options.losses
+    cases = dict.fromkeys(
+        Case(field, hours * (field != EARTHQUAKE), link_size, loss)
+        for field, hours, link_size, loss in itertools.product(*settings)
     )
+    seeds = range(options.first_seed, options.first_seed + options.seed_count)
+    measurements = measure_all(measure_recovery, list(itertools.product(cases, seeds)), options)
+    print("Each figure is the median, and in parentheses the worst.")
+    print(*Case._fields, "seeds", "recovery", "latest p99 age", "recovery / outage", sep=" | ")
+    for case in cases:
+        results = list(itertools.islice(measurements, len(seeds)))
+        if failures := [result for result in results if result["status"] != "ok"]:
+            sys.exit(str(failures[0]))
+        print(format_row(case, results), flush=True)
 
 
 if __name__ == "__main__":

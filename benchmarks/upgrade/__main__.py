@@ -38,7 +38,6 @@ def upgrade_cluster(site: Site, checker: Checker, *, is_first_release: bool) -> 
     if (marker_path := site.directory / "upgrade-started").exists():
         sys.exit(f"{site.directory} has been upgraded before; use a copy of what `fill` left")
     marker_path.touch()
-    compatible_source = site.source_directory if site.has_current_radio_format else None
     site.source_directory = NEW_SOURCE
     site.start_nodes()
     checker.check_stored_data(site)
@@ -51,15 +50,11 @@ def upgrade_cluster(site: Site, checker: Checker, *, is_first_release: bool) -> 
     site.start_gateway()
     if old_sensors := [name for name in site.processes if name.startswith("sensor")]:
         time.sleep(OVERLAP_SECONDS)
-        if compatible_source:
-            checker.check_old_sensors(site, old_sensors)
         site.check_processes()
         site.stop_processes(*old_sensors)
     shutil.copytree(site.directory / "devices", site.directory / "old/devices")
-    # If the radio format is unchanged, the devices at even addresses keep the old program.
-    sources = compatible_source, NEW_SOURCE
     names = [
-        site.start_sensor(address, workload.create_new_device_values(address), sources[address % 2])
+        site.start_sensor(address, workload.create_new_device_values(address))
         for address in range(len(workload.DEVICE_IDS))
         if address != workload.DESTROYED_ADDRESS
     ]

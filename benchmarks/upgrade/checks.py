@@ -1,6 +1,5 @@
 """Compares a cluster with the true samples, and with the last snapshot of the old release."""
 
-import time
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import datetime
@@ -8,7 +7,7 @@ from datetime import datetime
 import numpy as np
 import pytest
 
-from benchmarks.upgrade.site import Site, format_device_name
+from benchmarks.upgrade.site import Site
 from benchmarks.upgrade.snapshot import (
     iterate_changes,
     list_changed_settings,
@@ -76,20 +75,6 @@ class Checker:
         self.check_equal("aggregates", new["aggregates"], aggregates)
         accepted = [name for name, secret in old["secrets"].items() if _is_accepted(site, secret)]
         self.check_equal("accepted tokens", accepted, ["kari"])
-
-    def check_old_sensors(self, site: Site, names: list[str]) -> None:
-        """Wait until a query has a sample that each of the processes `names` takes from now on."""
-        start = int(time.time())
-
-        def list_collected_names():
-            rows = read_rows(site, link="radio")
-            values = [
-                value for _, second, value, state in rows if state == "ok" and second >= start
-            ]
-            return {format_device_name(workload.find_address(value)) for value in values}
-
-        site.wait_until(lambda: list_collected_names() >= set(names))
-        self.check_equal("the old sensors are collected", list_collected_names(), set(names))
 
     def check_readings(self, site: Site, *, may_be_copy: bool) -> None:
         """Compare with the samples. The unsampled downtime of a copied flash file is `lost`."""

@@ -37,11 +37,6 @@ class Site:
         """Whether the source is that of 0.1.0, whose flash files have no journal."""
         return not (self.source_directory / "rokstad/sensor/journal.py").exists()
 
-    @property
-    def has_current_radio_format(self) -> bool:
-        """Whether the source has radio format 3, which introduced the present standing grants."""
-        return (self.source_directory / "rokstad/collector/standing_grants.py").exists()
-
     def close(self) -> None:
         self.stop_processes(*self.processes)
 
@@ -54,10 +49,8 @@ class Site:
         assert result.returncode == expected_status, (arguments, result.stdout.decode())
         return result.stdout.decode()
 
-    def start_process(
-        self, name: str, *arguments: object, input_path=Path(os.devnull), source_directory=None
-    ) -> None:
-        options = self._build_options(source_directory)
+    def start_process(self, name: str, *arguments: object, input_path=Path(os.devnull)) -> None:
+        options = self._build_options()
         with self.get_log_path(name).open("ab") as log, input_path.open("rb") as lines:
             self.processes[name] = subprocess.Popen(
                 [*ROKSTAD, *map(str, arguments)], stdin=lines, stdout=log, **options
@@ -108,15 +101,13 @@ class Site:
         listen_option = f"--listen={self._gateway_address}"
         self.start_process("gateway", "gateway", "devices/gateway.toml", listen_option)
 
-    def start_sensor(self, address: int, values: np.ndarray, source_directory=None) -> str:
+    def start_sensor(self, address: int, values: np.ndarray) -> str:
         """Start the device at `address` with `values` as its input. Return its process's name."""
         name = format_device_name(address)
         input_path = self.directory / f"{name}.txt"
         np.savetxt(input_path, values)
         arguments = "sensor", f"devices/{name}.toml", f"--gateway={self._gateway_address}"
-        self.start_process(
-            name, *arguments, input_path=input_path, source_directory=source_directory
-        )
+        self.start_process(name, *arguments, input_path=input_path)
         return name
 
     def create_client(self, token: str | None = None) -> Client:
@@ -136,9 +127,8 @@ class Site:
                 bodies.append(client.send_request("GET", "/metrics").text)
         return bodies
 
-    def _build_options(self, source_directory: Path | None = None) -> dict:
-        source_directory = source_directory or self.source_directory
-        paths = filter(None, (str(source_directory), os.environ.get("PYTHONPATH")))
+    def _build_options(self) -> dict:
+        paths = filter(None, (str(self.source_directory), os.environ.get("PYTHONPATH")))
         variables = {
             "PYTHONPATH": os.pathsep.join(paths),
             "ROKSTAD_CLUSTER": self.cluster_directory,

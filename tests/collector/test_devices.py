@@ -102,14 +102,16 @@ def test_device_admitted_after_a_backup_takes_no_acknowledgement_of_its_successo
 
 
 def test_new_flash_takes_over_and_the_former_device_gets_no_more_acknowledgements():
-    run = LinkRun(create_values(6, 800), max_age=20).run_until(200)
+    run = LinkRun(create_values(6, 2000), max_age=20).run_until(200)
     run.field.devices[0].reboot(run.start + 500)
     successor = Rival(run.run_until(230), offset=0.0)
     run.run_until(800)
     assert run.summary.lost[0][0][1] == run.start + 230 and (run.ages[230:760, 0] >= 0).all()
     assert successor.sensor.settings.acknowledged_until > run.start + 700
+    # The former device answers only every second of the claims, which follow the renewals.
+    while not run.collector.get_sensor_statuses()[0].has_duplicate_device:
+        assert run.run_until(run.elapsed_seconds + 10).elapsed_seconds < 2000
     assert run.field.devices[0].sensor.settings.acknowledged_until <= run.start + 200
-    assert run.collector.get_sensor_statuses()[0].has_duplicate_device
 
 
 def test_successor_that_waits_for_its_admission_is_no_duplicate():

@@ -146,6 +146,6 @@ def test_packets_under_an_incomplete_table_wait_for_the_report(is_table_stale):
     # The packets have the versions that the sensors reported, so none is requested again.
     grants = [grant for each in run.beacons if each.second > START + 450 for grant in each.grants]
     ends = [grant.end - START for grant in grants if grant.terms.kind in FIRST_PACKET_MODES]
-    requested_count = sum(400 < end <= 450 for end in ends)
-    assert run.counters["syndrome_packets"] > 60 and requested_count < 5
+    requested_count = sum(400 < end <= arrivals[-1].time_us // 10**6 - START for end in ends)
+    assert run.counters["syndrome_packets"] >= len(arrivals) > 40 and requested_count < 5
     assert all(run.summary.rates[each].active.version.epoch != Epoch(1, 1) for each in range(60))

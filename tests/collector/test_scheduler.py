@@ -29,10 +29,10 @@ def test_backlog_advances_along_one_frontier_in_long_staggered_blocks():
     radio, events = RadioSettings(loss=0.0), [RadioOutage(LINK, 400, 1500)]
     # Constant values need no retries, which would reorder the blocks.
     run = LinkRun(np.zeros((2200, 200)), radio=radio, events=events).run_until(2200)
-    blocks = [each for each in run.blocks if 700 < each.start - run.start < 1500]
+    blocks = [each for each in run.blocks if 800 < each.start - run.start < 1300]
     ends = np.array([block.end for block in blocks])
     assert (np.maximum.accumulate(ends) - ends).max() <= 56
-    assert {block.end - block.start for block in blocks} == {4 * 56}
+    assert all(6 * 56 <= block.end - block.start <= 7 * 56 + 1 for block in blocks)
     assert max(Counter(ends.tolist()).values()) <= 4
 
 

@@ -7,10 +7,13 @@ from rokstad.node.metrics import _collect_links
 from rokstad.protocol.inventory import SensorInfo
 
 
-def summarize_losses(losses, addresses=None):
+def summarize_losses(losses, addresses=None, has_weak_path=True):
     indices = range(len(losses))
     sensors = [SensorInfo(f"s{index}", "dam", "link", "strain", address=index) for index in indices]
-    statuses = [SensorStatus("syndrome", None, None, False, loss=loss) for loss in losses]
+    statuses = [
+        SensorStatus("syndrome", None, None, False, loss=loss, has_weak_path=has_weak_path)
+        for loss in losses
+    ]
     return summarize_paths(sensors, statuses, addresses or indices)
 
 
@@ -19,6 +22,10 @@ def test_sensor_is_weak_relative_to_its_link():
     outage = summarize_losses([0.9, 1.0, 0.95])
     assert (outage.weak_count, outage.max_loss) == (0, 1.0)
     assert summarize_losses([None]).max_loss is None
+
+
+def test_loss_of_a_few_slots_is_no_weak_path():
+    assert summarize_losses([0.05, 0.6, 0.0], has_weak_path=False).weak_count == 0
 
 
 def test_summary_of_some_addresses_says_nothing_about_the_others():

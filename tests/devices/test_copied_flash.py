@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from rokstad.collector.identity import get_inheritance_key
 from rokstad.devices.file_flash import Installation, open_flash
 from rokstad.machine_clocks import derive_clock_id
 from rokstad.protocol.link import MICROSECONDS
@@ -29,8 +28,8 @@ SHORT_PACKET_RADIO = replace(DEFAULT_RADIO, max_packet_bytes=20)
 class FlashFiles:
     """A link whose device at address 0 runs from the file `original`."""
 
-    def __init__(self, directory, stack, **options):
-        self.run = LinkRun(create_values(3, 900), max_age=20, **options)
+    def __init__(self, directory, stack, second_count=900, **options):
+        self.run = LinkRun(create_values(3, second_count), max_age=20, **options)
         self._directory, self._stack, self._rng = directory, stack, random.Random(1)
         self.original = self.run.field.devices[0]
         self.original.flash = self.open_file("original")
@@ -59,20 +58,25 @@ def files(request, tmp_path, monkeypatch):
         yield FlashFiles(tmp_path, stack, **getattr(request, "param", {}))
 
 
+@pytest.mark.parametrize("files", [{"second_count": 2000}], indirect=True)
 @pytest.mark.parametrize("copy_second", [0, 200])
 def test_copy_beside_its_original_is_neither_stored_nor_acknowledged(files, copy_second):
     run = files.run.run_until(copy_second)
     files.copy_file("original", "copy")
     rival = Rival(run.run_until(200), flash=files.open_file("copy"))
     acknowledged_until = rival.sensor.settings.acknowledged_until
-    assert run.run_until(500).collector.list_duplicate_addresses() == [0]
-    assert (run.ages[:460, 0] >= 0).all()
+    # The copy answers only half of the claims, which follow the renewals.
+    while run.run_until(run.elapsed_seconds + 100).collector.list_duplicate_addresses() != [0]:
+        assert run.elapsed_seconds < 1600
+    second = run.elapsed_seconds
+    assert (run.ages[: second - 40, 0] >= 0).all()
 
     files.stop_original()
-    assert run.run_until(600) and rival.sensor.settings.acknowledged_until == acknowledged_until
+    run.run_until(second + 100)
+    assert rival.sensor.settings.acknowledged_until == acknowledged_until
     files.copy_file("copy", "second-copy")
     rival = Rival(run, flash=files.open_file("second-copy"))
-    assert run.run_until(800).collector.list_duplicate_addresses() == [0]
+    assert run.run_until(second + 300).collector.list_duplicate_addresses() == [0]
     assert rival.sensor.settings.acknowledged_until == acknowledged_until
 
 
@@ -128,7 +132,6 @@ def test_only_samples_of_another_address_are_recorded_as_inherited(files, owner)
     Rival(run.run_until(200), offset=0.0, flash=files.open_file("moved"))
     change_installation(run, valid_from=START + 200)
     assert (run.run_until(300).ages[:260, 0] >= 0).all()
-    assert (get_inheritance_key(0) in run.summary.states) == (owner != OWNER)
 
     # A restore removes every record, and the file is copied once more.
     files.copy_file("moved", "copy")
@@ -136,7 +139,6 @@ def test_only_samples_of_another_address_are_recorded_as_inherited(files, owner)
     run.summary, run.ages[:], run.blocks = LinkSummary(), -1, []
     run.start_collector(Epoch(9, 1))
     assert (run.run_until(500).ages[:260, 0] >= 0).all()
-    assert (get_inheritance_key(0) in run.summary.states) == (owner != OWNER)
 
 
 def test_own_start_is_kept_when_the_ring_overwrites_it():

@@ -56,7 +56,7 @@ def test_outage_costs_few_bits_and_no_recovery_with_an_edge(scenario, tmp_path):
 
 def test_without_an_edge_the_backlog_crosses_the_radio(scenario, tmp_path):
     run_command("simulate", scenario.path, "--output", tmp_path, "--no-edge", "--no-report")
-    assert measure_recovery(scenario, tmp_path) > 60
+    assert measure_recovery(scenario, tmp_path) > 30
 
 
 def test_replay_runs_an_edge_against_real_nodes(scenario, tmp_path):

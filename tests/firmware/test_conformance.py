@@ -21,7 +21,15 @@ from rokstad.protocol.beacon import (
     pack_context,
 )
 from rokstad.protocol.bodies import encode_body
-from rokstad.protocol.grants import BLOCK_KINDS, FIXED_SIZES, Grant, GrantKind, Terms, get_min_size
+from rokstad.protocol.grants import (
+    BLOCK_KINDS,
+    FIXED_SIZES,
+    TRAILER_KINDS,
+    Grant,
+    GrantKind,
+    Terms,
+    get_min_size,
+)
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion, Session, StandingGrant
 from rokstad.sensor.flash import DEFAULT_CAPACITY, count_sectors, create_memory_flash
@@ -40,6 +48,11 @@ from tests.support.strategies import seeded, symbol_lists
 
 
 def draw_terms(rng):
+    terms = draw_plain_terms(rng)
+    return terms._replace(has_trailer=terms.kind in TRAILER_KINDS and rng.random() < 0.5)
+
+
+def draw_plain_terms(rng):
     kind, tag_bits = rng.choice([*GrantKind]), rng.choice([32, 45])
     match kind:
         case GrantKind.SYNDROME:
@@ -76,7 +89,11 @@ def draw_grant(rng, own, session, second, terms):
     while own.rotation.get_address(end, address // length) != address:
         end += 1
     end -= rng.choice([0, 0, rng.randrange(length)])
-    count = rng.choice([length, rng.randint(1, 4) * length, rng.randint(1, 4 * length)])
+    count = rng.choice([length, rng.randint(1, 8) * length, rng.randint(1, 8 * length)])
+    if count != length and terms.profile:
+        grant = replace(
+            grant, terms=terms._replace(profile=rng.choice([terms.profile, rng.randrange(128)]))
+        )
     offset = rng.randrange(30) if terms.kind == GrantKind.FRAGMENT else 0
     return replace(grant, start=end - count, end=end, offset=offset)
 
@@ -183,7 +200,7 @@ def test_authentic_random_bytes_get_identical_answers(library):
             body = bytes([0x20 | rng.randrange(32)]) + rng.randbytes(rng.randrange(12))
             body += bytes(rng.randrange(2))
             message = pack_context(second, session) + body
-            mac = hashlib.blake2s(message, digest_size=8, key=OWN.beacon_key, person=b"beacon/3")
+            mac = hashlib.blake2s(message, digest_size=8, key=OWN.beacon_key, person=b"beacon/5")
             payload = body + mac.digest()[:4]
         expected, actual = map(run_second, sensors)
         assert actual == expected, payload.hex()

@@ -9,6 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import asdict, replace
 
+from rokstad.codec.quantizer import MISSING
 from rokstad.protocol import reports, uplink
 from rokstad.protocol.beacon import (
     Acknowledgement,
@@ -239,6 +240,7 @@ def test_message_round_trip(size, tag_bits, tag, body):
     [
         *((reports.decode_report, (SECOND, Terms(kind, 32))) for kind in REPORT_KINDS),
         (reports.decode_alert, (SECOND,)),
+        (uplink.read_trailer, (SECOND,)),
         (uplink.decode_message, (Coding(Mode.SELF_CONTAINED, 14, 47), 14)),
         (uplink.decode_syndrome, (Coding(Mode.SYNDROME, 14, 40),)),
         (uplink.decode_syndrome, (Coding(Mode.SYNDROME, 14, 39, 0, 5),)),
@@ -256,6 +258,21 @@ def test_random_bytes_parse_or_are_malformed(parse_packet, arguments):
         except MalformedPacketError:
             outcomes["malformed"] += 1
     assert outcomes["parsed"] and outcomes["malformed"]
+
+
+@pytest.mark.parametrize(
+    ("difference", "size"),
+    [(0, 1), (63, 1), (-63, 1), (64, 2), (-1983, 2), (16383, 3), (-16383, 3)],
+)
+def test_trailer_round_trip(difference, size):
+    trailer = uplink.encode_trailer(SECOND, 700 + difference, 700)
+    assert uplink.read_trailer(trailer.data + b"\xff" * 9, SECOND) == trailer
+    assert (trailer.decode_symbol(700), len(trailer.data)) == (700 + difference, size)
+
+
+@pytest.mark.parametrize(("symbol", "last_symbol"), [(16384, 0), (MISSING, MISSING), (0, 2**62)])
+def test_trailer_states_only_a_small_difference_of_indices(symbol, last_symbol):
+    assert uplink.encode_trailer(SECOND, symbol, last_symbol).decode_symbol(last_symbol) is None
 
 
 def list_field_changes(struct):
@@ -280,6 +297,7 @@ def test_block_tag_covers_every_parameter():
     changes = {
         "identity": [uplink.Identity(*each) for each in ((KEY, 1), (b"other", 1), (KEY, 2))],
         "start": [2**16, 2**32],
+        "trailer": [uplink.Trailer(*each) for each in ((9, b"\x81"), (10, b"\x81"), (9, b"\x82"))],
         "symbols": [symbols + 2**32, symbols[:-1]],
         "rate": [
             replace(rate, **{name: value}) for name in rate_changes for value in rate_changes[name]

@@ -382,7 +382,7 @@ def test_authentic_random_beacons_raise_no_exception(sensor, flash):
             ]
         )
         body = prefix + rng.randbytes(rng.randrange(rng.choice([5, 20])))
-        mac = compute_tag(KEY, b"beacon/3", pack_context(second, SESSION) + body, 32)
+        mac = compute_tag(KEY, b"beacon/5", pack_context(second, SESSION) + body, 32)
         if reception := deliver_payload(sensor, second, body + mac.to_bytes(4)):
             seconds = {start_us // MICROSECONDS for _, start_us in reception.turns}
             answer_count += sum(len(sensor.get_granted_packets(each)) for each in sorted(seconds))

@@ -145,7 +145,7 @@ class PythonSensor:
 def compute_token(own, session):
     admission_id = zlib.crc32(pack_context(0, session._replace(sensor_count=0))) | 1
     message = SERIES_ID.to_bytes(4) + admission_id.to_bytes(4)
-    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/3")
+    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/5")
     return int.from_bytes(mac.digest()[:4])
 
 

@@ -88,7 +88,7 @@ BEACONS = dict((
         _grant_block(Terms(GrantKind.ADAPTIVE_SYNDROME, 40, 0, 5), 30, delay=1),
     ),
     _describe_beacon(
-        22, "span 2: message of 10 bytes; fragments from bytes 3 and 8",
+        22, "`[S - 16, S + 16)`: message of 10 bytes; fragments from bytes 3 and 8",
         _grant_block(Terms(GrantKind.MESSAGE, 32), 10, -16),
         _grant_block(Terms(GrantKind.FRAGMENT), 5, -16, offset=3),
         _grant_block(Terms(GrantKind.FRAGMENT), 20, -16, offset=8),
@@ -103,6 +103,11 @@ BEACONS = dict((
         _grant_block(Terms(GrantKind.CONTINUATION, 32), 9, 3, 25),
         _grant_block(Terms(GrantKind.FRAGMENT, parameter=1), 20, 3, 25, offset=2),
         renews_lease=True,
+    ),
+    _describe_beacon(
+        28, "`[S + 1, S + 21)`: syndrome, profile 57, trailer; `[S + 2, S + 21)`: message, trailer",
+        _grant_block(Terms(GrantKind.SYNDROME, 40, 57, has_trailer=True), 16, 1, 21),
+        _grant_block(Terms(GrantKind.MESSAGE, 32, has_trailer=True), 30, 2, 21, delay=1),
     ),
     _describe_beacon(
         32, "rate report; identity report",

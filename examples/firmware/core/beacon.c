@@ -12,7 +12,7 @@ static void read_session(BitReader *bits, Beacon *beacon) {
 
 static bool is_authentic(const Provisioning *own, const BitReader *body, const Beacon *beacon) {
     Blake2s hash;
-    start_mac(&hash, own->beacon_key, "beacon/3");
+    start_mac(&hash, own->beacon_key, "beacon/5");
     hash_context(&hash, &beacon->session, beacon->second);
     hash_bytes(&hash, body->bytes, (size_t)body->size);
     return finish_mac(&hash, 32) == load_big_endian(body->bytes + body->size, BEACON_MAC_BYTES);

@@ -2,6 +2,12 @@
 
 /* The position code that advances by 0. */
 #define SAME_POSITION_CODE 6
+/* The code in place of a kind that sets the tag lengths. */
+#define CODE_TAG_BITS 14
+/* The size of the longest trailer. */
+#define MAX_TRAILER_BYTES 3
+/* The length of the longest block, whatever the block length. */
+#define MAX_BLOCK_SECONDS 2400
 /* The limit of the distance from a beacon's second to a block's start. */
 #define MAX_BLOCK_DISTANCE (INT64_C(1) << 35)
 
@@ -30,19 +36,25 @@ static int64_t read_distance(GrantReader *reader) {
 
 static uint8_t read_kind(GrantReader *reader) {
     BitReader *bits = &reader->bits;
-    int32_t code;
-    while ((code = validate_field(bits, read_golomb(bits, 1), 0, CODE_TAG_BITS)) == CODE_TAG_BITS) {
+    int64_t code;
+    while ((code = read_golomb(bits, 1)) == CODE_TAG_BITS && !bits->is_malformed) {
         reader->message_tag_bits = read_tag_bits(bits, MESSAGE_TAG_BITS);
         reader->syndrome_tag_bits = read_tag_bits(bits, SYNDROME_TAG_BITS);
     }
-    return (uint8_t)code;
+    return (uint8_t)validate_field(bits, code, 0, GRANT_CLAIM);
+}
+
+static int32_t get_min_grant_size(const Terms *terms) {
+    return get_min_size(terms->tag_bits) + MAX_TRAILER_BYTES * terms->has_trailer;
 }
 
 static Terms read_new_terms(GrantReader *reader) {
-    static const uint8_t SPANS[5] = {1, 0, 4, 2, 3};
     BitReader *bits = &reader->bits;
     Terms terms = {.kind = read_kind(reader)};
-    if (has_block(&terms)) terms.span = SPANS[read_unary(bits, 4)];
+    if (has_block(&terms)) terms.has_range = read_unsigned(bits, 1);
+    if (terms.kind <= GRANT_MESSAGE && terms.kind != GRANT_INCREMENT) {
+        terms.has_trailer = read_unsigned(bits, 1);
+    }
     switch (terms.kind) {
     case GRANT_CALL:
     case GRANT_CLAIM:
@@ -50,14 +62,16 @@ static Terms read_new_terms(GrantReader *reader) {
         return terms;
     case GRANT_SYNDROME:
         terms.tag_bits = reader->syndrome_tag_bits;
-        terms.profile = (uint8_t)read_unsigned(bits, 5);
+        if (!terms.has_range) terms.profile = (uint8_t)read_unsigned(bits, 5);
         break;
     case GRANT_ADAPTIVE_SYNDROME:
         terms.tag_bits = reader->syndrome_tag_bits;
         terms.activity_offset = validate_magnitude(bits, 4 * read_golomb(bits, 3));
         break;
     case GRANT_INCREMENT:
-        if (read_unsigned(bits, 1)) terms.profile = (uint8_t)read_unsigned(bits, 5);
+        if (read_unsigned(bits, 1)) {
+            terms.profile = (uint8_t)read_unsigned(bits, terms.has_range ? 7 : 5);
+        }
         terms.lane = (uint8_t)(read_unary(bits, 3) + 1);
         break;
     case GRANT_FRAGMENT:
@@ -68,20 +82,20 @@ static Terms read_new_terms(GrantReader *reader) {
         terms.is_continuation = terms.kind == GRANT_CONTINUATION;
     }
     int64_t excess = read_golomb(bits, terms.kind == GRANT_INCREMENT ? 1 : 3);
-    terms.size = get_min_size(terms.tag_bits) + validate_magnitude(bits, excess);
+    terms.size = get_min_grant_size(&terms) + validate_magnitude(bits, excess);
     return terms;
 }
 
 static void read_size_change(BitReader *bits, Terms *terms) {
     if (terms->kind == GRANT_CALL || terms->kind == GRANT_CLAIM) return;
-    int64_t change = read_signed(bits, is_first_packet(terms) + (terms->span > 1));
+    int64_t change = read_signed(bits, is_first_packet(terms) + 2 * terms->has_range);
     int64_t size = terms->size + validate_magnitude(bits, change);
-    terms->size = validate_field(bits, size, get_min_size(terms->tag_bits), INT32_MAX);
+    terms->size = validate_field(bits, size, get_min_grant_size(terms), INT32_MAX);
 }
 
 static bool are_equal_terms(const Terms *a, const Terms *b) {
-    return a->kind == b->kind && a->span == b->span && a->tag_bits == b->tag_bits &&
-           a->profile == b->profile && a->lane == b->lane &&
+    return a->kind == b->kind && a->has_range == b->has_range && a->tag_bits == b->tag_bits &&
+           a->has_trailer == b->has_trailer && a->profile == b->profile && a->lane == b->lane &&
            a->activity_offset == b->activity_offset && a->is_continuation == b->is_continuation;
 }
 
@@ -105,14 +119,22 @@ static void read_terms(GrantReader *reader) {
 static void read_block_range(GrantReader *reader) {
     BitReader *bits = &reader->bits;
     Grant *grant = &reader->grant;
-    if (grant->terms.span) {
-        grant->start = reader->boundary - grant->terms.span * reader->own->block_length;
-        grant->end = reader->boundary;
-    } else {
-        grant->start = reader->range_start += read_signed(bits, 0);
-        grant->end = reader->range_end += read_signed(bits, 0);
+    int64_t length = reader->own->block_length;
+    int64_t max_length = select_min(8 * length, MAX_BLOCK_SECONDS);
+    grant->end = reader->boundary;
+    if (grant->terms.has_range) {
+        if (reader->range_length) {
+            grant->end = reader->range_end;
+            length = grant->terms.length ? grant->terms.length : reader->range_length;
+        }
+        reader->range_end = grant->end += read_signed(bits, 1);
+        length = validate_field(bits, length + read_signed(bits, 0), 1, (int32_t)max_length);
+        reader->range_length = reader->recent[0].length = (int32_t)length;
+        if (grant->terms.kind == GRANT_SYNDROME) {
+            grant->terms.profile = (uint8_t)read_unsigned(bits, 7);
+        }
     }
-    validate_field(bits, grant->end - grant->start, 1, 4 * reader->own->block_length);
+    grant->start = grant->end - length;
     int64_t distance = compute_magnitude(grant->start - reader->beacon->second);
     bits->is_malformed |= distance > MAX_BLOCK_DISTANCE;
 }
@@ -123,8 +145,6 @@ void start_grants(GrantReader *reader, const Provisioning *own, const Beacon *be
         .own = own,
         .beacon = beacon,
         .boundary = beacon->second - 7,
-        .range_start = beacon->second - own->block_length,
-        .range_end = beacon->second,
         .message_tag_bits = MESSAGE_TAG_BITS,
         .syndrome_tag_bits = SYNDROME_TAG_BITS,
         .grant.second = beacon->second,

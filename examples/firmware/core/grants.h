@@ -13,14 +13,14 @@
 typedef enum {
     GRANT_SYNDROME, GRANT_INCREMENT, GRANT_ADAPTIVE_SYNDROME, GRANT_CONTINUATION, GRANT_MESSAGE,
     GRANT_FRAGMENT, GRANT_INTRODUCTION, GRANT_CALL, GRANT_NEWEST, GRANT_SERIES, GRANT_IDENTITY,
-    GRANT_RATE, GRANT_CLAIM, CODE_TAG_BITS,
+    GRANT_RATE, GRANT_CLAIM,
 } GrantKind;
 
-/* A field that `kind` does not use is 0. */
+/* A field that `kind` does not use is 0. `size` and `length` are those of the last use. */
 typedef struct {
-    int32_t size, activity_offset;
-    uint8_t kind, span, tag_bits, profile, lane;
-    bool is_continuation;
+    int32_t size, length, activity_offset;
+    uint8_t kind, tag_bits, profile, lane;
+    bool is_continuation, has_range, has_trailer;
 } Terms;
 
 typedef struct {
@@ -34,9 +34,9 @@ typedef struct {
     BitReader bits;
     const Provisioning *own;
     const Beacon *beacon;
-    /* The position's boundary, and the last range of span 0. */
-    int64_t boundary, range_start, range_end;
-    int32_t rank, remaining_call_count;
+    /* The position's boundary, and the last range, whose length is 0 before the first. */
+    int64_t boundary, range_end;
+    int32_t range_length, rank, remaining_call_count;
     uint8_t message_tag_bits, syndrome_tag_bits, recent_count;
     Terms recent[RECENT_TERMS_COUNT];
     Grant grant;

@@ -50,22 +50,36 @@ static int64_t compute_tail_term(int profile, int64_t n, int64_t j) {
 }
 
 typedef struct {
-    int64_t n, bit_count, share, tail_sum;
+    int64_t n, bit_count, tail_sum;
+    int profile;
 } Layout;
+
+/* `t(d)`. */
+static int64_t compute_tail_bits(int profile, int64_t spread_count, int64_t d) {
+    static const uint8_t HALF_WIDTHS[4] = {5, 10, 20, 48};
+    int64_t root = profile / 4 - 4, moved_count = select_min(root * root / 2, spread_count);
+    return 256 * moved_count * d / (d + HALF_WIDTHS[profile % 4]);
+}
 
 /* `C(i)`, given `S(i)`. */
 static int64_t count_leading_bits(const Layout *layout, int64_t i, int64_t partial_sum) {
-    int64_t n = layout->n, share = layout->share, tail_sum = layout->tail_sum;
-    int64_t weight = (64 - share) * i * tail_sum + share * partial_sum * n;
+    static const uint8_t SHARES[8] = {0, 6, 11, 16, 22, 30, 42, 58};
+    int64_t n = layout->n, tail_sum = layout->tail_sum;
     int64_t spread_count = layout->bit_count - select_min(5, layout->bit_count / 8);
+    if (layout->profile >= 32) {
+        int64_t total = compute_tail_bits(layout->profile, spread_count, n);
+        int64_t rest = compute_tail_bits(layout->profile, spread_count, n - i);
+        return ((256 * spread_count - total) * i / n + total - rest) / 256;
+    }
+    int64_t share = SHARES[layout->profile / 4];
+    int64_t weight = (64 - share) * i * tail_sum + share * partial_sum * n;
     return spread_count * weight / (64 * n * tail_sum);
 }
 
 void encode_lane(const Block *block, const Coding *coding, uint64_t seed, int lane,
                  int32_t bit_count, uint8_t *end) {
-    static const uint8_t SHARES[8] = {0, 6, 11, 16, 22, 30, 42, 58};
     int32_t n = block->count, emitted_count = 0;
-    Layout layout = {n, bit_count, SHARES[coding->profile / 4], 0};
+    Layout layout = {n, bit_count, 0, coding->profile};
     for (int32_t j = 1; j <= n; j++) layout.tail_sum += compute_tail_term(coding->profile, n, j);
     int64_t sum_before_last = layout.tail_sum - compute_tail_term(coding->profile, n, n);
     int64_t max_target = count_leading_bits(&layout, n - 1, sum_before_last), partial_sum = 0;

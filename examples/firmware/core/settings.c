@@ -49,7 +49,7 @@ static uint32_t compute_admission_id(uint64_t epoch, int64_t generation) {
 
 static uint64_t compute_token(const Provisioning *own, const Flash *flash, uint32_t admission_id) {
     Blake2s hash;
-    start_tag(&hash, own, flash, "admit/3");
+    start_tag(&hash, own, flash, "admit/5");
     hash_integer(&hash, admission_id, 4);
     return finish_mac(&hash, 32);
 }

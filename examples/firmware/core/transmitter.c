@@ -12,7 +12,7 @@
 /* The function `draw(second, divisor)`. */
 static int64_t draw_index(const Sensor *sensor, int64_t second, int64_t divisor) {
     Blake2s hash;
-    start_tag(&hash, sensor->own, &sensor->flash, "draw/3");
+    start_tag(&hash, sensor->own, &sensor->flash, "draw/5");
     hash_integer(&hash, sensor->boot_id, 2);
     hash_integer(&hash, (uint64_t)second, 8);
     return (int64_t)finish_mac(&hash, 16) % divisor;
@@ -111,7 +111,7 @@ static void send_standing_packet(Sensor *sensor, int64_t second) {
     if (block.start >= get_next_second(&sensor->flash)) return;
     int32_t bias = sensor->biases[rate->standing.bias_group];
     BitWriter packet = start_packet(sensor, slot);
-    send_packet(sensor, slot, encode_block_packet(own, &block, rate, bias, packet));
+    send_packet(sensor, slot, encode_block_packet(own, &block, rate, bias, NULL, packet));
 }
 
 static void send_contended_alert(Sensor *sensor, int64_t second) {

@@ -7,6 +7,8 @@
 #define MAX_REPORT_BYTES 40
 /* A body has a set bit within this many bytes of its end. */
 #define TAIL_BYTES 10
+/* A trailer states only a difference of a smaller magnitude. */
+#define TRAILER_LIMIT 16384
 
 void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const char *purpose) {
     start_mac(hash, own->sensor_key, purpose);
@@ -15,22 +17,27 @@ void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const
 
 static uint64_t derive_seed(const Provisioning *own, int64_t start) {
     Blake2s hash;
-    start_mac(&hash, own->sensor_key, "seed/3");
+    start_mac(&hash, own->sensor_key, "seed/5");
     hash_integer(&hash, (uint64_t)start, 8);
     return finish_mac(&hash, 63);
 }
 
-static uint64_t compute_block_tag(const Provisioning *own, const Block *block, const Rate *rate) {
+static uint64_t compute_block_tag(const Provisioning *own, const Block *block, const Rate *rate,
+                                  const Trailer *trailer) {
     uint8_t rate_bytes[RATE_BYTES] = {0};
     write_rate(&(BitWriter){rate_bytes, RATE_BYTES, 0}, rate);
     Blake2s hash;
-    start_tag(&hash, own, block->flash, "block/3");
+    start_tag(&hash, own, block->flash, "block/5");
     hash_integer(&hash, (uint64_t)block->start, 8);
     hash_bytes(&hash, rate_bytes, RATE_BYTES);
     for (int32_t index = 0; index < block->count; index++) {
         uint8_t bytes[8];
         store_little_endian(bytes, (uint64_t)read_symbol(block, index), 8);
         hash_bytes(&hash, bytes, 8);
+    }
+    if (trailer) {
+        hash_integer(&hash, (uint64_t)trailer->second, 8);
+        hash_bytes(&hash, trailer->bytes, (size_t)trailer->size);
     }
     return finish_mac(&hash, rate->coding.tag_bits);
 }
@@ -64,9 +71,9 @@ static int32_t encode_message(const Provisioning *own, const Block *block, int t
 }
 
 int32_t encode_block_packet(const Provisioning *own, const Block *block, const Rate *rate,
-                            int32_t bias, BitWriter packet) {
+                            int32_t bias, const Trailer *trailer, BitWriter packet) {
     const Coding *coding = &rate->coding;
-    uint64_t tag = compute_block_tag(own, block, rate);
+    uint64_t tag = compute_block_tag(own, block, rate, trailer);
     write_unsigned(&packet, (uint64_t)rate->counter, 1);
     if (!coding->is_syndrome) return encode_message(own, block, coding->tag_bits, tag, packet);
     int32_t size = packet.size;
@@ -79,6 +86,15 @@ int32_t encode_block_packet(const Provisioning *own, const Block *block, const R
     uint64_t seed = derive_seed(own, block->start);
     encode_lane(block, coding, seed, 0, 8 * size - packet.position, packet.bytes + size);
     return size;
+}
+
+static void write_trailer(BitWriter *packet, const Block *block, int64_t second) {
+    int64_t last = read_symbol(block, block->count - 1), code = 0;
+    int64_t newest = read_symbol(&(Block){block->flash, second, 1, false}, 0);
+    if (is_index(last) && is_index(newest) && compute_magnitude(newest - last) < TRAILER_LIMIT) {
+        code = 2 * compute_magnitude(newest - last) + (newest <= last);
+    }
+    write_golomb(packet, code, 7);
 }
 
 int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant *grant,
@@ -107,10 +123,13 @@ int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant 
         return packet.size;
     }
     if (terms->kind == GRANT_INTRODUCTION) write_unsigned(&packet, block->flash->series_id, 32);
+    if (terms->has_trailer) write_trailer(&packet, block, grant->second - 1);
     int32_t prefix_size = pad_writer(&packet);
+    const Trailer *trailer = &(Trailer){grant->second - 1, packet.bytes, prefix_size};
     BitWriter rest = {packet.bytes + prefix_size, packet.size - prefix_size, 0};
     rate.coding.granted_size = rest.size;
-    return prefix_size + encode_block_packet(own, block, &rate, 0, rest);
+    return prefix_size +
+           encode_block_packet(own, block, &rate, 0, terms->has_trailer ? trailer : NULL, rest);
 }
 
 static void write_newest_reading(BitWriter *body, const Provisioning *own, Flash *flash,
@@ -134,18 +153,17 @@ static void write_series(BitWriter *body, const Status *status, int64_t oldest_s
     write_unsigned(body, status->is_displaced, 1);
 }
 
-/* Appends the origin of a copy if the body then has at most `max_bits`. Returns whether it did. */
-static bool append_origin(BitWriter *body, const Flash *flash, int64_t max_bits) {
+/* Appends the origin of a copy if the body then has at most `max_bits`. */
+static void append_origin(BitWriter *body, const Flash *flash, int64_t max_bits) {
     int64_t end = find_origin_end(flash);
-    if (end == NO_SECOND) return false;
+    if (end == NO_SECOND) return;
     int64_t gap_seconds = find_own_start(flash) - end;
     uint8_t bytes[MAX_REPORT_BYTES] = {0};
     BitWriter trial = {bytes, sizeof bytes, body->position + 16};
     write_symbol_field(&trial, gap_seconds);
-    if (trial.position > max_bits) return false;
+    if (trial.position > max_bits) return;
     write_unsigned(body, flash->fork_point.series_id ^ flash->series_id, 16);
     write_symbol_field(body, gap_seconds);
-    return true;
 }
 
 static void write_rate_digest(BitWriter *body, const Rate *rate) {
@@ -179,11 +197,10 @@ int32_t encode_report(const Provisioning *own, const Status *status, const Terms
     BitWriter body = {bytes, sizeof bytes, 0};
     write_report_body(&body, own, status, terms->kind);
     bool is_series = body.position && terms->kind != GRANT_RATE && terms->kind != GRANT_NEWEST;
-    bool has_origin =
-        is_series && append_origin(&body, status->flash, 8 * packet.size - terms->tag_bits);
+    if (is_series) append_origin(&body, status->flash, 8 * packet.size - terms->tag_bits);
     int32_t size = (terms->tag_bits + body.position + 7) / 8, body_size = pad_writer(&body);
     Blake2s hash;
-    start_tag(&hash, own, status->flash, has_origin ? "report/4" : "report/3");
+    start_tag(&hash, own, status->flash, "report/5");
     hash_context(&hash, &status->beacon->session, status->beacon->second);
     hash_integer(&hash, terms->kind, 1);
     hash_bytes(&hash, bytes, (size_t)body_size);
@@ -195,7 +212,7 @@ int32_t encode_report(const Provisioning *own, const Status *status, const Terms
 int32_t encode_alert(const Provisioning *own, const Flash *flash, int64_t second, int64_t symbol,
                      int64_t age, BitWriter packet) {
     Blake2s hash;
-    start_tag(&hash, own, flash, "alert/3");
+    start_tag(&hash, own, flash, "alert/5");
     hash_integer(&hash, (uint64_t)second, 8);
     hash_integer(&hash, (uint64_t)symbol, 8);
     write_unsigned(&packet, (uint64_t)own->address, 12);
@@ -209,7 +226,7 @@ uint8_t compute_presence(const Provisioning *own, const Status *status) {
     int64_t beacon_second = status->beacon->second;
     int64_t next_second = select_max(get_next_second(status->flash), -(INT64_C(1) << 35));
     Blake2s hash;
-    start_mac(&hash, own->sensor_key, "next/3");
+    start_mac(&hash, own->sensor_key, "next/5");
     hash_integer(&hash, (uint64_t)beacon_second, 8);
     hash_integer(&hash, (uint64_t)select_min(next_second, beacon_second), 8);
     return (uint8_t)(finish_mac(&hash, 7) << 1 | status->is_displaced);

@@ -17,9 +17,17 @@ typedef struct {
 /* Starts `TAG(purpose, ...)`. */
 void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const char *purpose);
 
-/* A syndrome or a message. `bias` is added to the bit count of an adaptive syndrome. */
+/* The `size` bytes that state the reading of `second`. */
+typedef struct {
+    int64_t second;
+    const uint8_t *bytes;
+    int32_t size;
+} Trailer;
+
+/* A syndrome or a message, whose tag covers `trailer` unless that is NULL. `bias` is added to the
+ * bit count of an adaptive syndrome. */
 int32_t encode_block_packet(const Provisioning *own, const Block *block, const Rate *rate,
-                            int32_t bias, BitWriter packet);
+                            int32_t bias, const Trailer *trailer, BitWriter packet);
 /* The answer to a grant with a block. `counter` is that of the stored rate. */
 int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant *grant,
                              int64_t counter, BitWriter packet);

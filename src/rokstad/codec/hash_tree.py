@@ -24,14 +24,23 @@ _HYPERBOLA_WIDTHS = (1, 4)
 # The widths of the linear profiles.
 _RAMP_WIDTHS = (14, 40)
 _WIDTHS = _HYPERBOLA_WIDTHS + _RAMP_WIDTHS
-PROFILE_COUNT = len(_SHARES) * len(_WIDTHS)
+# These profiles scale with the block.
+SCALED_PROFILE_COUNT = len(_SHARES) * len(_WIDTHS)
+# The other profiles move a number of bits, since the tail of a long block is short and steep.
+# Half of them go to one of these numbers of last symbols.
+_HALF_WIDTHS = (5, 10, 20, 48)
+PROFILE_COUNT = 128
+# The bits that each of those profiles moves, and its half width.
+TAILS = np.array(
+    [((size + 4) ** 2 // 2, width) for size in range(24) for width in _HALF_WIDTHS], np.int64
+)
 # Held for the last symbol, since no later bits check the paths that diverge near the end.
 TERMINAL_BITS = 5
 WEIGHT_UNIT = 7
 
 
 def get_cumulative_weights(length: int, profile: int) -> IntArray:
-    """Return a profile's total weight of the first 0, 1, ... `length` symbols."""
+    """Return a scaled profile's total weight of the first 0, 1, ... `length` symbols."""
     share, width_code = _SHARES[profile // len(_WIDTHS)], _WIDTHS[profile % len(_WIDTHS)]
     width, distances = max(1, length * width_code // 64), np.arange(length, -1, -1)
     if width_code in _RAMP_WIDTHS:
@@ -59,8 +68,14 @@ class Layout(msgspec.Struct, frozen=True, gc=False):
 @lru_cache(maxsize=4096)
 def get_targets(length: int, bit_count: int, profile: int) -> IntArray:
     """Return how many bits the first 1, 2, ... `length` symbols emit. Do not modify it."""
-    weights = get_cumulative_weights(length, profile)
-    targets: IntArray = (bit_count - min(TERMINAL_BITS, bit_count // 8)) * weights // weights[-1]
+    spread_count = bit_count - min(TERMINAL_BITS, bit_count // 8)
+    if profile < SCALED_PROFILE_COUNT:
+        weights = get_cumulative_weights(length, profile)
+        targets: IntArray = spread_count * weights // weights[-1]
+    else:
+        (moved_count, width), counts = TAILS[profile - SCALED_PROFILE_COUNT], np.arange(length + 1)
+        tails = 256 * min(moved_count, spread_count) * counts // (counts + width)
+        targets = (256 * spread_count - tails[-1]) * counts // length + tails[-1] - tails[::-1] >> 8
     targets[-1] = bit_count
     return targets[1:]
 

@@ -174,7 +174,7 @@ class SensorCosts:
         self.excess_bits += weight * _MEAN_GAIN * (error / count - kind.grant_error.mean)
         if self.jump_probability:
             return
-        kind.grant_error.add_total(error, count, weight)
+        kind.grant_error.add_total(error, count, weight / math.sqrt(max(count, 1)))
         if self.is_slow:
             kind.activity_error.add_total(cost_bits - activity, count)
 

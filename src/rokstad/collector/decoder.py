@@ -91,5 +91,7 @@ class Decoder(msgspec.Struct):
 
     def _verify_symbols(self, block: BlockId, reception: Reception, symbols: IntArray) -> bool:
         coding = reception.coding
-        tag = uplink.compute_block_tag(reception.identity, block.start, symbols, reception.rate)
+        tag = uplink.compute_block_tag(
+            reception.identity, block.start, symbols, reception.rate, reception.trailer
+        )
         return self.check_tag(coding.mode, coding.tag_bits, tag, reception.tag)

@@ -21,6 +21,11 @@ class BlockId(NamedTuple):
     start: int
 
 
+def get_block_id(grant: Grant) -> BlockId:
+    """Return the block that `grant` is for."""
+    return BlockId(grant.end, grant.address, grant.start)
+
+
 class _Event(msgspec.Struct, frozen=True, gc=False):
     pass
 
@@ -29,7 +34,8 @@ class Slot(_Event, frozen=True):
     """From the scheduler: airtime in which a sensor may send `size` bytes.
 
     That of a standing grant has no `grant`, and two `starts_us` while it moves. A syndrome that
-    fails waits for neighbours until `search_second`. `sampled_until` is where the series ended.
+    fails waits for neighbours until `search_second`, and for up to `predecessor_seconds` longer
+    for those that it was sized for. `sampled_until` is where the series ended.
     """
 
     address: int
@@ -42,6 +48,7 @@ class Slot(_Event, frozen=True):
     session: Session = NO_SESSION
     grant: Grant | None = None
     sampled_until: int | None = None
+    predecessor_seconds: int = 0
 
 
 class SyndromeProgress(_Event, frozen=True):
@@ -97,6 +104,8 @@ class BlockDecoded(_Event, frozen=True):
     body_size: int | None
     transfer: Transfer
     fit: ModelFit | None
+    # The reading that its trailer states.
+    newest: Reading | None = None
 
 
 class BlockIncomplete(_Event, frozen=True):

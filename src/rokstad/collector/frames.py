@@ -1,10 +1,12 @@
 """Fills one beacon, and the airtime that it grants."""
 
 from collections.abc import Sequence
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from rokstad.collector.packing import assign_bins, fill_second
 from rokstad.protocol.beacon import (
     MAC_BYTES,
     Announcement,
@@ -13,7 +15,7 @@ from rokstad.protocol.beacon import (
     write_announcement,
     write_beacon,
 )
-from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, Grant, GrantKind, Terms
+from rokstad.protocol.grants import BLOCK_KINDS, Grant, GrantKind, Terms
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, Rotation
 
@@ -42,10 +44,15 @@ def get_max_beacon_size(airtime: Airtime, available_us: int, copy_count: int) ->
     return airtime.get_capacity(available_us // copy_count)
 
 
+def _clear_delays(grants: Sequence[Grant]) -> list[Grant]:
+    return [replace(grant, delay=0) for grant in grants]
+
+
 class FrameBuilder:
     """Packs grants by first fit into seconds whose first `limits_us` are free.
 
-    The beacon is expected to take `size` bytes. If it takes more, they are packed again.
+    The beacon is expected to take `size` bytes. If it takes more, they are packed again. So
+    they are if only another division among the seconds has room for a further grant.
     """
 
     def __init__(
@@ -58,7 +65,7 @@ class FrameBuilder:
         self.max_beacon_size = get_max_beacon_size(airtime, limits_us[0], beacon.copy_count)
         self._grants: list[Grant] = []
         self._header = write_beacon(beacon, rotation)
-        self._grant_bits, self._are_short_answers_last = 0, False
+        self._grant_bits, self._is_dense = 0, False
         self._pack_grants(min(size, self.max_beacon_size))
         # The largest cell that the empty frame holds.
         self.max_cell_us = max(self._free_us)
@@ -111,14 +118,19 @@ class FrameBuilder:
             self._grants.pop()
             self.is_beacon_full = True
             return False
-        if grant.terms not in self.known_terms:
-            self.known_terms[:] = [grant.terms, *self.known_terms[: _KNOWN_TERMS_COUNT - 1]]
+        if (terms := grant.terms._replace(has_trailer=False)) not in self.known_terms:
+            self.known_terms[:] = [terms, *self.known_terms[: _KNOWN_TERMS_COUNT - 1]]
         return True
 
-    def finish_frame(self) -> PlannedFrame:
-        """Return the frame, without the last grants if the beacon's final size leaves no room."""
+    def finish_frame(self, *, is_filled: bool) -> PlannedFrame:
+        """Return the frame, without the last grants if the beacon's final size leaves no room.
+
+        If it `is_filled`, its packets grow into the airtime that would stay idle.
+        """
         if self.is_beacon_full:
             self._trim_frame()
+        if is_filled and (frame := self._fill_seconds()):
+            return frame
         while (
             size := get_beacon_size(beacon := self._build_beacon(), self._rotation)
         ) > self._size:
@@ -127,16 +139,48 @@ class FrameBuilder:
             self._pack_grants(min(size, self.max_beacon_size))
         return PlannedFrame(beacon, size, list(beacon.locate_answers(size, self._airtime)))
 
+    def _fill_seconds(self) -> PlannedFrame | None:
+        """Return the frame with sizes that fill its seconds exactly, if its grants allow that."""
+        grants, size = self._grants, get_beacon_size(self._build_beacon(), self._rotation)
+        if any(grant.end > self.beacon.second for grant in grants):
+            return None
+        if delays := self._assign_delays(grants, self._list_free_airtime(size)):
+            grants = [replace(each, delay=at) for each, at in zip(grants, delays, strict=True)]
+        # Other sizes change the beacon's size, and so the airtime of its first second.
+        while size <= self.max_beacon_size:
+            filled: list[Grant] = []
+            for delay, free_us in enumerate(self._list_free_airtime(size)):
+                members = [grant for grant in grants if grant.delay == delay]
+                if (resized := fill_second(members, max(free_us, 0), self._airtime)) is None:
+                    return None
+                filled += resized
+            beacon, assumed_size = self._build_beacon(filled), size
+            if (size := get_beacon_size(beacon, self._rotation)) <= assumed_size:
+                return PlannedFrame(beacon, size, list(beacon.locate_answers(size, self._airtime)))
+        return None
+
+    def _list_free_airtime(self, size: int) -> list[int]:
+        offsets = self._list_offsets(size)
+        return [limit - at for limit, at in zip(self._limits_us, offsets, strict=True)]
+
+    def _list_offsets(self, size: int) -> list[int]:
+        """Return by second the airtime that a beacon of `size` bytes leaves unusable."""
+        starts = self.beacon.list_grantable_starts(size, self._airtime, len(self._limits_us))
+        return [at - (self.beacon.second + index) * MICROSECONDS for index, at in enumerate(starts)]
+
     def _trim_frame(self) -> None:
         """End with the beacon period that gives the highest share of granted airtime."""
-        granted_us = [0] * len(self._limits_us)
-        for grant in self._grants:
-            granted_us[grant.delay] += self._airtime.get_cell(grant.size)
-        counts = range(len(granted_us), 0, -BEACON_PERIOD_SECONDS)
-        second_count = max(counts, key=lambda count: sum(granted_us[:count]) / count)
-        # The first request must be served, or smaller ones could displace it without end.
-        if self._grants and self._grants[0].delay < second_count:
-            self._grants = [grant for grant in self._grants if grant.delay < second_count]
+        size = min(get_beacon_size(self._build_beacon(), self._rotation), self.max_beacon_size)
+        grants, limits_us, options = self._grants, self._limits_us, []
+        for second_count in range(len(limits_us), 0, -BEACON_PERIOD_SECONDS):
+            self._grants, self._limits_us = grants, limits_us[:second_count]
+            self._is_dense = False
+            self._pack_grants(size)
+            granted_us = sum(self._airtime.get_cell(grant.size) for grant in self._grants)
+            # The first request must be served, or smaller ones could displace it without end.
+            has_first = _clear_delays(self._grants[:1]) == _clear_delays(grants[:1])
+            options.append(((has_first, granted_us / second_count), self._grants, self._limits_us))
+        _, self._grants, self._limits_us = max(options, key=itemgetter(0))
 
     def _is_within_size(self) -> bool:
         if self.spare_bytes < 0 and self._grants:
@@ -144,37 +188,39 @@ class FrameBuilder:
             self._grant_bits -= write_beacon(self.beacon, self._rotation).bit_count
         return self.spare_bytes >= 0
 
-    def _build_beacon(self) -> Beacon:
+    def _build_beacon(self, grants: Sequence[Grant] | None = None) -> Beacon:
         coder = self.beacon.create_grant_coder(self._rotation)
-        return replace(self.beacon, grants=tuple(sorted(self._grants, key=coder.locate_grant)))
+        return replace(
+            self.beacon, grants=tuple(sorted(grants or self._grants, key=coder.locate_grant))
+        )
 
     def _pack_grants(self, size: int) -> None:
-        starts = self.beacon.list_grantable_starts(size, self._airtime, len(self._limits_us))
-        second = self.beacon.second
-        offsets = [at - (second + index) * MICROSECONDS for index, at in enumerate(starts)]
-        self._free_us = [limit - at for limit, at in zip(self._limits_us, offsets, strict=True)]
+        """Place the grants after a beacon of `size` bytes. Those that find no room are dropped."""
+        self._free_us, offsets = self._list_free_airtime(size), self._list_offsets(size)
         # By second: the airtime that stays idle if a packet needs that second's own sample.
         self._idle_us = [max(self._airtime.delay_us - at, 0) for at in offsets]
         grants, self._grants, self._size = self._grants, [], size
-        placed = {}
-        for index in sorted(range(len(grants)), key=lambda at: self._is_placed_last(grants[at])):
-            if self._place_grant(grants[index]):
-                placed[index] = self._grants[-1]
-        self._grants = [placed[index] for index in sorted(placed)]
+        delays = self._assign_delays(grants, self._free_us) if self._is_dense else None
+        for index, grant in enumerate(grants):
+            self._place_grant(grant, delays[index] if delays else 0)
 
-    def _is_placed_last(self, grant: Grant) -> bool:
-        return self._are_short_answers_last and grant.terms.kind not in FIRST_PACKET_MODES
+    def _assign_delays(self, grants: Sequence[Grant], free_us: Sequence[int]) -> list[int] | None:
+        """Return the seconds in which `grants` leave similar rests, if their samples allow any."""
+        if any(grant.end > self.beacon.second for grant in grants):
+            return None
+        cells_ms = [-(-self._airtime.get_cell(grant.size) // 1000) for grant in grants]
+        return assign_bins(cells_ms, [max(each, 0) // 1000 for each in free_us])
 
     def _insert_grant(self, grant: Grant) -> bool:
-        """Pack again, with the short answers last, so that they fill the rests of the seconds."""
+        """Pack again, so that the rests of the seconds make room for `grant`."""
         if not self.has_room(grant.size):
             return False
-        state = self._grants, self._free_us, self._idle_us, self._are_short_answers_last
-        self._grants, self._are_short_answers_last = [*self._grants, grant], True
+        state = self._grants, self._free_us, self._idle_us, self._is_dense
+        self._grants, self._is_dense = [*self._grants, grant], True
         self._pack_grants(self._size)
         if len(self._grants) > len(state[0]):
             return True
-        self._grants, self._free_us, self._idle_us, self._are_short_answers_last = state
+        self._grants, self._free_us, self._idle_us, self._is_dense = state
         return False
 
     def _get_room(self, index: int, end: int) -> int:
@@ -185,10 +231,10 @@ class FrameBuilder:
             else self._free_us[index] - self._idle_us[index] * (newer_count > 0)
         )
 
-    def _place_grant(self, grant: Grant) -> bool:
+    def _place_grant(self, grant: Grant, first_index: int = 0) -> bool:
         cell_us = self._airtime.get_cell(grant.size)
         end = grant.end if grant.terms.kind in BLOCK_KINDS else self.beacon.second
-        for index, free_us in enumerate(self._free_us):
+        for index, free_us in enumerate(self._free_us[first_index:], first_index):
             if free_us >= cell_us and (room_us := self._get_room(index, end)) >= cell_us:
                 self._idle_us[index] -= free_us - room_us
                 self._free_us[index] = room_us - cell_us

@@ -7,14 +7,20 @@ from typing import NamedTuple
 import numpy as np
 
 from rokstad.arrays import FloatArray
-from rokstad.codec.hash_tree import MAX_INCREMENTS
+from rokstad.codec.hash_tree import MAX_INCREMENTS, PROFILE_COUNT, SCALED_PROFILE_COUNT
 from rokstad.collector import tuning
 from rokstad.collector.cost_history import NATURAL_DEVIATION, Average, Forecast, SensorCosts
 from rokstad.collector.events import BlockId, SyndromeProgress
 from rokstad.collector.prices import Prices
 from rokstad.collector.risk import RiskBudget
 from rokstad.collector.side_information import SideInformation
-from rokstad.collector.sizing import Demand, compute_penalties, create_demand, get_packet_size
+from rokstad.collector.sizing import (
+    Demand,
+    compute_penalties,
+    compute_tail_margins,
+    create_demand,
+    get_packet_size,
+)
 from rokstad.prediction.group import Group
 from rokstad.protocol.fields import DEFAULT_TAG_BITS
 from rokstad.protocol.grants import OFFSET_UNIT_BITS, Grant, GrantKind, Terms
@@ -32,7 +38,7 @@ _MIN_DEFICIT_BITS = 4
 # The increments that may follow a failure that the model cannot explain.
 _MAX_UNEXPLAINED_INCREMENTS = 2
 # The margin, in spreads, that one failed granted syndrome adds.
-_CAUTION_GAIN = 0.2
+_CAUTION_GAIN = 0.1
 # The most margin that failures add, in spreads.
 _MAX_CAUTION = 2.0
 # A syndrome was corrupted if its block cost at most this many bits more than it held.
@@ -176,6 +182,11 @@ class GrantPlanner:
     def _get_span(self, block: BlockId) -> float:
         return (block.end - block.start) / self._length
 
+    def _compute_penalties(self, needs: FloatArray, bit_count: int) -> FloatArray:
+        """Only a grant with a range can state every profile."""
+        count = SCALED_PROFILE_COUNT if len(needs) == self._length else PROFILE_COUNT
+        return compute_penalties(needs, bit_count, count)
+
     def _compute_entropies(
         self, block: BlockId, context: FrameContext, progress: SyndromeProgress | None
     ) -> tuple[FloatArray | None, float]:
@@ -257,9 +268,16 @@ class GrantPlanner:
         if self._is_message_cheaper(costs, penalty_factor * bit_count + demand.spread_bits, span):
             return None
         size = get_packet_size(bit_count, tag_bits)
-        penalties = compute_penalties(entropies, count_syndrome_bits(size, tag_bits))
+        if span > 1:
+            entropies = entropies + compute_tail_margins(len(entropies), self._length)
+        penalties = self._compute_penalties(entropies, count_syndrome_bits(size, tag_bits))
         best = Terms(GrantKind.SYNDROME, tag_bits, int(penalties.argmin()))
-        repeatable = [terms for terms in context.known_terms if terms[:2] == best[:2]]
+        # A grant with a range states its profile even if that repeats.
+        repeatable = [
+            terms
+            for terms in context.known_terms
+            if terms[:2] == best[:2] and terms.profile < SCALED_PROFILE_COUNT and span == 1
+        ]
         terms = min(
             [*repeatable, best],
             key=lambda each: (
@@ -292,9 +310,9 @@ class GrantPlanner:
         if progress.is_truncated and not count:
             bit_count += tuning.SEARCH_BITS_PER_SYMBOL * length - max(0.0, -float(deficits.sum()))
         # Failures all over the link come from the model, which the next blocks will correct. A
-        # single one is a step, a corrupted packet or the like.
+        # single one is a step, a corrupted packet or the like, but a backlog can wait for that.
         max_count = _MAX_UNEXPLAINED_INCREMENTS
-        if is_explained or costs.kind.is_failing:
+        if is_explained or costs.kind.is_failing or not context.is_leased:
             max_count = MAX_INCREMENTS
         elif costs.is_erratic or self._suspects_corruption(progress):
             max_count = 1
@@ -304,5 +322,6 @@ class GrantPlanner:
         size, profile = max(1, round(bit_count / 8)), 0
         if is_explained:
             needs = np.maximum(deficits, 0.0)
-            profile = int(compute_penalties(needs * deficit_bits / needs.sum(), 8 * size).argmin())
+            needs *= deficit_bits / needs.sum()
+            profile = int(self._compute_penalties(needs, 8 * size).argmin())
         return Terms(GrantKind.INCREMENT, 0, profile, count + 1), size

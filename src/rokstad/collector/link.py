@@ -335,6 +335,7 @@ class LinkCollector:
             loss=row.loss if row.block_count or row.miss_count else None,
             retries_per_block=row.retry_count if row.block_count else None,
             airtime_share=row.airtime_us / block_us if row.block_count else None,
+            has_weak_path=row.is_weak,
         )
 
     def _count_installed(self) -> int:
@@ -373,8 +374,13 @@ class LinkCollector:
         # Two devices with one address collide, which looks like a weak path or an absence.
         for address in self._sensors.drain_outliers():
             self._unbound.record_outlier(address, self.second)
-        can_request = scheduler.can_plan(self.second)
-        self._dispatch_events(self.receiver.search_waiting(self.second, can_request=can_request))
+        self._dispatch_events(
+            self.receiver.search_waiting(
+                self.second,
+                scheduler.lacks_predecessor,
+                can_request=scheduler.can_plan(self.second),
+            )
+        )
         for payload in unmatched + (self._matcher.drain_arrivals(starts) if is_last else []):
             statistics.record_packet("unscheduled", payload)
             # It may come from the standing grant of a device that has missed its displacement.
@@ -405,6 +411,8 @@ class LinkCollector:
             self.rate_controller.bind_series(address, event.series_id)
         self._unbound.record_bound_device(address, self.second)
         self._add_records(self._series[address].record_symbols(address, start, event.symbols))
+        if event.newest:
+            self._record_report(address, event.newest)
 
     def _record_alert(self, alert: events.AlertVerified) -> None:
         """A critical sample is a block, so that it outlasts newer readings and its sensor."""
@@ -426,7 +434,7 @@ class LinkCollector:
                 )
             )
         else:
-            self._dispatch_events(self.receiver.release_packets(address))
+            self._dispatch_events(self.receiver.release_packets(address, self.second))
 
     def _record_series(self, address: int, report: reports.SeriesReport) -> None:
         series = self._series[address]
@@ -456,7 +464,7 @@ class LinkCollector:
             self.rate_controller.bind_series(address, report.series_id, is_admission_due=True)
         if verdict in (Verdict.COPIED, Verdict.SUCCESSOR):
             # The sender of these packets will not be asked for its rate.
-            self._dispatch_events(self.receiver.release_packets(address))
+            self._dispatch_events(self.receiver.release_packets(address, self.second))
         if verdict in (Verdict.BOUND, Verdict.SUCCESSOR):
             self._add_records(series.record_bounds(address, report.start, report.oldest_second))
 
@@ -481,7 +489,7 @@ class LinkCollector:
         # Either device may be the one whose readings an absent replica holds.
         if not (is_bound_series or entry.is_revoked):
             self.rate_controller.revoke_admission(address)
-            self._dispatch_events(self.receiver.release_packets(address))
+            self._dispatch_events(self.receiver.release_packets(address, self.second))
         return False
 
     def _record_takeover(self, address: int, series_id: int) -> None:

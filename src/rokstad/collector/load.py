@@ -1,11 +1,7 @@
 """Estimates from the sizes of its blocks how much of the airtime a link needs."""
 
-import math
-from functools import lru_cache
-
 from rokstad.collector import tuning
 from rokstad.protocol.beacon import EMPTY_BEACON_BYTES
-from rokstad.protocol.grants import MAX_SPAN
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime
 
@@ -13,30 +9,10 @@ from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime
 HEADER_BYTES = 5
 # The bytes that a block takes besides: its single grant, or the unused rest of its standing one.
 _FRAMING_BYTES = 2
-# The size of a typical report of the newest reading, with its grant.
-_NEWEST_BYTES = 8
 # The usual load is the mean over about this many blocks per sensor.
 _USUAL_BLOCKS = 40
 # The recent load is the mean over one block per sensor, and at least this many.
 _MIN_RECENT_BLOCKS = 8
-# The share of the airtime that delivers packets, until a backlog has shown it.
-_INITIAL_EFFICIENCY = 0.75
-# The efficiency is averaged over about this many seconds of backlog.
-_EFFICIENCY_SECONDS = 100
-
-
-@lru_cache(maxsize=4096)
-def choose_span(airtime: Airtime, body_size: int, room_us: int) -> int:
-    """Return the span that takes the least airtime per block, in seconds with `room_us` free."""
-
-    def estimate_airtime(span: int) -> float:
-        size = HEADER_BYTES + span * body_size
-        if size > airtime.get_capacity(room_us):
-            return math.inf
-        idle_share = tuning.IDLE_CELL_SHARE * airtime.get_cell(size) / room_us
-        return airtime.get_cell(size + _FRAMING_BYTES) / span / (1 - idle_share)
-
-    return min((1, 2, MAX_SPAN), key=estimate_airtime)
 
 
 class LoadEstimator:
@@ -44,8 +20,7 @@ class LoadEstimator:
 
     def __init__(self, airtime: Airtime, sensor_count: int, block_length: int) -> None:
         self.recent = self.usual = 0.0
-        self._efficiency = _INITIAL_EFFICIENCY
-        self._airtime, self._sensor_count, self._block_count = airtime, sensor_count, 0
+        self._sensor_count, self._block_count = sensor_count, 0
         self._byte_share = 1 / airtime.budget.bytes_per_second / block_length
         self._cell_share = airtime.get_cell(_FRAMING_BYTES) / MICROSECONDS / block_length
         beacon_us = airtime.get_cell(EMPTY_BEACON_BYTES) + airtime.delay_us
@@ -60,13 +35,3 @@ class LoadEstimator:
         self.usual += (share - self.usual) / self._block_count
         recent_count = min(self._block_count, max(self._sensor_count, _MIN_RECENT_BLOCKS))
         self.recent += (share - self.recent) / recent_count
-
-    def record_backlog_second(self, answered_us: int) -> None:
-        """Note the airtime of the answered slots in a second during which blocks were waiting."""
-        self._efficiency += (answered_us / MICROSECONDS - self._efficiency) / _EFFICIENCY_SECONDS
-
-    def has_room_for_newest(self, sensor_count: int, report_rate: float) -> bool:
-        """Return whether `report_rate` newest readings per second fit beside the usual load."""
-        load = sensor_count * (self.usual - _FRAMING_BYTES * self._byte_share)
-        load += report_rate * self._airtime.get_cell(_NEWEST_BYTES) / MICROSECONDS
-        return 2 * self._block_count >= sensor_count and load <= self._efficiency

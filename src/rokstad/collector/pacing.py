@@ -25,6 +25,8 @@ _STEADY_LAG_SHARE = 0.6
 _FRAME_GAIN = 0.25
 # A beacon that fewer sensors than this share would miss gets no further copy.
 _NEGLIGIBLE_LOSS = 0.03
+# Below this share of the gateway's duty credit, a copy's price rises in inverse proportion.
+_SCARCE_CREDIT_SHARE = 0.25
 # The price of reserved airtime while no frame overflows.
 _MIN_AIRTIME_PRICE = 0.1
 # The size of a reading before any model exists, from which the first price of airtime follows.
@@ -76,9 +78,18 @@ class Pacer:
         return BEACON_PERIOD_SECONDS * (1 + (self.wait_seconds > 2 * BEACON_PERIOD_SECONDS))
 
     def choose_shape(
-        self, limits_us: list[int], request_count: int, header_size: int, loss: float
+        self,
+        limits_us: list[int],
+        request_count: int,
+        header_size: int,
+        loss: float,
+        credit_share: float,
     ) -> tuple[int, int]:
-        """Return the copies that take the least airtime per answer, and the beacon's size."""
+        """Return the copies that take the least airtime per answer, and the beacon's size.
+
+        A copy costs more once the gateway has only a small `credit_share` of its duty cycle left.
+        """
+        price = tuning.COPY_PRICE / min(max(credit_share / _SCARCE_CREDIT_SHARE, 0.05), 1.0)
         airtime, free_us = self._airtime, sum(limits_us)
         byte_us = MICROSECONDS / airtime.budget.bytes_per_second
         options = [(math.inf, 1, header_size)]
@@ -90,7 +101,7 @@ class Pacer:
             if spare_size < 3 or loss ** (copy_count - 1) <= _NEGLIGIBLE_LOSS:
                 break
             size = round(header_size + count * self._grant_size)
-            overhead_us = tuning.COPY_PRICE * copy_count * airtime.get_cell(size)
+            overhead_us = price * copy_count * airtime.get_cell(size)
             # A full beacon ends its frame early, and a part of a beacon period stays idle.
             overhead_us += min((target_count - count) * share_us, MICROSECONDS / 2)
             cost_us = (self._grant_us + overhead_us / count) / (1 - loss**copy_count)

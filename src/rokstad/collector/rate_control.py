@@ -21,7 +21,7 @@ from rokstad.collector.risk import RiskBudget
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.protocol.beacon import BIAS_UNIT_BITS, Announcement, Bias
-from rokstad.protocol.grants import MAX_SPAN, Grant, GrantKind
+from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.rates import NO_LIMITS, Limits, Mode, StandingGrant
 from rokstad.protocol.records import RateRecord
@@ -182,8 +182,12 @@ class RateController:
 
     def allows_long_blocks(self, address: int) -> bool:
         """Long blocks would delay the complete seconds from which a young model learns."""
-        kind = self._costs[address].kind
-        return kind.settled_share > 0.5 and not kind.is_failing
+        return self._costs[address].kind.settled_share > 0.5
+
+    def allows_trailer(self, address: int) -> bool:
+        """A trailer states an index, and only that of the previous second."""
+        costs = self._costs[address]
+        return costs.interval_seconds == 1 and not costs.has_raw_symbols
 
     def get_report_tag_bits(self) -> int:
         """Return the tag length for a report."""
@@ -306,6 +310,8 @@ class RateController:
                 costs.record_grant(fit.cost_bits, forecast, activity, count)
         if is_whole:
             is_settled = fit.is_settled if fit else self._block_counts[address] > _WARM_UP_BLOCKS
+            # A model that is already good gains less from short blocks than their packets cost.
+            is_settled |= fit is not None and fit.cost_bits < tuning.LONG_BLOCK_BITS * len(samples)
             costs.kind.settled_share += (is_settled - costs.kind.settled_share) / 4
 
     def _record_transfer(self, address: int, transfer: events.Transfer) -> None:
@@ -335,7 +341,7 @@ def _find_stalled_starts(series: Sequence[Series], block_length: int) -> dict[in
     ends = {key: each.prefix_end for key, each in enumerate(series) if each.prefix_end is not None}
     if not ends:
         return {}
-    threshold = median_high(ends.values()) - MAX_SPAN * block_length
+    threshold = median_high(ends.values()) - tuning.FRONTIER_BLOCKS * block_length
     return {
         address: end
         for address, end in ends.items()

@@ -1,11 +1,13 @@
 """The receiver: it keeps every received bit until its block decodes, and reports the outcomes."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
 from rokstad.codec.quantizer import MISSING
-from rokstad.collector import events
+from rokstad.collector import events, tuning
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import BlockId, ReceiverEvent, Refusal, Slot
 from rokstad.collector.grants import LITERAL_BITS
@@ -67,8 +69,8 @@ class Receiver:
         self._decoder, self._statistics = decoder, statistics
         self._receptions: dict[BlockId, Reception] = {}
         self._transfers: dict[BlockId, events.Transfer] = {}
-        # The failed syndromes that wait for neighbours, and until when.
-        self._search_seconds: dict[BlockId, int] = {}
+        # The failed syndromes that wait for neighbours, and their last slots.
+        self._waiting: dict[BlockId, Slot] = {}
         # The models that have learned a delayed block since the waiting ones were searched.
         self._updated_groups: set[Group] = set()
         # By address: the packets that wait until the sensor has stated its rate.
@@ -105,25 +107,36 @@ class Receiver:
         self._statistics.record_packet("alert", payload)
         return events.AlertVerified(address, reading)
 
-    def release_packets(self, address: int) -> Iterator[ReceiverEvent]:
+    def release_packets(self, address: int, second: int) -> Iterator[ReceiverEvent]:
         """Decode or refuse the packets that waited for the sensor to state its rate."""
-        for slot, payload in self._held_packets.pop(address, ()):
+        for held_slot, payload in self._held_packets.pop(address, ()):
+            # Its neighbours' packets may still be held.
+            wait_seconds = tuning.PREDECESSOR_WAIT_SECONDS
+            slot = replace(held_slot, search_second=second, predecessor_seconds=wait_seconds)
             try:
                 yield from self._receive_standing(slot, payload)
             except MalformedPacketError:
                 yield from self._report_progress(slot.block)
 
-    def search_waiting(self, second: int, *, can_request: bool) -> Iterator[ReceiverEvent]:
+    def search_waiting(
+        self, second: int, lacks_predecessor: Callable[[BlockId], bool], *, can_request: bool
+    ) -> Iterator[ReceiverEvent]:
         """Search failed syndromes again, oldest first, so that one retry can resolve a whole run.
 
         If the scheduler `can_request` more bits now, those that have waited enough are reported.
+        An overdue one that `lacks_predecessor` waits longer, since it will probably need no more.
         """
         failure_counts: dict[Group, int] = defaultdict(int)
         for block in sorted(self._receptions):
             if not self._receptions[block].lanes:
                 continue
-            if can_request and self._search_seconds.get(block, second + 1) <= second:
-                del self._search_seconds[block]
+            if (
+                can_request
+                and (slot := self._waiting.get(block))
+                and (waited_seconds := second - slot.search_second) >= 0
+                and (waited_seconds >= slot.predecessor_seconds or not lacks_predecessor(block))
+            ):
+                del self._waiting[block]
                 event = self._search_block(block, is_thorough=True)
                 yield from (event,) if event else self._report_progress(block)
             elif self._updated_groups:
@@ -168,8 +181,8 @@ class Receiver:
         ):
             yield alert
             yield from self._report_progress(block)
-        elif grant and block:
-            yield from self._start_granted_reception(block, grant, payload)
+        elif grant and block and slot.beacon_second is not None:
+            yield from self._start_granted_reception(block, grant, slot.beacon_second, payload)
             yield from self._decode_block(block, slot)
         elif self._rates[slot.address].state is RateState.UNKNOWN:
             self._held_packets.setdefault(slot.address, []).append((slot, payload))
@@ -245,18 +258,22 @@ class Receiver:
             yield events.CommandMissed(address)
 
     def _start_granted_reception(
-        self, block: BlockId, grant: Grant, payload: bytes
+        self, block: BlockId, grant: Grant, second: int, payload: bytes
     ) -> Iterator[ReceiverEvent]:
         address, kind, identity = block.address, grant.terms.kind, self._get_identity(block.address)
-        id_size = uplink.SERIES_ID_BYTES * (kind == GrantKind.INTRODUCTION)
-        validate_field("size", len(payload), id_size + 1)
-        series_id, packet = payload[:id_size], payload[id_size:]
-        if not identity.series_id:
-            identity = identity._replace(series_id=int.from_bytes(series_id))
+        prefix, trailer = b"", None
+        if kind == GrantKind.INTRODUCTION:
+            prefix = payload[: uplink.SERIES_ID_BYTES]
+            identity = identity._replace(series_id=identity.series_id or int.from_bytes(prefix))
+        elif grant.terms.has_trailer:
+            trailer = uplink.read_trailer(payload, uplink.get_trailer_second(grant, second))
+            prefix = trailer.data
+        validate_field("size", len(payload), len(prefix) + 1)
+        packet = payload[len(prefix) :]
         previous = self._get_previous(block) if kind == GrantKind.CONTINUATION else None
-        rate = uplink.get_granted_rate(grant, uplink.read_version_bit(packet))
+        rate = uplink.get_granted_rate(grant, uplink.read_version_bit(packet), len(prefix))
         reception = Reception(
-            block, identity, rate, packet, MISSING if previous is None else previous
+            block, identity, rate, packet, MISSING if previous is None else previous, trailer
         )
         self._start_reception(block, reception, None, len(packet))
         self._record_granted_packet(block, grant, payload)
@@ -297,7 +314,7 @@ class Receiver:
             if event := self._search_block(block, is_thorough=False):
                 yield event
             else:
-                self._search_seconds[block] = slot.search_second
+                self._waiting[block] = slot
             return
         if not reception.missing and self._can_verify(block, reception):
             symbols = self._decoder.decode_message(block, reception, self._intervals[block.address])
@@ -349,15 +366,18 @@ class Receiver:
         if not reception.lanes:
             has_literal = reception.previous == MISSING and self._intervals[block.address] == 1
             body_size = max(len(reception.body) - has_literal * LITERAL_BITS // 8, 0)
+        newest, trailer = None, reception.trailer
+        if trailer and (symbol := trailer.decode_symbol(symbols.item(-1))) is not None:
+            newest = reports.Reading(trailer.second, symbol)
         return events.BlockDecoded(
             block, symbols, reception.identity.series_id, reception.sensor_rate,
-            body_size, transfer, fit,
+            body_size, transfer, fit, newest,
         )  # fmt: skip
 
     def _discard_block(self, block: BlockId) -> None:
         self._receptions.pop(block, None)
         self._transfers.pop(block, None)
-        self._search_seconds.pop(block, None)
+        self._waiting.pop(block, None)
 
     def _report_progress(self, block: BlockId | None) -> Iterator[ReceiverEvent]:
         """Say what an undecoded block has. A reception that can never verify is dropped."""

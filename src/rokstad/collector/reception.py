@@ -16,17 +16,18 @@ from rokstad.protocol.rates import Mode, Rate
 class Reception:
     """A syndrome with its increments in `lanes`, or a message's `body` and its `missing` bytes.
 
-    The constructor takes the first packet, whose tag covers `rate`, and raises
+    The constructor takes the first packet, whose tag covers `rate` and `trailer`, and raises
     MalformedPacketError. A message continues from the `previous` symbol, if that is an index.
     """
 
     def __init__(
         self, block: BlockId, identity: uplink.Identity, rate: Rate, payload: bytes,
-        previous: int = MISSING,
+        previous: int = MISSING, trailer: uplink.Trailer | None = None,
     ) -> None:  # fmt: skip
         coding = rate.coding
         assert coding is not None
         self.identity, self.rate, self.coding, self.previous = identity, rate, coding, previous
+        self.trailer = trailer
         self.max_size = max_size = rate.grant.size if rate.grant else coding.size
         # The rate in the table that has the packet's version bit.
         self.sensor_rate: Rate | None = None

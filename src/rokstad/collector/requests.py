@@ -5,7 +5,7 @@ No request is stored. Each frame derives them from the table, so one that got no
 
 import enum
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -14,13 +14,16 @@ from rokstad.collector.coverage import UNBOUNDED
 from rokstad.collector.events import BlockId, MessageProgress
 from rokstad.collector.rate_table import RateState
 from rokstad.collector.sensor_table import Presence, SensorRow, SensorTable
+from rokstad.collector.sweep import Sweep
 from rokstad.protocol.beacon import AlertAcknowledgement, RateCommand
-from rokstad.protocol.grants import MAX_SPAN, GrantKind
+from rokstad.protocol.grants import GrantKind
 from rokstad.protocol.reports import NEVER_SAMPLED
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 
 # A sensor whose next request starts more block lengths than this before the frontier is behind.
-_FRONTIER_BLOCKS = MAX_SPAN + 2
+_FRONTIER_BLOCKS = tuning.FRONTIER_BLOCKS + 2
+# However long a round takes, a newest reading is requested after this many block lengths.
+_MAX_NEWEST_BLOCKS = 8
 # An urgent block has at least this many seconds.
 _MIN_URGENT_SECONDS = 4
 
@@ -39,11 +42,13 @@ class Need(enum.IntEnum):
     # A command without which a device takes no acknowledgement.
     ADMISSION = enum.auto()
     COMMAND = enum.auto()
+    # Any need from REPORT on, of a sensor that needs many attempts per answer.
+    WEAK_PATH = enum.auto()
     # A block or a retry near the frontier, which most sensors have reached.
     BLOCK = enum.auto()
     # A block of a sensor that is behind the frontier.
     BACKLOG = enum.auto()
-    # A block of a sensor that will probably not answer.
+    # A block of a sensor that will probably not answer, or that is weak.
     PROBE = enum.auto()
     # A block of a sensor beyond its share of the airtime.
     EXCESS = enum.auto()
@@ -72,8 +77,8 @@ class RequestFinder:
     """Derives the requests of one frame, whose blocks can end up to `horizon`.
 
     `second` is the present tick, `frontier` the time up to which a quarter of the sensors are
-    decoded, and `origin` where a series probably starts. `get_max_span` returns the block lengths
-    that suit one packet of a sensor, or 0 if its blocks must end at its next boundary.
+    decoded, and `origin` where a series probably starts. `get_max_length` returns the seconds that
+    suit one packet of a sensor.
     """
 
     table: SensorTable
@@ -83,11 +88,12 @@ class RequestFinder:
     horizon: int
     frontier: int
     origin: int | None
-    skipped_boundaries: range
+    sweep: Sweep
     wait_seconds: int
     newest_interval: float
     urgent_starts: Mapping[int, int]
-    get_max_span: Callable[[SensorRow], int]
+    get_max_length: Callable[[SensorRow], int]
+    allows_trailer: Callable[[int], bool]
     has_standing_grant: Callable[[SensorRow, int], bool]
 
     def iterate_requests(self, row: SensorRow) -> Iterator[Request]:
@@ -116,6 +122,7 @@ class RequestFinder:
         series = row.series
         if (
             self.second - max(series.known_end, row.newest_second) >= self.newest_interval
+            and self.second - series.known_end >= self._get_trailer_interval(row, requests)
             and row.sampled_until is None
             and row.presence is Presence.PRESENT
             and row.rate.series_id
@@ -123,11 +130,21 @@ class RequestFinder:
         ):
             yield self._create_request(Need.NEWEST_READING, row, GrantKind.NEWEST_REPORT)
 
+    def _get_trailer_interval(self, row: SensorRow, requests: Sequence[Request]) -> float:
+        """Return the age up to which the sensor's blocks are expected to bring a newest reading."""
+        has_turn = bool(requests or row.blocks or self.sweep.is_active)
+        has_turn &= all(each.need <= Need.BLOCK for each in requests)
+        if not (has_turn and self.allows_trailer(row.address)):
+            return 0
+        if self.get_max_length(row) <= (length := self.grid.block_length):
+            return 2 * length
+        round_seconds = min(self.sweep.round_seconds, _MAX_NEWEST_BLOCKS * length)
+        return round_seconds + tuning.TRAILER_GRACE_BLOCKS * length
+
     def find_block_request(self, row: SensorRow, first: int) -> Request | None:
         """Return the request for the sensor's next seconds from `first` on, if they are due.
 
-        They end at its next boundary. Far in the past, they end at every second or fourth one,
-        so that the ends stay staggered.
+        They end at its next boundary, or in a backlog where the sweep says.
         """
         series, length = row.series, self.grid.block_length
         if series.held_end is not None:
@@ -141,14 +158,9 @@ class RequestFinder:
             return None
         else:
             start = self.grid.get_boundary(row.address, origin)
-        end = self.grid.get_boundary(row.address, start) + length
         if row.sampled_until is not None and start >= row.sampled_until:
             return None
-        is_skipped = end in self.skipped_boundaries
-        span = self.get_max_span(row) if is_skipped or end + length <= self.second else 0
-        if span:
-            count = min(-sum(divmod(end, length)) % span, (self.second - end) // length)
-            end += length * max(count, is_skipped and span > 1)
+        end = self._choose_end(row, start)
         if (urgent_start := self.urgent_starts.get(row.address, UNBOUNDED)) <= start:
             end = min(end, start + max(start - urgent_start, _MIN_URGENT_SECONDS))
         if end > self.second and (end > self.horizon or self.has_standing_grant(row, end)):
@@ -163,6 +175,19 @@ class RequestFinder:
             end = min([end, *(limit for limit in limits if limit > start)])
             end = row.series.find_unknown(start, end)[-1][1]
         return BlockId(end, row.address, start)
+
+    def _choose_end(self, row: SensorRow, start: int) -> int:
+        """Return the sensor's next boundary after `start`, or a later end in a backlog."""
+        sweep, length = self.sweep, self.grid.block_length
+        boundary = self.grid.get_boundary(row.address, start) + length
+        if not sweep.is_active and boundary >= max(self.frontier - length, sweep.grid_second):
+            return boundary
+        if (max_length := self.get_max_length(row)) <= length:
+            return boundary
+        end = sweep.find_end(row.address, start)
+        if not sweep.is_active and end > self.frontier - 2 * length:
+            end = max(self.grid.get_boundary(row.address, self.frontier - 1), boundary + length)
+        return start + (end - start) // math.ceil((end - start) / max_length)
 
     def _iterate_block_requests(self, row: SensorRow) -> Iterator[Request]:
         """Yield the retries, and the next seconds of the oldest gap, and the urgent ones."""
@@ -206,7 +231,7 @@ class RequestFinder:
             return False
         start = row.series.installed_start
         if row.is_behind:
-            first, block_count = row.series.find_next_unknown(start), MAX_SPAN
+            first, block_count = row.series.find_next_unknown(start), tuning.FRONTIER_BLOCKS
         else:
             first, block_count = self._find_unrequested(row, start), _FRONTIER_BLOCKS
         is_sampled = row.sampled_until is None or first < row.sampled_until
@@ -231,7 +256,7 @@ class RequestFinder:
             need = Need.PRE_INSTALLATION
         elif not (is_ahead or self.table.can_afford(row, missing_us, self.second)):
             need = Need.EXCESS
-        elif self.table.is_unlikely_to_answer(row):
+        elif (row.is_weak and not is_ahead) or self.table.is_unlikely_to_answer(row):
             need = Need.PROBE
         elif row.is_behind and not is_ahead:
             need = Need.BACKLOG
@@ -298,6 +323,8 @@ class RequestFinder:
     def _create_request(
         self, need: Need, row: SensorRow, kind: GrantKind | None = None, ready: int | None = None
     ) -> Request:
+        if row.is_weak and need is not Need.ALERT_ACKNOWLEDGEMENT:
+            need = Need.WEAK_PATH
         if ready is None:
             ready = min(row.answer_seconds.get(kind, -UNBOUNDED), self.second) if kind else 0
         boundary = self.grid.get_boundary(row.address, self.second + 1)

@@ -11,15 +11,16 @@ from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
 from rokstad.collector import events, tuning
 from rokstad.collector.acknowledgements import Acknowledger
 from rokstad.collector.coverage import UNBOUNDED
-from rokstad.collector.events import BlockId, Slot
+from rokstad.collector.events import BlockId, Slot, get_block_id
 from rokstad.collector.frames import FrameBuilder, PlannedFrame, get_max_beacon_size
 from rokstad.collector.grants import FrameContext
-from rokstad.collector.load import HEADER_BYTES, LoadEstimator, choose_span
+from rokstad.collector.load import HEADER_BYTES, LoadEstimator
 from rokstad.collector.pacing import Pacer
 from rokstad.collector.requests import Need, Request, RequestFinder
 from rokstad.collector.sensor_table import OpenBlock, Presence, SensorRow, SensorTable
 from rokstad.collector.service import FrameService, GrantSizer
 from rokstad.collector.standing_grants import StandingLayout
+from rokstad.collector.sweep import Sweep
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import (
     EMPTY_BEACON_BYTES,
@@ -30,7 +31,12 @@ from rokstad.protocol.beacon import (
     RateCommand,
 )
 from rokstad.protocol.duty_cycle import DutyCredit
-from rokstad.protocol.grants import BLOCK_KINDS, MAX_SPAN, GrantKind
+from rokstad.protocol.grants import (
+    BLOCK_KINDS,
+    FIRST_PACKET_MODES,
+    GrantKind,
+    get_max_block_seconds,
+)
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Session
@@ -45,6 +51,10 @@ _INITIAL_SYNC_SECONDS = 12
 _SYNC_PERIOD_BLOCKS = 5
 # A beacon with fewer spare bytes than this may have no room for a command.
 _COMMAND_ROOM_BYTES = 16
+# The bytes that a block of a sweep takes besides its header: its grant and its trailer.
+_SWEEP_FRAMING_BYTES = 3
+# Beyond their share, weak sensors get airtime while the gateway has this share of its duty credit.
+_SPARE_CREDIT_SHARE = 0.4
 # A retired sensor is called for as long as its flash may hold unacknowledged readings.
 _RETIREMENT_SECONDS = 72 * 3600
 # The share of the airtime in which each need goes before the frontier's blocks.
@@ -52,9 +62,10 @@ _SHARES = {
     Need.ALERT_ACKNOWLEDGEMENT: 1.0,
     Need.URGENT_BLOCK: 0.25,
     Need.REPORT: 0.5,
-    Need.NEWEST_READING: 1.0,
+    Need.NEWEST_READING: 0.2,
     Need.SETUP: 0.08,
     Need.ADMISSION: 0.08,
+    Need.WEAK_PATH: 0.05,
 }
 
 
@@ -98,7 +109,8 @@ class Scheduler:
         self._frame_end += second % BEACON_PERIOD_SECONDS + frame_seconds
         self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
         self._frontier, self._frontier_second = second, -UNBOUNDED
-        self._skipped_boundaries, self._answered_us = range(0), 0
+        self._kinds = [sensor.kind for sensor in config.sensors]
+        self._sweep = Sweep(self._grid, self._airtime, 2 * config.max_age)
         self._overflow_second = -UNBOUNDED
         # On a young link, a sensor that has not delivered has probably begun with the others.
         known = [row.series.known for row in table.rows if row.series.known]
@@ -107,7 +119,7 @@ class Scheduler:
             # A call is much shorter than a block, so sensors that may be off are called first.
             self._origin, newest = None, max(each[-1][1] for each in known)
             for row in table.rows:
-                if row.series.known_end < newest - 2 * MAX_SPAN * length:
+                if row.series.known_end < newest - 2 * tuning.FRONTIER_BLOCKS * length:
                     table.set_presence(row, Presence.ABSENT, second)
 
     @property
@@ -176,9 +188,6 @@ class Scheduler:
         )
         self.table.changed.update(addresses)
         self._layout.expire_lease(second)
-        if self._pacer.lag_seconds > BEACON_PERIOD_SECONDS and not self._is_leased(second):
-            self._load.record_backlog_second(self._answered_us)
-        self._answered_us = 0
         for address in addresses if self._is_leased(second) else ():
             row = self.table.rows[address]
             if not (
@@ -211,8 +220,7 @@ class Scheduler:
         if grant and grant.terms.kind == GrantKind.CLAIM:
             return is_answered
         is_due = grant.terms.kind != GrantKind.IDENTITY_REPORT if grant else self._is_standing(row)
-        row.unaccounted_us += (cell_us := self._airtime.get_cell(slot.size))
-        self._answered_us += is_answered * cell_us
+        row.unaccounted_us += self._airtime.get_cell(slot.size)
         # A sensor that is still acquiring the session says nothing about the radio.
         if is_answered or (is_due and not self._sync_count):
             self.table.record_slot(row, slot, self._second, is_answered=is_answered)
@@ -267,13 +275,24 @@ class Scheduler:
                 row = rows[event.address]
         self.table.changed.add(row.address)
 
+    def lacks_predecessor(self, block: BlockId) -> bool:
+        """Return whether a neighbour's block that ends just before `block` is still expected."""
+        first = block.end - tuning.PREDECESSOR_SHARE * (block.end - block.start)
+        kind = self._kinds[block.address]
+        return any(
+            first <= other.end and other < block
+            for row in self.table.rows
+            if row.blocks and self._kinds[row.address] == kind and not row.is_weak
+            for other in row.blocks
+        )
+
     def can_plan(self, second: int) -> bool:
         """Return whether a frame can start in the second after `second`."""
         return second + 1 >= self._frame_end and (second + 1) % BEACON_PERIOD_SECONDS == 0
 
     def plan_frame(self, biases: Sequence[Bias]) -> Beacon | None:
         """Return the beacon that starts the next second, if one is due."""
-        second, pacer = self._second + 1, self._pacer
+        second, pacer, rows = self._second + 1, self._pacer, self.table.rows
         if not self.can_plan(self._second) or self._duty.get_credit(second) <= 0:
             return None
         if self._has_inherited_lease:
@@ -295,10 +314,14 @@ class Scheduler:
         keepalive_seconds = min(
             self._grid.block_length, int(tuning.KEEPALIVE_SHARE * self._lease_seconds)
         )
+        serves_weak = self._duty.get_credit_share(second) > _SPARE_CREDIT_SHARE
+        deadlines = (
+            each.deadline for each in requests if serves_weak or not rows[each.address].is_weak
+        )
         if not (
             self._sync_count
             or second >= self._beacon_second + keepalive_seconds
-            or any(request.deadline <= second for request in requests)
+            or any(deadline <= second for deadline in deadlines)
         ):
             pacer.record_lags([])
             return None
@@ -315,8 +338,12 @@ class Scheduler:
             builder.known_terms,
         )
         self._accrue_credits(requests, second_count)
-        service = FrameService(builder, finder, self._sizer, context, self._credits_us)
-        pacer.record_lags(service.serve_requests(requests))
+        service = FrameService(
+            builder, finder, self._sizer, context, self._credits_us, serves_weak=serves_weak
+        )
+        service.serve_requests(requests)
+        frame = builder.finish_frame(is_filled=pacer.lag_seconds > self._grid.block_length // 2)
+        pacer.record_lags(service.list_lags(frame))
         share = self._max_call_share
         share = share / 2 if service.has_overflowed else share + tuning.MIN_SHARE
         self._max_call_share = min(max(share, tuning.MIN_SHARE), 1.0)
@@ -324,8 +351,9 @@ class Scheduler:
             self._overflow_second = second
         # One round of double blocks saves a packet per sensor, which drains such a lag.
         if pacer.has_steady_lag(second) and self.estimate_load() <= tuning.MAX_LEASED_LOAD:
-            self._skipped_boundaries = range(second - 1 - pacer.lag_seconds, second + second_count)
-        self._commit_frame(frame := builder.finish_frame())
+            self._sweep.grid_second = second + second_count
+        self._update_sweep(frame)
+        self._commit_frame(frame)
         self.frame_seconds = second_count
         return frame.beacon
 
@@ -341,9 +369,14 @@ class Scheduler:
         self._load.record_block(
             size / span if span >= 0.5 else row.body_size, 1 + transfer.retry_count
         )
-        is_on_frontier = block.end >= self._frontier - MAX_SPAN * self._grid.block_length
+        is_on_frontier = (
+            block.end >= self._frontier - tuning.FRONTIER_BLOCKS * self._grid.block_length
+        )
         if is_on_frontier and row.paid_us <= self._second * MICROSECONDS:
             self._pacer.record_block(block, self._second)
+        if event.newest and not row.is_weak:
+            self._sweep.record_trailer(self._second - row.newest_second)
+            row.newest_second = max(event.newest.second, row.newest_second)
         if last_symbol == ABSENT:
             if len(sample_indices := np.flatnonzero(event.symbols != ABSENT)):
                 row.sampled_until = block.start + int(sample_indices[-1]) + 1
@@ -388,7 +421,8 @@ class Scheduler:
             or self.estimate_load() * (1 + 2 * behind_share) > tuning.MAX_LEASED_LOAD
             or self._frontier < second - length - self._max_age
             or any(row.rate.has_unknown_grant for row in changed)
-            or second < self._skipped_boundaries.stop + length * bool(self._skipped_boundaries)
+            or self._sweep.is_active
+            or second < self._sweep.grid_second + length
         ):
             return False
         if self.is_leasing:
@@ -437,32 +471,53 @@ class Scheduler:
             ends = sorted([end for end in prefix_ends if end is not None]) or [self._frontier]
             self._frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
 
-    def _get_max_span(self, row: SensorRow) -> int:
+    def _get_max_length(self, row: SensorRow) -> int:
+        """Return the seconds that suit one packet of the sensor, and at least a block length."""
+        length = self._grid.block_length
         if not self._sizer.allows_long_blocks(row.address):
-            return 0
+            return length
         used_share = self.estimate_load() if self.is_leasing else self._layout.alert_share
-        room_us = max(round(10 * (1 - used_share)), 1) * MICROSECONDS // 10
-        return choose_span(self._airtime, math.ceil(row.body_size), room_us)
+        room_us = round(max(1 - used_share, 0.1) * tuning.MAX_PACKET_SHARE * MICROSECONDS)
+        span = (self._airtime.get_capacity(room_us) - HEADER_BYTES) / max(row.body_size, 0.1)
+        return min(int(span * length), get_max_block_seconds(length)) if span >= 1.5 else length
+
+    def _update_sweep(self, frame: PlannedFrame) -> None:
+        """Fit the length of a backlog's blocks to the throughput of `frame`."""
+        table, grants = self.table, frame.beacon.grants
+        packet_seconds = self._airtime.get_cell(HEADER_BYTES + _SWEEP_FRAMING_BYTES) / MICROSECONDS
+        packet_seconds /= 1 - table.get_miss_probability(frame.beacon.copy_count)
+        if self._sweep.is_active:
+            new_grants = [
+                grant
+                for grant in grants
+                if grant.terms.kind in FIRST_PACKET_MODES
+                and get_block_id(grant) not in table.rows[grant.address].blocks
+            ]
+            last_period = max((each.delay for each in grants), default=0) // BEACON_PERIOD_SECONDS
+            self._sweep.record_frame(
+                (last_period + 1) * BEACON_PERIOD_SECONDS, new_grants, packet_seconds
+            )
+        self._sweep.follow_lag(
+            self._second, self._pacer.lag_seconds, table.reachable_count, packet_seconds,
+            self._get_newest_interval(),
+            is_overloaded=self.estimate_load() > tuning.MAX_LEASED_LOAD,
+        )  # fmt: skip
 
     def _get_newest_interval(self) -> float:
-        """Return the age at which a newest reading is requested, if the link has room for that."""
-        table, frame_seconds = self.table, self._pacer.max_frame_seconds
-        miss_probability = max(table.get_miss_probability(1), 0.01)
+        """Return the age at which a newest reading is requested, if no trailer is expected."""
+        frame_seconds = self._pacer.max_frame_seconds
+        miss_probability = max(self.table.get_miss_probability(1), 0.01)
         attempt_count = math.log(tuning.NEWEST_LATE_PROBABILITY, miss_probability)
         # A report waits for a frame to begin, and a retry can miss the next one.
         lead_seconds = frame_seconds + attempt_count * (frame_seconds + 2 * BEACON_PERIOD_SECONDS)
-        interval = 2 * self._max_age - min(lead_seconds, 0.7 * self._max_age)
-        has_room = self._load.has_room_for_newest(
-            table.reachable_count, len(table.changed) / interval
-        )
-        return interval if has_room else math.inf
+        return 2 * self._max_age - min(lead_seconds, 0.7 * self._max_age)
 
     def _create_finder(self, horizon: int) -> RequestFinder:
         return RequestFinder(
             self.table, self._grid, self._airtime, self._second, horizon, self._frontier,
-            self._origin, self._skipped_boundaries, self._pacer.wait_seconds,
-            self._get_newest_interval(),
-            self.urgent_starts, self._get_max_span, self._has_standing_grant,
+            self._origin, self._sweep, self._pacer.wait_seconds,
+            self._get_newest_interval(), self.urgent_starts, self._get_max_length,
+            self._sizer.allows_trailer, self._has_standing_grant,
         )  # fmt: skip
 
     def _list_requests(self, finder: RequestFinder) -> list[Request]:
@@ -483,7 +538,8 @@ class Scheduler:
                 requests += finder.iterate_requests(row)
             elif row.presence is not Presence.RETIRED:
                 table.set_presence(row, Presence.RETIRED, second)
-            if len(requests) > count or row.alert_second is not None:
+            # The blocks of a sweep do not become due at the sensor's boundaries.
+            if len(requests) > count or row.alert_second is not None or self._sweep.is_active:
                 table.changed.add(address)
         return [each for each in requests if each.block or each.ready_second <= second + 1]
 
@@ -503,6 +559,10 @@ class Scheduler:
             count = len({each.address for each in requests if each.need is need})
             shares[need] = max(count / len(self.table.rows), tuning.MIN_SHARE)
         shares[Need.CALL] = min(shares[Need.CALL], self._max_call_share)
+        # These take many bytes of a beacon for their airtime, and so of the gateway's duty cycle.
+        scale = min(max(self._duty.get_credit_share(self._second) / _SPARE_CREDIT_SHARE, 0.2), 1.0)
+        for need in (Need.NEWEST_READING, Need.WEAK_PATH, Need.PROBE):
+            shares[need] *= scale
         for need, share in shares.items():
             earned_us = share * second_count * MICROSECONDS
             self._credits_us[need] = min(self._credits_us[need], 0.0) + earned_us
@@ -528,7 +588,11 @@ class Scheduler:
         has_commands = any(isinstance(each.announcement, RateCommand) for each in requests)
         extra_size = _COMMAND_ROOM_BYTES * has_commands
         copy_count, size = self._pacer.choose_shape(
-            limits_us, request_count, header_size + extra_size, self.table.loss
+            limits_us,
+            request_count,
+            header_size + extra_size,
+            self.table.loss,
+            self._duty.get_credit_share(second),
         )
         beacon = Beacon(second, self.session, is_sync, self.is_leasing, copy_count)
         builder = FrameBuilder(
@@ -553,15 +617,15 @@ class Scheduler:
                 grant.terms.kind,
                 start_us // MICROSECONDS,
             )
-            block, search_second = None, second + 1
+            block, search_second, predecessor_seconds = None, second + 1, 0
             if kind in BLOCK_KINDS:
-                block = BlockId(grant.end, grant.address, grant.start)
+                block = get_block_id(grant)
                 state = row.blocks.setdefault(block, OpenBlock())
                 state.slot_count, state.packet_count = state.slot_count + 1, state.packet_count + 1
                 table.charge_airtime(row, self._airtime.get_cell(grant.size), self._second)
                 is_backlog = second - grant.end > self._grid.block_length // 2
                 if is_backlog and (pacer.lag_seconds or grant.end < self._frontier - self._max_age):
-                    search_second += round(tuning.BACKLOG_SEARCH_SECONDS * attempt_count**2)
+                    predecessor_seconds = round(tuning.PREDECESSOR_WAIT_SECONDS * attempt_count**2)
                 else:
                     search_second = max(search_second, grant.end + pacer.wait_seconds // 3)
             else:
@@ -573,6 +637,7 @@ class Scheduler:
                 Slot(
                     grant.address, [start_us], grant.size, block, search_second, beacon.second,
                     beacon.copy_count, beacon.session, grant, row.sampled_until,
+                    predecessor_seconds,
                 )
             )  # fmt: skip
             self._frame_end = max(self._frame_end, second + 1)

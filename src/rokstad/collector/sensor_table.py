@@ -73,7 +73,7 @@ class SensorRow:
     rate: RateEntry
     duty: DutyCredit
     answer_count: int
-    # When it last stated its newest reading.
+    # When it last reported its newest reading, or returned from a long absence.
     newest_second: int
     presence: Presence = Presence.PRESENT
     # The current run of empty slots, its start, and the usual length of such a run.
@@ -82,6 +82,9 @@ class SensorRow:
     mean_misses: float = 0.0
     # The share of its slots that stayed empty while other sensors were heard.
     own_loss: float = 0.0
+    # The log-likelihood ratio of a weak path against the link's loss, and the decision.
+    weak_evidence: float = 0.0
+    is_weak: bool = False
     # The frame of the last counted slot. A lost beacon empties all the slots that it grants.
     frame_second: int | None = None
     has_heard_session: bool = False
@@ -129,7 +132,9 @@ class SensorRow:
     def needs_sync(self) -> bool:
         """Whether the sensor may lack the time or the session."""
         is_new = self.miss_count > 2 and not self.has_heard_session
-        return is_new or self.presence is not Presence.PRESENT
+        return is_new or not (
+            self.presence is Presence.PRESENT or (self.is_weak and self.is_reachable)
+        )
 
     def record_block(self, span: float, body_size: float, retry_count: int) -> None:
         """Note a decoded block of `span` block lengths. A short one says little."""
@@ -168,6 +173,7 @@ class SensorTable:
         # The link's current run of empty slots, its start, and its run of answered ones.
         self._miss_count, self._miss_second, self._answer_count = 0, second, 0
         self._outliers: list[int] = []
+        self._weak_count = 0
         # The sensors that became absent with the whole link, until it has recovered.
         self._silenced_rows: list[SensorRow] = []
 
@@ -184,6 +190,9 @@ class SensorTable:
             )
         if row.presence is Presence.PRESENT and not row.miss_count:
             row.miss_second = second
+        if not row.is_reachable and second - row.series.known_end > 2 * self._block_length:
+            # Its first block has a trailer, so a report waits for most of a round.
+            row.newest_second = second - self._block_length // 4
         self.reachable_count -= row.is_reachable
         row.presence = presence
         self.reachable_count += row.is_reachable
@@ -223,7 +232,8 @@ class SensorTable:
             return
         row.frame_second = frame_second
         miss_probability = self.get_miss_probability(slot.copy_count)
-        if row.presence is Presence.PRESENT and not self._miss_count:
+        is_typical = not row.is_weak or 2 * self._weak_count > self.reachable_count
+        if row.presence is Presence.PRESENT and is_typical and not self._miss_count:
             self._slot_count = min(self._slot_count + 1, _LOSS_MEMORY_SLOTS)
             self.loss += ((not is_answered) - miss_probability) / self._slot_count
             self.loss = min(max(self.loss, 0.0), _MAX_LOSS)
@@ -231,6 +241,7 @@ class SensorTable:
         if row.answer_count and self._miss_count <= row.miss_count and self.reachable_count:
             row.own_loss += ((not is_answered) - row.own_loss) / _MEMORY_BLOCKS
             self._outliers += [row.address] * (row.own_loss > (1 + miss_probability) / 2)
+            self._weigh_slot(row, miss_probability, is_answered=is_answered)
         if not is_answered:
             self._answer_count = 0
             self._record_miss(row, second, miss_probability)
@@ -251,6 +262,15 @@ class SensorTable:
         for each in rows:
             if each.presence is not Presence.PRESENT:
                 self.set_presence(each, Presence.PRESENT, frame_second)
+
+    def _weigh_slot(self, row: SensorRow, miss_probability: float, *, is_answered: bool) -> None:
+        """Test sequentially whether the sensor answers only half as often as the others."""
+        usual = max(miss_probability, 0.05)
+        evidence = row.weak_evidence + math.log(0.5 if is_answered else (1 + usual) / 2 / usual)
+        row.weak_evidence = min(max(evidence, 0.0), tuning.WEAK_PATH_EVIDENCE)
+        if row.weak_evidence == (0.0 if row.is_weak else tuning.WEAK_PATH_EVIDENCE):
+            row.is_weak = not row.is_weak
+            self._weak_count += 1 if row.is_weak else -1
 
     def _get_payment_time(self, cell_us: int) -> float:
         return cell_us * self.reachable_count / tuning.MAX_AIRTIME_SHARES

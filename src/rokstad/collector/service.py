@@ -7,13 +7,13 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from rokstad.collector.events import BlockId, MessageProgress, SyndromeProgress
-from rokstad.collector.frames import FrameBuilder
+from rokstad.collector.events import BlockId, MessageProgress, SyndromeProgress, get_block_id
+from rokstad.collector.frames import FrameBuilder, PlannedFrame
 from rokstad.collector.grants import FrameContext
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.requests import Need, Request, RequestFinder
 from rokstad.collector.sensor_table import SensorRow
-from rokstad.protocol.grants import Grant, GrantKind, Terms, get_min_size
+from rokstad.protocol.grants import TRAILER_KINDS, Grant, GrantKind, Terms, get_min_size
 from rokstad.protocol.reports import ORIGIN_REPORT_BITS
 from rokstad.protocol.schedule import RETRY_SECONDS
 from rokstad.protocol.uplink import SERIES_ID_BYTES
@@ -26,6 +26,8 @@ _MIN_FRAGMENT_BYTES = 12
 _REPORT_BITS = 128
 # The bits of the body of a newest reading that is a small index, and of any.
 _NEWEST_BITS = (24, 104)
+# A block that starts this many block lengths ago can have a trailer.
+_TRAILER_AGE_BLOCKS = 1.6
 # The usual size of a command.
 _COMMAND_BYTES = 10
 
@@ -42,6 +44,9 @@ class GrantSizer(Protocol):
     def allows_long_blocks(self, address: int) -> bool:
         """Return whether the sensor's blocks may go beyond its next boundary."""
 
+    def allows_trailer(self, address: int) -> bool:
+        """Return whether a trailer can state the sensor's readings."""
+
     def get_report_tag_bits(self) -> int:
         """Return the tag length for a report."""
 
@@ -50,25 +55,30 @@ class FrameService:
     """Turns requests into the contents of `builder`. `credits_us` has each need's airtime.
 
     A need goes before the frontier's blocks while it has credit, and otherwise after them.
+    Weak sensors get no more than their credit unless it `serves_weak`.
     """
 
     def __init__(
         self, builder: FrameBuilder, finder: RequestFinder, sizer: GrantSizer,
-        context: FrameContext, credits_us: dict[Need, float],
+        context: FrameContext, credits_us: dict[Need, float], *, serves_weak: bool,
     ) -> None:  # fmt: skip
         self._builder, self._finder, self._airtime = builder, finder, finder.airtime
         self._sizer, self._context, self._credits_us = sizer, context, credits_us
+        self._serves_weak = serves_weak
         # By address: the airtime in this frame.
         self._granted_us: Counter[int] = Counter()
         self._blocks: dict[int, list[BlockId]] = {}
+        # The blocks of the frontier. The final frame may lack some of the served ones.
+        self._served_blocks: set[BlockId] = set()
+        self._refused_ends: list[int] = []
         # The sensors whose duty cycle allows no further block in this frame.
         self._exhausted: set[int] = set()
         # Whether a request other than a call was due, and did not fit.
         self.has_overflowed = False
 
-    def serve_requests(self, requests: Iterable[Request]) -> list[int]:
-        """Return for how long each block of the frontier that did not fit has been due."""
-        finder, lags, refusals = self._finder, [], Counter[Need]()
+    def serve_requests(self, requests: Iterable[Request]) -> None:
+        """Add as many of `requests` as fit, and the blocks that follow theirs."""
+        finder, refusals = self._finder, Counter[Need]()
         queue = [
             (int(each.need is Need.BLOCK), each[:4], at, each) for at, each in enumerate(requests)
         ]
@@ -77,7 +87,8 @@ class FrameService:
             tier, key, index, request = heapq.heappop(queue)
             need, row = request.need, finder.table.rows[request.address]
             if not tier and self._credits_us[need] <= 0:
-                heapq.heappush(queue, (2, key, index, request))
+                if self._serves_weak or not row.is_weak:
+                    heapq.heappush(queue, (2, key, index, request))
                 continue
             earlier_us = self._granted_us[row.address]
             if request.block and not self._is_servable(row, request.block):
@@ -87,10 +98,16 @@ class FrameService:
                     continue
                 refusals[need] += request.boundary < finder.horizon - 1 or not request.block
                 is_due = request.ready_second <= finder.second
-                self.has_overflowed |= is_due and need not in (Need.CALL, Need.PROBE)
+                self.has_overflowed |= is_due and need not in (
+                    Need.CALL,
+                    Need.WEAK_PATH,
+                    Need.PROBE,
+                )
                 if need is Need.BLOCK:
-                    lags.append(finder.second - request.boundary)
+                    self._refused_ends.append(request.boundary)
                 continue
+            if need is Need.BLOCK and request.block:
+                self._served_blocks.add(request.block)
             if not tier:
                 self._credits_us[need] -= self._granted_us[row.address] - earlier_us
             if request.block and request.block not in row.blocks:
@@ -98,7 +115,12 @@ class FrameService:
                 if following:
                     tier = int(following.need is Need.BLOCK)
                     heapq.heappush(queue, (tier, following[:4], index, following))
-        return lags
+
+    def list_lags(self, frame: PlannedFrame) -> list[int]:
+        """Return for how long each block of the frontier that `frame` lacks has been due."""
+        granted = set(map(get_block_id, frame.beacon.grants))
+        ends = self._refused_ends + [block.end for block in self._served_blocks - granted]
+        return [self._finder.second - end for end in ends]
 
     def _is_servable(self, row: SensorRow, block: BlockId) -> bool:
         """Return whether `block` is still needed, and within its sensor's duty cycle."""
@@ -160,6 +182,9 @@ class FrameService:
         ):
             return False
         grant = self._sizer.plan_grant(block, progress, self._context, is_urgent=is_urgent)
+        if grant.terms.kind in TRAILER_KINDS and self._needs_trailer(row, block):
+            terms = grant.terms._replace(has_trailer=True)
+            grant = replace(grant, terms=terms, size=max(grant.size + 1, get_min_size(terms)))
         # A packet that few seconds can hold is cut, and increments or fragments complete it.
         if grant.size > (cut_size := self._airtime.get_capacity(builder.max_cell_us * 2 // 3)):
             min_size = get_min_size(grant.terms) + SERIES_ID_BYTES
@@ -168,6 +193,16 @@ class FrameService:
         if is_added := self._add_grant(grant):
             self._blocks.setdefault(row.address, []).append(block)
         return is_added
+
+    def _needs_trailer(self, row: SensorRow, block: BlockId) -> bool:
+        """Return whether the newest reading could be too old before the sensor's next block."""
+        second, length = self._context.second, self._finder.grid.block_length
+        return (
+            self._sizer.allows_trailer(row.address)
+            and second - block.start >= _TRAILER_AGE_BLOCKS * length
+            and second - row.series.known_end >= length // 2
+            and second - block.end >= length // 8
+        )
 
     def _extend_block(self, row: SensorRow, block: BlockId) -> BlockId:
         """Let an urgent block reach the present."""

@@ -6,8 +6,13 @@ from functools import lru_cache
 import msgspec
 import numpy as np
 
-from rokstad.arrays import FloatArray, allocation_free_kernel
-from rokstad.codec.hash_tree import PROFILE_COUNT, TERMINAL_BITS, get_cumulative_weights
+from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel
+from rokstad.codec.hash_tree import (
+    SCALED_PROFILE_COUNT,
+    TAILS,
+    TERMINAL_BITS,
+    get_cumulative_weights,
+)
 from rokstad.collector import tuning
 from rokstad.protocol.fields import get_min_packet_size
 
@@ -21,6 +26,8 @@ _DISCOUNT_BITS = 2.0
 _TOLERATED_BITS = 3.0
 # Late bits still check early symbols, so this much of the margin ideally grows along the block.
 _GROWING_MARGIN_BITS = 10.0
+# Half of the tail margin of a long block goes to this many last symbols.
+_TAIL_MARGIN_WIDTH = 8
 
 
 class Demand(msgspec.Struct, frozen=True, gc=False):
@@ -56,36 +63,54 @@ def get_packet_size(bit_count: float, tag_bits: int) -> int:
     return max(round((1 + tag_bits + bit_count) / 8), get_min_packet_size(tag_bits))
 
 
-@lru_cache(maxsize=16)
+def compute_tail_margins(length: int, block_length: int) -> FloatArray:
+    """Return the part of a long block's margin that goes to its end, where no deficit recovers."""
+    counts = np.arange(length, -1, -1)
+    shares: FloatArray = -np.diff(counts / (counts + _TAIL_MARGIN_WIDTH))
+    return shares * tuning.TAIL_MARGIN_BITS * (length - block_length)
+
+
+@lru_cache(maxsize=512)
 def _get_shares(length: int) -> FloatArray:
-    """Return each profile's share of the bits at each symbol, as [symbol, profile]."""
-    weights = np.array([get_cumulative_weights(length, index) for index in range(PROFILE_COUNT)])
+    """Return each scaled profile's share of the bits at each symbol, as [symbol, profile]."""
+    weights = np.array(
+        [get_cumulative_weights(length, index) for index in range(SCALED_PROFILE_COUNT)]
+    )
     return np.ascontiguousarray((np.diff(weights) / weights[:, -1:]).T)
 
 
 @allocation_free_kernel
 def _fill_penalties(
-    needs: FloatArray, bit_count: float, shares: FloatArray, rows: FloatArray
+    needs: FloatArray, bit_count: float, shares: FloatArray, tails: IntArray, rows: FloatArray
 ) -> None:
-    margin = bit_count
+    margin, length = bit_count, needs.size
     for need in needs:
         margin -= need
     growing = min(max(margin, 0.0), _GROWING_MARGIN_BITS)
-    even, slope = (margin - growing) / needs.size, growing / (needs.size * (needs.size + 1) / 2)
+    even, slope = (margin - growing) / length, growing / (length * (length + 1) / 2)
     # Walking back from the end, `surplus` is what a profile emits in excess of the ideal.
-    surplus, penalties = rows[0], rows[1]
-    for index in range(needs.size - 1, -1, -1):
+    surplus, penalties, ideal_total = rows[0], rows[1], 0.0
+    for index in range(length - 1, -1, -1):
         ideal = needs[index] + even + slope * (index + 1)
-        for profile in range(PROFILE_COUNT):
+        ideal_total, count = ideal_total + ideal, length - index
+        for profile in range(SCALED_PROFILE_COUNT):
             surplus[profile] += shares[index, profile] * bit_count - ideal
+        for profile in range(SCALED_PROFILE_COUNT, penalties.size):
+            moved_count, width = tails[profile - SCALED_PROFILE_COUNT]
+            tail_share = count / (count + width) - count / (length + width)
+            surplus[profile] = min(moved_count, bit_count) * tail_share - ideal_total
+            surplus[profile] += bit_count * count / length
+        for profile in range(penalties.size):
             penalties[profile] = max(penalties[profile], abs(surplus[profile]))
-    for profile in range(PROFILE_COUNT):
+    for profile in range(penalties.size):
         penalties[profile] = penalties[profile] ** 2 / (penalties[profile] + _TOLERATED_BITS)
 
 
-def compute_penalties(needs: FloatArray, bit_count: int) -> FloatArray:
+def compute_penalties(
+    needs: FloatArray, bit_count: int, profile_count: int = SCALED_PROFILE_COUNT
+) -> FloatArray:
     """Return how many of `bit_count` bits each profile wastes on symbols that need `needs`."""
-    rows = np.zeros((2, PROFILE_COUNT))
-    _fill_penalties(needs, float(bit_count - TERMINAL_BITS), _get_shares(len(needs)), rows)
+    rows, spread_count = np.zeros((2, profile_count)), float(bit_count - TERMINAL_BITS)
+    _fill_penalties(needs, spread_count, _get_shares(len(needs)), TAILS, rows)
     penalties: FloatArray = rows[1]
     return penalties

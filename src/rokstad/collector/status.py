@@ -11,6 +11,7 @@ class SensorStatus(msgspec.Struct, frozen=True, gc=False):
 
     `loss` is the fraction of its recent slots that stayed empty, and `airtime_share` the fraction
     of the link's airtime that is reserved for it. The averages are None until they are measured.
+    `has_weak_path` says that it has missed too many slots for the link's loss to explain.
     """
 
     mode: Literal["syndrome", "self_contained", "polled", "unknown"]
@@ -20,6 +21,7 @@ class SensorStatus(msgspec.Struct, frozen=True, gc=False):
     loss: float | None = None
     retries_per_block: float | None = None
     airtime_share: float | None = None
+    has_weak_path: bool = False
 
 
 @dataclass(frozen=True)

@@ -19,8 +19,6 @@ MAX_LEASED_LOAD = 1.1
 MAX_UNSENT_CELL_SHARE = 0.25
 # The share of the airtime up to which a link stays on time.
 USABLE_LOAD = 0.9
-# This share of a cell is expected to stay idle at the end of each second.
-IDLE_CELL_SHARE = 0.5
 # A backlog's frames are long enough for about this many bytes.
 BACKLOG_FRAME_BYTES = 1200
 # What a byte of a beacon's copy costs, relative to a byte of airtime that a lost beacon wastes.
@@ -37,8 +35,31 @@ ABSENCE_PROBABILITY = 0.001
 CALL_BACKOFF = 0.125
 # A sensor is absent, or its link silent, after this many seconds of unanswered slots.
 SILENCE_SECONDS = 20
+# The sensors of the frontier are within this many block lengths of it.
+FRONTIER_BLOCKS = 4
+# A backlog's blocks are at most about this many block lengths long.
+MAX_SWEEP_BLOCKS = 7
+# A long block takes at most this share of the airtime that a second has free.
+MAX_PACKET_SHARE = 0.6
+# A backlog's rounds are so long that newest readings exceed twice `max_age` for this share of time.
+LATE_NEWEST_SHARE = 0.006
+# A round becomes shorter by this multiple of its sensors' mean excess over that share.
+ROUND_GAIN = 2.0
+# Rounds take longer if the backlog would otherwise advance at less than this multiple of real time.
+MIN_SWEEP_SPEED = 1.15
+# A backlog's blocks exceed the block length by at most this multiple of their lag.
+SWEEP_LAG_GAIN = 2
+# The mean payload of a backlog's packets is at most this multiple of the geometric mean of a second
+# and a packet's fixed airtime.
+SWEEP_PAYLOAD_FACTOR = 0.9
+# A sensor is asked for its newest reading once its trailer is this many block lengths overdue.
+TRAILER_GRACE_BLOCKS = 0.4
 # Newest readings are requested so early that loss delays this share beyond twice `max_age`.
 NEWEST_LATE_PROBABILITY = 0.003
+# Filling a second adds at most this share to a packet.
+FILL_SHARE = 0.25
+# A sensor is weak once its empty slots are this much likelier on a weak path, as a logarithm.
+WEAK_PATH_EVIDENCE = 11.0
 
 # Receiver
 
@@ -48,8 +69,10 @@ QUICK_SEARCH_NODES = 12
 THOROUGH_SEARCH_NODES = 130
 # The candidates that a thorough search may test.
 THOROUGH_SEARCH_TESTS = 3
-# A backlog's failed syndrome waits this many seconds for its neighbours, per attempt they need.
-BACKLOG_SEARCH_SECONDS = 4
+# A backlog's failed syndrome waits at most this long for predecessors, on a link without loss.
+PREDECESSOR_WAIT_SECONDS = 10
+# A predecessor of a block ends within this last share of it.
+PREDECESSOR_SHARE = 0.04
 
 # Rate controller
 
@@ -75,6 +98,10 @@ UNTRIED_RATE_COMMANDS = 1.2
 OUTDATED_MODEL_SECONDS = 1.5
 # The margin per symbol that bounds the search's effort in a long block, in bits.
 SEARCH_BITS_PER_SYMBOL = 0.16
+# Of that margin, this much per symbol goes to the block's last symbols.
+TAIL_MARGIN_BITS = 0.05
+# Blocks below this many bits per reading may be long even if their model is young.
+LONG_BLOCK_BITS = 2.5
 # The spread of the bits that decode a block, per mean absolute deviation of its code length.
 DEMAND_SPREAD = 0.65
 # Each increment adds this many mean absolute deviations of the code length.

@@ -7,7 +7,8 @@ from statistics import median_low
 from rokstad.collector.status import SensorStatus
 from rokstad.protocol.inventory import SensorInfo, is_in_service
 
-# A sensor is weak if its loss exceeds the median of its link by this much.
+# A sensor is weak if its loss exceeds the median of its link by this much, and the collector has
+# seen too many of its slots stay empty for chance.
 WEAK_LOSS_MARGIN = 0.25
 # The weak sensors that a summary names, which bounds the number of metric series.
 MAX_LISTED_SENSORS = 5
@@ -42,7 +43,9 @@ def find_weak_sensors(
         if is_in_service(sensor, second) and status.loss is not None
     }
     threshold = median_low(losses.values() or [0]) + WEAK_LOSS_MARGIN
-    weak = (item for item in losses.items() if item[1] >= threshold)
+    weak = (
+        item for item in losses.items() if item[1] >= threshold and statuses[item[0]].has_weak_path
+    )
     return dict(sorted(weak, key=lambda item: -item[1]))
 
 

@@ -155,7 +155,7 @@ def pack_context(second: int, session: Session) -> bytes:
 
 def _compute_mac(key: bytes, second: int, session: Session, body: bytes) -> bytes:
     message = pack_context(second, session) + body
-    return compute_tag(key, b"beacon/3", message, 8 * MAC_BYTES).to_bytes(MAC_BYTES)
+    return compute_tag(key, b"beacon/5", message, 8 * MAC_BYTES).to_bytes(MAC_BYTES)
 
 
 def _get_address_bits(session: Session) -> int:

@@ -26,6 +26,10 @@ class DutyCredit:
         earned_us = max(second + 1 - self._second, 0) * self._rate_us
         return min(self._credit_us + earned_us, self._depth_us)
 
+    def get_credit_share(self, second: int) -> float:
+        """Return how full the bucket is in `second`."""
+        return self.get_credit(second) / self._depth_us
+
     def covers_packet(self, second: int, duration_us: int) -> bool:
         """Return whether the bucket is full, or a packet leaves no debt for a restart to erase."""
         return self.get_credit(second) >= min(duration_us, self._depth_us)

@@ -15,13 +15,18 @@ import msgspec
 from rokstad.codec.hash_tree import MAX_INCREMENTS
 from rokstad.protocol import fields
 from rokstad.protocol.bits import BitReader, BitWriter
+from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import Mode
 from rokstad.protocol.schedule import MAX_FRAME_SECONDS, Rotation
 
 # An adaptive syndrome's `parameter` is its activity offset in this unit.
 OFFSET_UNIT_BITS = 4
 # A granted block is at most this many block lengths long.
-MAX_SPAN = 4
+_MAX_BLOCK_LENGTHS = 8
+# Nor is it longer than this, so that the size of its body fits `BODY_SIZE_BITS`.
+_MAX_BLOCK_SECONDS = 2400
+# The size of the longest trailer.
+MAX_TRAILER_BYTES = 3
 # The size of a claim.
 CLAIM_BYTES = 2
 # The first grant's position is relative to the blocks that ended this long before the beacon.
@@ -34,8 +39,8 @@ _MAX_DISTANCE_SECONDS = 1 << 35
 _HISTORY_LENGTH = 6
 # The unary code of new terms, if as many are known. Later indices have their value plus one.
 _NEW_TERMS_CODE = 2
-# By unary code: the block lengths that a grant covers up to its position, or 0 for any range.
-_SPANS = (1, 0, 4, 2, 3)
+# The width of the profile of a grant that has a range.
+_RANGE_PROFILE_BITS = 7
 
 
 class GrantKind(enum.IntEnum):
@@ -71,21 +76,24 @@ BLOCK_KINDS = frozenset((*FIRST_PACKET_MODES, GrantKind.INCREMENT, GrantKind.FRA
 FIXED_SIZES = {GrantKind.CALL: 1, GrantKind.CLAIM: CLAIM_BYTES}
 REPORT_KINDS = frozenset(GrantKind) - BLOCK_KINDS - FIXED_SIZES.keys()
 _TAG_MODES = FIRST_PACKET_MODES | dict.fromkeys(REPORT_KINDS, Mode.SELF_CONTAINED)
-# The code in place of a kind that changes the tag lengths.
-_TAG_BITS_CODE = len(GrantKind)
+# These kinds can have a trailer.
+TRAILER_KINDS = frozenset(FIRST_PACKET_MODES) - {GrantKind.INTRODUCTION}
+# The code in place of a kind that changes the tag lengths. The one before it is reserved.
+_TAG_BITS_CODE = 14
 
 
 class Terms(NamedTuple):
     """What grants have in common. A field that `kind` does not use is 0.
 
     `parameter` is the lane of an increment, the activity offset of an adaptive syndrome, or 1 for
-    a fragment of a continuation.
+    a fragment of a continuation. A packet that `has_trailer` also states the newest reading.
     """
 
     kind: GrantKind
     tag_bits: int = 0
     profile: int = 0
     parameter: int = 0
+    has_trailer: bool = False
 
 
 class Grant(msgspec.Struct, frozen=True, gc=False):
@@ -105,7 +113,14 @@ class Grant(msgspec.Struct, frozen=True, gc=False):
 
 def get_min_size(terms: Terms) -> int:
     """Return the smallest size that a grant can have."""
-    return fields.get_min_packet_size(terms.tag_bits) if terms.tag_bits else 1
+    if not terms.tag_bits:
+        return 1
+    return fields.get_min_packet_size(terms.tag_bits) + MAX_TRAILER_BYTES * terms.has_trailer
+
+
+def get_max_block_seconds(block_length: int) -> int:
+    """Return the length of the longest block that a grant can have."""
+    return min(_MAX_BLOCK_LENGTHS * block_length, _MAX_BLOCK_SECONDS)
 
 
 class _Order(NamedTuple):
@@ -142,28 +157,29 @@ class GrantCoder:
         self._first_order = (sensor_count // self._length).bit_length() + 1
         self._distance_order = self._first_order - 1 if are_sparse else 0
         self._tag_bits = list(fields.DEFAULT_TAG_BITS)
-        self._delay, self._start, self._end = 0, second - self._length, second
-        # The terms with their span, most recently used first, and the last size of each.
-        self._history: list[tuple[Terms, int]] = []
-        self._sizes: dict[tuple[Terms, int], int] = {}
+        self._delay = 0
+        # The last range that a grant has stated, and the last length of each of the listed terms.
+        self._range: Range | None = None
+        self._lengths: dict[tuple[Terms, bool], int] = {}
+        # The terms and whether they have a range, most recently used first, and their last sizes.
+        self._history: list[tuple[Terms, bool]] = []
+        self._sizes: dict[tuple[Terms, bool], int] = {}
 
-    def locate_grant(self, grant: Grant) -> tuple[int, int]:
-        """Return the position and the span of `grant`. A beacon's positions must not decrease."""
+    def locate_grant(self, grant: Grant) -> tuple[int, bool]:
+        """Return the position of `grant`, which must not decrease, and whether it has a range."""
         index, length = self._indices[grant.address], self._length
         phase = self._members[index][0]
         if grant.terms.kind not in BLOCK_KINDS:
-            return (self._second - phase) // length * self._count + index, 0
-        if (grant.start - phase) % length or (grant.end - phase) % length:
-            return ((grant.start - phase) // length + 1) * self._count + index, 0
-        position = (grant.end - phase) // length * self._count + index
-        return position, (grant.end - grant.start) // length
+            return (self._second - phase) // length * self._count + index, False
+        cycle, offset = divmod(phase - grant.end, length)
+        return index - cycle * self._count, offset > 0 or grant.end - grant.start != length
 
     def write_grants(self, writer: BitWriter, grants: Sequence[Grant]) -> None:
         """Append `grants`. Consecutive calls in one second share an entry."""
         locations, index = [self.locate_grant(grant) for grant in grants], 0
         while index < len(grants):
-            grant, (position, span) = grants[index], locations[index]
-            self._write_grant(writer, grant, position, span)
+            grant, (position, has_range) = grants[index], locations[index]
+            self._write_grant(writer, grant, position, has_range)
             first = index = index + 1
             if grant.terms.kind == GrantKind.CALL:
                 while (
@@ -186,7 +202,7 @@ class GrantCoder:
                     address = self._members[self._position % self._count][1]
                     yield msgspec.structs.replace(grant, address=address)
 
-    def _write_grant(self, writer: BitWriter, grant: Grant, position: int, span: int) -> None:
+    def _write_grant(self, writer: BitWriter, grant: Grant, position: int, has_range: bool) -> None:
         distance, history, terms = position - self._position, self._history, grant.terms
         if history:
             code = distance - (distance <= _SAME_POSITION_CODE) if distance else _SAME_POSITION_CODE
@@ -195,21 +211,27 @@ class GrantCoder:
             writer.write_signed(distance, self._first_order)
         change = grant.delay - self._delay
         writer.write_unary(2 * abs(change) - (change > 0), 2 * MAX_FRAME_SECONDS)
-        key, new_code = (terms, span), min(len(history), _NEW_TERMS_CODE)
+        if has_own_profile := _has_own_profile(terms, has_range):
+            terms = terms._replace(profile=0)
+        key, new_code = (terms, has_range), min(len(history), _NEW_TERMS_CODE)
         if key in history:
             index = history.index(key)
             writer.write_unary(index + (index >= new_code), len(history))
             if terms.kind not in FIXED_SIZES:
-                writer.write_signed(grant.size - self._sizes[key], _get_change_order(terms, span))
+                writer.write_signed(grant.size - self._sizes[key], _get_change_order(*key))
         else:
             writer.write_unary(new_code, len(history))
-            self._write_terms(writer, terms, span)
+            self._lengths.pop(key, None)
+            self._write_terms(writer, terms, has_range)
             if terms.kind not in FIXED_SIZES:
                 writer.write_number(grant.size - get_min_size(terms), _get_size_order(terms))
-        if terms.kind in BLOCK_KINDS and not span:
-            writer.write_signed(grant.start - self._start)
-            writer.write_signed(grant.end - self._end)
-            self._start, self._end = grant.start, grant.end
+        if has_range:
+            end, length = self._predict_range(position, key)
+            writer.write_signed(grant.end - end, 1)
+            writer.write_signed(grant.end - grant.start - length)
+            self._range, self._lengths[key] = (grant.start, grant.end), grant.end - grant.start
+        if has_own_profile:
+            writer.write_bits(grant.terms.profile, _RANGE_PROFILE_BITS)
         if terms.kind == GrantKind.FRAGMENT:
             writer.write_number(grant.offset, 4)
         self._position, self._delay = position, grant.delay
@@ -226,42 +248,54 @@ class GrantCoder:
         fields.validate_field("delay", self._delay, 0, MAX_FRAME_SECONDS - 1)
         code, new_code = reader.read_unary(len(history)), min(len(history), _NEW_TERMS_CODE)
         if code == new_code:
-            terms, span = self._read_terms(reader)
+            terms, has_range = key = self._read_terms(reader)
+            self._lengths.pop(key, None)
             size = FIXED_SIZES.get(terms.kind) or (
                 get_min_size(terms) + reader.read_number(_get_size_order(terms))
             )
         else:
-            terms, span = history[code - (code > new_code)]
+            terms, has_range = key = history[code - (code > new_code)]
             size = FIXED_SIZES.get(terms.kind) or (
-                self._sizes[terms, span] + reader.read_signed(_get_change_order(terms, span))
+                self._sizes[key] + reader.read_signed(_get_change_order(*key))
             )
-        self._remember_terms(
-            (terms, span), fields.validate_field("size", size, get_min_size(terms))
-        )
-        cycle, index = divmod(self._position, self._count)
-        (phase, address), start, end = self._members[index], 0, 0
-        if terms.kind in BLOCK_KINDS:
-            start, end = self._read_range(reader, cycle * self._length + phase, span)
+        self._remember_terms(key, fields.validate_field("size", size, get_min_size(terms)))
+        address = self._members[self._position % self._count][1]
+        start, end = self._read_block(reader, key) if terms.kind in BLOCK_KINDS else (0, 0)
+        if _has_own_profile(terms, has_range):
+            terms = terms._replace(profile=reader.read_bits(_RANGE_PROFILE_BITS))
         offset = reader.read_number(4) if terms.kind == GrantKind.FRAGMENT else 0
         return Grant(address, terms, size, start, end, offset, self._delay)
 
-    def _read_range(self, reader: BitReader, boundary: int, span: int) -> tuple[int, int]:
-        start, end = boundary - span * self._length, boundary
-        if not span:
-            start = self._start = self._start + reader.read_signed()
-            end = self._end = self._end + reader.read_signed()
-        fields.validate_field("length", end - start, 1, MAX_SPAN * self._length)
+    def _get_block(self, position: int) -> Range:
+        """Return the block of one block length that ends at the boundary of `position`."""
+        cycle, index = divmod(position, self._count)
+        boundary = cycle * self._length + self._members[index][0]
+        return boundary - self._length, boundary
+
+    def _predict_range(self, position: int, key: tuple[Terms, bool]) -> tuple[int, int]:
+        """Return the end and the length from which a range is coded."""
+        start, end = self._range or self._get_block(position)
+        return end, self._lengths.get(key, end - start)
+
+    def _read_block(self, reader: BitReader, key: tuple[Terms, bool]) -> Range:
+        (start, end), (_, has_range) = self._get_block(self._position), key
+        if has_range:
+            end, length = self._predict_range(self._position, key)
+            end += reader.read_signed(1)
+            start = end - length - reader.read_signed()
+            self._range, self._lengths[key] = (start, end), end - start
+        fields.validate_field("length", end - start, 1, get_max_block_seconds(self._length))
         fields.validate_field("distance", abs(start - self._second), 0, _MAX_DISTANCE_SECONDS)
         return start, end
 
-    def _remember_terms(self, key: tuple[Terms, int], size: int) -> None:
+    def _remember_terms(self, key: tuple[Terms, bool], size: int) -> None:
         if key in self._history:
             self._history.remove(key)
         self._history.insert(0, key)
         del self._history[_HISTORY_LENGTH:]
         self._sizes[key] = size
 
-    def _write_terms(self, writer: BitWriter, terms: Terms, span: int) -> None:
+    def _write_terms(self, writer: BitWriter, terms: Terms, has_range: bool) -> None:
         kind = terms.kind
         if kind in _TAG_MODES and terms.tag_bits != self._tag_bits[_TAG_MODES[kind]]:
             self._tag_bits[_TAG_MODES[kind]] = terms.tag_bits
@@ -270,35 +304,47 @@ class GrantCoder:
                 fields.write_tag_bits(writer, mode, self._tag_bits[mode])
         writer.write_number(kind, 1)
         if kind in BLOCK_KINDS:
-            writer.write_unary(_SPANS.index(span), MAX_SPAN)
-        if kind == GrantKind.SYNDROME:
+            writer.write_bits(has_range, 1)
+        if kind in TRAILER_KINDS:
+            writer.write_bits(terms.has_trailer, 1)
+        if kind == GrantKind.SYNDROME and not has_range:
             writer.write_bits(terms.profile, fields.PROFILE_BITS)
         elif kind == GrantKind.INCREMENT:
             writer.write_bits(terms.profile > 0, 1)
-            writer.write_bits(terms.profile, fields.PROFILE_BITS * (terms.profile > 0))
+            writer.write_bits(terms.profile, _get_profile_bits(has_range) * (terms.profile > 0))
             writer.write_unary(terms.parameter - 1, MAX_INCREMENTS - 1)
         elif kind == GrantKind.ADAPTIVE_SYNDROME:
             writer.write_number(terms.parameter, 3)
         elif kind == GrantKind.FRAGMENT:
             writer.write_bits(terms.parameter, 1)
 
-    def _read_terms(self, reader: BitReader) -> tuple[Terms, int]:
+    def _read_terms(self, reader: BitReader) -> tuple[Terms, bool]:
         while (code := reader.read_number(1)) == _TAG_BITS_CODE:
             self._tag_bits = [fields.read_tag_bits(reader, mode) for mode in Mode]
-        kind = GrantKind(fields.validate_field("kind", code, 0, _TAG_BITS_CODE))
-        span = _SPANS[reader.read_unary(MAX_SPAN)] if kind in BLOCK_KINDS else 0
+        kind = GrantKind(fields.validate_field("kind", code, 0, max(GrantKind)))
+        has_range = kind in BLOCK_KINDS and bool(reader.read_bits(1))
+        has_trailer = kind in TRAILER_KINDS and bool(reader.read_bits(1))
         profile = parameter = 0
-        if kind == GrantKind.SYNDROME:
+        if kind == GrantKind.SYNDROME and not has_range:
             profile = reader.read_bits(fields.PROFILE_BITS)
         elif kind == GrantKind.INCREMENT:
-            profile = reader.read_bits(fields.PROFILE_BITS * reader.read_bits(1))
+            profile = reader.read_bits(_get_profile_bits(has_range) * reader.read_bits(1))
             parameter = reader.read_unary(MAX_INCREMENTS - 1) + 1
         elif kind == GrantKind.ADAPTIVE_SYNDROME:
             parameter = fields.validate_field("parameter", reader.read_number(3), 0)
         elif kind == GrantKind.FRAGMENT:
             parameter = reader.read_bits(1)
         tag_bits = self._tag_bits[_TAG_MODES[kind]] if kind in _TAG_MODES else 0
-        return Terms(kind, tag_bits, profile, parameter), span
+        return Terms(kind, tag_bits, profile, parameter, has_trailer), has_range
+
+
+def _get_profile_bits(has_range: bool) -> int:
+    return _RANGE_PROFILE_BITS if has_range else fields.PROFILE_BITS
+
+
+def _has_own_profile(terms: Terms, has_range: bool) -> bool:
+    """Return whether the profile follows the range. Long blocks rarely have the same one."""
+    return has_range and terms.kind == GrantKind.SYNDROME
 
 
 def _get_size_order(terms: Terms) -> int:
@@ -306,6 +352,6 @@ def _get_size_order(terms: Terms) -> int:
     return 1 if terms.kind == GrantKind.INCREMENT else 3
 
 
-def _get_change_order(terms: Terms, span: int) -> int:
+def _get_change_order(terms: Terms, has_range: bool) -> int:
     """Return the order of the exponential Golomb code of the change of a size."""
-    return (terms.kind in FIRST_PACKET_MODES) + (span > 1)
+    return (terms.kind in FIRST_PACKET_MODES) + 2 * has_range

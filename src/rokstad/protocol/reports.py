@@ -120,9 +120,7 @@ def compute_report_tag(
     """Return the tag of a report that answers the beacon of `second` and `session`."""
     body = _write_report(BitWriter(), report, second).to_bytes()
     message = pack_context(second, session) + bytes([terms.kind]) + body
-    # Only the origin is new in format 4, so a sensor of format 3 needs no other decoder.
-    has_origin = isinstance(report, SeriesReport) and report.origin is not None
-    return identity.compute_tag(b"report/4" if has_origin else b"report/3", message, terms.tag_bits)
+    return identity.compute_tag(b"report/5", message, terms.tag_bits)
 
 
 def encode_report(report: Report, second: int, tag: int, tag_bits: int) -> bytes:
@@ -156,7 +154,7 @@ def decode_report(payload: bytes, second: int, terms: Terms) -> tuple[int, Repor
 def compute_alert_tag(identity: Identity, reading: Reading) -> int:
     """Return the tag of a reading that crossed a limit."""
     message = _READING.pack(reading.second, reading.symbol)
-    return identity.compute_tag(b"alert/3", message, ALERT_TAG_BITS)
+    return identity.compute_tag(b"alert/5", message, ALERT_TAG_BITS)
 
 
 def encode_alert(address: int, second: int, reading: Reading, tag: int) -> bytes:
@@ -186,7 +184,7 @@ def decode_alert(payload: bytes, second: int) -> tuple[int, Reading]:
 
 def compute_token(identity: Identity, admission_id: int) -> int:
     """Return the proof that the session `admission_id` stores the readings of this device."""
-    return identity.compute_tag(b"admit/3", admission_id.to_bytes(4), TOKEN_BITS)
+    return identity.compute_tag(b"admit/5", admission_id.to_bytes(4), TOKEN_BITS)
 
 
 def encode_claim(address: int) -> bytes:
@@ -199,5 +197,5 @@ def encode_presence(key: bytes, second: int, next_second: int, *, is_displaced: 
 
     It is too short to be authentic, so it only decides what the collector asks for next.
     """
-    digest = compute_tag(key, b"next/3", _READING.pack(second, min(next_second, second)), 7)
+    digest = compute_tag(key, b"next/5", _READING.pack(second, min(next_second, second)), 7)
     return bytes([digest << 1 | is_displaced])

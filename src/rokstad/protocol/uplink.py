@@ -4,8 +4,10 @@
     message:             version bit | 0 | tag | body
     fragmented message:  version bit | 1 | tag | body size | padding | start of the body
     introduction:        series id | message
+    with a trailer:      trailer | syndrome or message
 
-A body is a self-contained block. Increments and fragments have no header.
+A body is a self-contained block. Increments and fragments have no header. A trailer states the
+newest reading, which follows the block in time. It comes first, since only it has a coded length.
 """
 
 from typing import NamedTuple
@@ -13,10 +15,17 @@ from typing import NamedTuple
 from rokstad.arrays import IntArray
 from rokstad.codec.activity import measure_activity
 from rokstad.codec.hash_tree import WEIGHT_UNIT, Layout, encode_lane
+from rokstad.codec.quantizer import INDEX_LIMIT
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol.bits import BitReader, BitWriter, MalformedPacketError
 from rokstad.protocol.fields import BODY_SIZE_BITS, get_min_packet_size
-from rokstad.protocol.grants import FIRST_PACKET_MODES, OFFSET_UNIT_BITS, Grant, GrantKind
+from rokstad.protocol.grants import (
+    FIRST_PACKET_MODES,
+    MAX_TRAILER_BYTES,
+    OFFSET_UNIT_BITS,
+    Grant,
+    GrantKind,
+)
 from rokstad.protocol.rates import NO_EPOCH, Coding, Rate, RateVersion, pack_rate
 
 # The length of a series id.
@@ -25,6 +34,10 @@ SERIES_ID_BYTES = 4
 _MIN_LANE_BITS = 8
 # From this weight on, the activity also says where in the block the information is.
 _MIN_PACED_WEIGHT = 5
+# The order of a trailer's exponential Golomb code.
+_TRAILER_ORDER = 7
+# A trailer states only a difference of a smaller magnitude.
+_TRAILER_LIMIT = 1 << 14
 
 
 class Identity(NamedTuple):
@@ -51,6 +64,40 @@ class Message(NamedTuple):
     body_size: int
 
 
+class Trailer(NamedTuple):
+    """The coded difference of the symbol of `second` from the last symbol of a block."""
+
+    second: int
+    data: bytes
+
+    def decode_symbol(self, last_symbol: int) -> int | None:
+        """Return the symbol of `second`, if the trailer states one."""
+        code = BitReader(self.data).read_number(_TRAILER_ORDER)
+        return last_symbol + (-(code // 2) if code % 2 else code // 2) if code else None
+
+
+def get_trailer_second(grant: Grant, beacon_second: int) -> int:
+    """Return the second whose reading the answer to `grant` states: the one before its cell."""
+    return beacon_second + grant.delay - 1
+
+
+def encode_trailer(second: int, symbol: int, last_symbol: int) -> Trailer:
+    """Return the trailer for the `symbol` of `second`, in a block that ends with `last_symbol`."""
+    writer, difference = BitWriter(), symbol - last_symbol
+    is_stated = (
+        max(abs(symbol), abs(last_symbol)) < INDEX_LIMIT and abs(difference) < _TRAILER_LIMIT
+    )
+    writer.write_number(is_stated * (2 * abs(difference) + (difference <= 0)), _TRAILER_ORDER)
+    return Trailer(second, writer.to_bytes())
+
+
+def read_trailer(payload: bytes, second: int) -> Trailer:
+    """Return the unverified trailer that `payload` starts with. Raises MalformedPacketError."""
+    reader = BitReader(head := payload[:MAX_TRAILER_BYTES])
+    reader.read_number(_TRAILER_ORDER)
+    return Trailer(second, head[: len(head) - reader.remaining_bits // 8])
+
+
 def get_version_bit(version: RateVersion) -> int:
     """Return the on-air form of a version. A sensor's consecutive versions differ in it."""
     return version.counter & 1
@@ -61,27 +108,33 @@ def read_version_bit(payload: bytes) -> int:
     return payload[0] >> 7
 
 
-def get_granted_rate(grant: Grant, version_bit: int) -> Rate:
-    """Return the rate of a granted first packet. Only `version_bit` is of the sensor's own rate."""
-    kind, tag_bits, profile, parameter = grant.terms
-    size = grant.size - SERIES_ID_BYTES * (kind == GrantKind.INTRODUCTION)
+def get_granted_rate(grant: Grant, version_bit: int, prefix_size: int = 0) -> Rate:
+    """Return the rate of a granted first packet. Only `version_bit` is of the sensor's own rate.
+
+    `prefix_size` is that of its series id or trailer.
+    """
+    kind, tag_bits, profile, parameter, _ = grant.terms
     weight = WEIGHT_UNIT * (kind == GrantKind.ADAPTIVE_SYNDROME)
     mode, offset = FIRST_PACKET_MODES[kind], OFFSET_UNIT_BITS * parameter
-    coding = Coding(mode, size, tag_bits, profile, weight, offset)
+    coding = Coding(mode, grant.size - prefix_size, tag_bits, profile, weight, offset)
     return Rate(RateVersion(NO_EPOCH, version_bit), coding)
 
 
 def derive_seed(key: bytes, start: int) -> int:
     """Return the initial hash-tree state of the block at `start`."""
-    return compute_tag(key, b"seed/3", start.to_bytes(8, signed=True), 63)
+    return compute_tag(key, b"seed/5", start.to_bytes(8, signed=True), 63)
 
 
-def compute_block_tag(identity: Identity, start: int, symbols: IntArray, rate: Rate) -> int:
-    """Return the tag of a block's absolute time, its whole `rate` and its symbols."""
+def compute_block_tag(
+    identity: Identity, start: int, symbols: IntArray, rate: Rate, trailer: Trailer | None = None
+) -> int:
+    """Return the tag of a block's absolute time, its whole `rate`, its symbols and `trailer`."""
     assert rate.coding is not None
     context = start.to_bytes(8, signed=True) + pack_rate(rate)
     message = context + symbols.astype("<i8", copy=False).tobytes()
-    return identity.compute_tag(b"block/3", message, rate.coding.tag_bits)
+    if trailer:
+        message += trailer.second.to_bytes(8, signed=True) + trailer.data
+    return identity.compute_tag(b"block/5", message, rate.coding.tag_bits)
 
 
 def count_syndrome_bits(size: int, tag_bits: int) -> int:

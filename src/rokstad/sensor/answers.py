@@ -27,7 +27,7 @@ class AnswerEncoder:
     def draw_number(self, second: int, limit: int) -> int:
         """Return a number below `limit`, independently of other seconds and other devices."""
         message = self._boot_id.to_bytes(2) + second.to_bytes(8, signed=True)
-        return self.identity.compute_tag(b"draw/3", message, 16) % limit
+        return self.identity.compute_tag(b"draw/5", message, 16) % limit
 
     def encode_answer(self, grant: Grant, second: int, settings: Settings) -> bytes | None:
         """Return the answer to a grant in the beacon of `second`."""
@@ -36,7 +36,7 @@ class AnswerEncoder:
             return reports.encode_claim(self._provisioning.address)
         if kind in BLOCK_KINDS:
             if (symbols := self._flash.read_block(grant.start, grant.end)) is not None:
-                return self._encode_granted_block(grant, symbols, settings.rate)
+                return self._encode_granted_block(grant, second, symbols, settings.rate)
             if kind not in FIRST_PACKET_MODES:
                 return None
         elif kind in REPORT_KINDS and (payload := self._encode_report(grant, second, settings)):
@@ -54,12 +54,13 @@ class AnswerEncoder:
         *,
         is_continuation: bool,
         bias_bits: int = 0,
+        trailer: uplink.Trailer | None = None,
     ) -> bytes:
-        """Return the first packet of the block `symbols`."""
+        """Return the first packet of the block `symbols`, whose tag covers `trailer`."""
         version, coding = rate.version, rate.coding
         assert coding is not None
         max_size = rate.grant.size if rate.grant else coding.size
-        tag = uplink.compute_block_tag(self.identity, start, symbols, rate)
+        tag = uplink.compute_block_tag(self.identity, start, symbols, rate, trailer)
         if coding.mode == Mode.SELF_CONTAINED:
             body = self._encode_body(start, symbols, is_continuation=is_continuation)
             return uplink.encode_message(version, coding, tag, body, max_size)
@@ -77,7 +78,9 @@ class AnswerEncoder:
         previous = MISSING if earlier is None else earlier.item()
         return encode_body(symbols, self._provisioning.interval_seconds, previous)
 
-    def _encode_granted_block(self, grant: Grant, symbols: IntArray, own_rate: Rate) -> bytes:
+    def _encode_granted_block(
+        self, grant: Grant, second: int, symbols: IntArray, own_rate: Rate
+    ) -> bytes:
         terms, start = grant.terms, grant.start
         if terms.kind == GrantKind.FRAGMENT:
             body = self._encode_body(start, symbols, is_continuation=bool(terms.parameter))
@@ -87,12 +90,22 @@ class AnswerEncoder:
             layout = Layout(8 * grant.size, terms.profile)
             lane = encode_lane(symbols, layout, seed=seed, lane=terms.parameter)
             return lane.to_bytes(grant.size)
-        rate = uplink.get_granted_rate(grant, uplink.get_version_bit(own_rate.version))
-        is_continuation = terms.kind == GrantKind.CONTINUATION
-        payload = self.encode_block(start, symbols, rate, is_continuation=is_continuation)
+        prefix, trailer = b"", None
         if terms.kind == GrantKind.INTRODUCTION:
-            return self.identity.series_id.to_bytes(uplink.SERIES_ID_BYTES) + payload
-        return payload
+            prefix = self.identity.series_id.to_bytes(uplink.SERIES_ID_BYTES)
+        elif terms.has_trailer:
+            trailer = self._encode_trailer(uplink.get_trailer_second(grant, second), symbols)
+            prefix = trailer.data
+        rate = uplink.get_granted_rate(grant, uplink.get_version_bit(own_rate.version), len(prefix))
+        is_continuation = terms.kind == GrantKind.CONTINUATION
+        return prefix + self.encode_block(
+            start, symbols, rate, is_continuation=is_continuation, trailer=trailer
+        )
+
+    def _encode_trailer(self, second: int, symbols: IntArray) -> uplink.Trailer:
+        newest = self._flash.read_block(second, second + 1)
+        symbol = MISSING if newest is None else newest.item()
+        return uplink.encode_trailer(second, symbol, symbols.item(-1))
 
     def _encode_report(self, grant: Grant, second: int, settings: Settings) -> bytes | None:
         terms = grant.terms
