@@ -8,8 +8,9 @@ from rokstad.collector.link import LinkCollector
 from rokstad.ownership.quorum import QuorumWriter
 from rokstad.protocol.records import Block, RateRecord
 from rokstad.replication import messages
+from rokstad.replication.disk import DiskQueue
 from rokstad.replication.frames import NODE_DECODER, decode_frame
-from rokstad.storage.batches import unpack_records
+from rokstad.storage.batches import pack_records, unpack_records
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND
 from tests.support.simulated_cluster.fixtures import run_cluster
 from tests.support.simulated_cluster.node import GATEWAY_NAME
@@ -110,3 +111,16 @@ def test_read_barrier_waits_for_no_batch():
             )
             cluster.run_for(IMMEDIATE_SECONDS + 0.003)
             assert len(confirmations) == count
+
+
+def test_stalled_disk_refuses_writes_beyond_its_limit_of_bytes():
+    disk, results = DiskQueue(), []
+    records = pack_records([Block(address, 0, 1000, bytes(1000)) for address in range(1000)])
+    disk.submit_write(LINK, records, None, results.append)
+    [stalled] = disk.start_operations()
+    for _ in range(100):
+        disk.submit_write(LINK, records, None, results.append)
+    assert results == [False] * 34
+    disk.finish_operation(stalled)
+    disk.finish_operation(*disk.start_operations())
+    assert results == [False] * 34 + [True] * 67

@@ -142,8 +142,9 @@ class DataPlane:
         """Run the timers. `now` is the machine's monotonic time in seconds."""
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
-        self._side_information.advance_time()
-        links = list(self._shards if self._idle_timer.poll_expiry() else self._active_links)
+        includes_idle = self._idle_timer.poll_expiry()
+        self._side_information.advance_time(includes_idle=includes_idle)
+        links = list(self._shards if includes_idle else self._active_links)
         self._active_links.clear()
         for link in links:
             if shard := self._shards.get(link):

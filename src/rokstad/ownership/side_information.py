@@ -52,6 +52,7 @@ class SideInformation:
         # By link, the predictors that model it.
         self._subscribers: dict[str, list[RemotePredictor]] = {}
         self._exclusive_load_deadline = 0.0
+        self._is_training = False
 
     def apply_configuration(self, configuration: Configuration, owners: Mapping[str, str]) -> None:
         previous, self._configuration, self._owners = self._configuration, configuration, owners
@@ -129,7 +130,10 @@ class SideInformation:
             predictor.receive_history(link, source, reply)
         self._advance_training()
 
-    def advance_time(self) -> None:
+    def advance_time(self, *, includes_idle: bool) -> None:
+        """Run the timers. Without `includes_idle`, they run only while a predictor is trained."""
+        if not (includes_idle or self._is_training):
+            return
         for predictor in list(self._predictors):
             if predictor.remote.is_closed:
                 self._remove_predictor(predictor)
@@ -148,7 +152,7 @@ class SideInformation:
         now = self._runtime.clock.now
         training = [each for each in self._predictors if each.state is not TrainingState.TRAINED]
         busy = {each.remote.worker for each in training if each.state is TrainingState.FITTING}
-        is_loading = False
+        self._is_training, is_loading = bool(training), False
         for predictor in training:
             may_load = not is_loading or now >= self._exclusive_load_deadline
             if predictor.state is TrainingState.QUEUED and may_load:

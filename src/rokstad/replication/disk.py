@@ -12,8 +12,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, LogChunk
-from rokstad.storage.batches import PackedRecord
+from rokstad.protocol.records import Block, LogChunk, StateRecord
+from rokstad.storage.batches import BlockBatch, PackedRecord
 from rokstad.storage.coverage import SensorRange
 from rokstad.storage.errors import StorageError
 from rokstad.storage.identities import IdentityMap
@@ -22,8 +22,11 @@ from rokstad.storage.store import Store
 # Slightly more than the archive's unit of decoding, 32 sensors for one hour.
 MAX_BATCH_READINGS = 120_000
 # Beyond these limits a stalled disk refuses work, so that memory stays bounded.
-_MAX_QUEUED_RECORDS = 80_000
+_MAX_QUEUED_BYTES = 64 << 20
 _MAX_QUEUED_READS = 1024
+# The memory of a queued write with its callback, and that of a record, apart from its payload.
+_WRITE_BYTES = 600
+_RECORD_BYTES = 200
 
 WriteCallback = Callable[[bool], None]
 
@@ -39,7 +42,8 @@ class WriteOperation:
     retained_links: list[str] = field(default_factory=list)
     identities: IdentityMap = field(default_factory=dict)
     callbacks: list[tuple[str, WriteCallback]] = field(default_factory=list)
-    record_count: int = 0
+    # An estimate of the memory that it holds.
+    byte_count: int = 0
     # The time at which the transaction starts, unless another is in progress.
     deadline: float = math.inf
     errors: dict[str, Exception] = field(default_factory=dict)
@@ -135,7 +139,7 @@ class DiskQueue:
         """
         write = self._next_write
         write.deadline = min(write.deadline, self._now + delay_seconds)
-        if write.record_count >= _MAX_QUEUED_RECORDS:
+        if write.byte_count >= _MAX_QUEUED_BYTES:
             callback(False)
             return
         if records or epoch:
@@ -143,7 +147,7 @@ class DiskQueue:
             write.identities[link] = self.identities.get(link, ())
         if epoch:
             write.epochs[link] = epoch
-        write.record_count += len(records) + 1
+        write.byte_count += _WRITE_BYTES + sum(map(_estimate_record_bytes, records))
         write.callbacks.append((link, callback))
 
     def submit_drop(self, link: str, callback: WriteCallback) -> None:
@@ -179,3 +183,11 @@ class DiskQueue:
         else:
             self._is_reading = False
         operation.run_callbacks()
+
+
+def _estimate_record_bytes(record: PackedRecord) -> int:
+    if type(record) is BlockBatch:
+        return _RECORD_BYTES + len(record.headers) + len(record.payloads)
+    if type(record) is Block or type(record) is LogChunk:
+        return _RECORD_BYTES + len(record.payload)
+    return _RECORD_BYTES + (len(record.value) if type(record) is StateRecord else 0)
