@@ -20,6 +20,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from rokstad.client.failover import ResponseFile
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.errors import InvalidInputError
 from rokstad.web.api import limits
@@ -153,6 +154,19 @@ def test_ndjson_stream_waits_at_the_undecoded_reading_and_resumes_there(http):
     ]
     with http.stream("POST", "/api/v1/stream", json={"cursor": checkpoint["cursor"]}) as response:
         assert read_until_waiting(response) == ([], checkpoint)
+
+
+def test_compressed_arrow_stream_has_the_same_rows_in_fewer_bytes(http):
+    def read_first_rows(**parameters):
+        parameters |= {"sensor": "a", "format": "arrow"}
+        with http.stream("GET", "/api/v1/stream", params=parameters) as response:
+            batch = next(each for each in pa.ipc.open_stream(ResponseFile(response)) if len(each))
+            return batch, response.num_bytes_downloaded
+
+    plain_batch, plain_bytes = read_first_rows()
+    batch, byte_count = read_first_rows(compression="zstd")
+    assert batch.equals(plain_batch)
+    assert byte_count < plain_bytes
 
 
 @pytest.mark.parametrize(

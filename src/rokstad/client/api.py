@@ -236,7 +236,8 @@ class Client:
         `start` is a time, "latest" for each sensor's newest reading, or None for its first.
         `cursor` resumes an earlier stream, and replaces all other arguments.
         """
-        body = build_parameters(selectors, start) | {"format": "arrow", "cursor": cursor}
+        body = build_parameters(selectors, start) | {"cursor": cursor}
+        body.update(format="arrow", compression="zstd")
 
         def parse_response(response: httpx.Response) -> Iterator[StreamBatch]:
             reader = pa.ipc.open_stream(ResponseFile(response))

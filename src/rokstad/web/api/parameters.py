@@ -165,6 +165,7 @@ class StreamParameters(SelectionParameters):
     )
     cursor: str | None = Field(None, description="Resumes a stream, with its selection.")
     format: Literal["ndjson", "arrow"] = "ndjson"
+    compression: Literal["zstd"] | None = Field(None, description="Of the buffers of `arrow`.")
     column: _Columns = []
 
     def build_cursor(self, restrict: Callable[[Selection], Selection]) -> Cursor:

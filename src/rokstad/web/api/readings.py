@@ -186,8 +186,9 @@ async def _answer_stream(
     batches = delivery.follow_stream(parameters.build_cursor(scope.restrict_selection), schema)
     # An invalid cursor or selection raises here, before the status line is sent.
     first_batch = await anext(batches)
-    is_arrow = parameters.format == "arrow"
-    encoder = formats.ArrowEncoder(schema) if is_arrow else formats.NdjsonEncoder()
+    encoder: formats.ArrowEncoder | formats.NdjsonEncoder = formats.NdjsonEncoder()
+    if parameters.format == "arrow":
+        encoder = formats.ArrowEncoder(schema, parameters.compression)
     chunks = _encode_stream(delivery.stream_workers, first_batch, batches, encoder)
     return ChunkedResponse(chunks, encoder.media_type, {"X-Accel-Buffering": "no"})
 
@@ -221,7 +222,7 @@ async def _encode_stream(
         while True:
             chunks = encoder.encode_batch(batch.readings, batch.checkpoint)
             if isinstance(encoder, formats.ArrowEncoder):
-                yield b"".join(chunks)  # A memory copy, which costs less than a thread handoff.
+                yield b"".join(chunks)  # Even compressed, a batch takes only a few milliseconds.
             else:
                 async for chunk in _iterate_in_worker(workers, chunks, batch.readings.num_rows):
                     yield chunk
