@@ -70,7 +70,8 @@ def restore_backup(directory: Path, name: str, source_directory: Path) -> Site:
     """Return three stopped nodes, of which one has the old backup and two are empty."""
     site = Site(directory / name, source_directory)
     shutil.copytree(directory / "old/cluster", site.cluster_directory)
-    site.run_command("restore", directory / "old/backup", "cluster/node-00")
+    options = ["--keep-token"] if source_directory == NEW_SOURCE else []
+    site.run_command("restore", directory / "old/backup", "cluster/node-00", *options)
     return site
 
 

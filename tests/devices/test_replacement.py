@@ -85,7 +85,7 @@ def test_readings_of_a_replacement_that_a_restore_has_undone_are_included_by_com
 
     cluster.kill_nodes("node-00")
     cluster.delete_disks("node-00")
-    run_command("restore", backup, node_directory)
+    run_command("restore", backup, node_directory, "--keep-token")
     cluster.start_nodes("node-00")
     cluster.wait_until_healthy()
     run_command(*replacement)

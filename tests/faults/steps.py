@@ -113,7 +113,7 @@ def restore_cluster(cluster: Cluster, rng: random.Random, backups: dict[str, Pat
         damage_disk(cluster, rng, node, "empty")
     for node, path in backups.items():
         damaged = list_corrupt_segments(path, cluster.corrupted_files[node])
-        arguments = "restore", path, cluster.directory / node
+        arguments = "restore", path, cluster.directory / node, "--keep-token"
         output = cluster.processes.run_command(*arguments, may_report_damage=True)
         _check_report(cluster, f"the restore of {node}", output, damaged, damaged)
     cluster.has_outdated_snapshots = True

@@ -29,3 +29,6 @@ def test_refused_command_forces_no_recovery(tmp_path):
         with Administrator(tmp_path, timeout_seconds=60) as administrator:
             added = administrator.add_successor("node-02", "", reserve_base_port(4), is_forced=True)
             assert added.name in administrator.fetch_configuration().nodes
+            assert administrator.new_token_name
+        output = run_command("token", "list", "--cluster", tmp_path).stdout
+        assert output.count("suspended") == 1 and administrator.new_token_name in output

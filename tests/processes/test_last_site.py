@@ -44,7 +44,8 @@ def test_last_site_resumes_and_the_others_stop_when_they_return(scenario, tmp_pa
             assert field.poll() is None
             cluster.start_nodes(*LAST_SITE)
             cluster.wait_until(lambda: len(plan_recovery(directory).copies) == len(LAST_SITE))
-            output = run_command("cluster", "recover", directory, "--give-up=b,c").stdout
+            options = "--give-up=b,c", "--keep-token"
+            output = run_command("cluster", "recover", directory, *options).stdout
             assert "Acknowledged readings may be missing on 2 link(s)" in output
             assert "--replicas 5" in output
             cluster.wait_until_healthy()

@@ -64,7 +64,7 @@ def test_last_node_of_a_shrunk_cluster_does_not_prevail_over_a_restore(tmp_path)
         cluster.delete_disks(B, C)
         shutil.copytree(offline, directory, dirs_exist_ok=True)
         for name in NODES:
-            run_command("restore", backup, directory / name)
+            run_command("restore", backup, directory / name, "--keep-token")
         cluster.start_nodes(*NODES)
         cluster.wait_until_healthy()
 

@@ -10,6 +10,7 @@ from rokstad.configuration.model import Incarnation
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.simulation.live.verification import verify_readings
 from tests.support.cluster import run_command, start_cluster
+from tests.support.edges import EdgeSite
 from tests.support.stopped_node import StoppedNode
 
 A, B, C = NODES = ("node-00", "node-01", "node-02")
@@ -39,6 +40,48 @@ def restore_nodes(cluster, backup, *names):
         run_command("restore", backup, cluster.directory / name)
 
 
+def create_admin_token(cluster):
+    cluster.wait_for_control_plane()
+    run_command("cluster", "create-admin-token", cluster.directory, "admin2", "--save")
+    cluster.wait_until_healthy()
+
+
+def test_old_client_settings_and_a_backup_revive_no_token_and_no_edge(scenario, tmp_path):
+    def get_problem(name):
+        return sites[name].get_link().get("problem") or ""
+
+    directory, backup = tmp_path / "cluster", tmp_path / "backup"
+    with start_cluster(directory, scenario.sensors) as cluster:
+        dams = stolen_dam, intact_dam = sorted({sensor.dam for sensor in scenario.sensors})
+        sites = {dam: EdgeSite(cluster, tmp_path / dam, dam) for dam in dams}
+        run_command("backup", directory / A, "--output", backup)
+        path, revoked = directory / "client.toml", load_client_settings(directory).token
+        offline_text = path.read_text()
+        create_admin_token(cluster)
+        run_command("token", "revoke", "admin", "--cluster", directory)
+        run_command("cluster", "revoke-edge", directory, stolen_dam)
+
+        cluster.kill_nodes(A)
+        cluster.delete_disks(A)
+        path.write_text(offline_text)
+        restore_nodes(cluster, backup, A)
+        for site in sites.values():
+            site.start_edge()
+        cluster.start_nodes(A)
+        create_admin_token(cluster)
+        with pytest.raises(InvalidInputError, match="suspended"):
+            send_query(cluster, revoked)
+        cluster.wait_until(lambda: all("suspended" in get_problem(dam) for dam in dams))
+        assert "reinstate-edge" in run_command("status", "--cluster", directory).stdout
+
+        run_command("cluster", "reinstate-edge", directory, intact_dam)
+        cluster.wait_until(lambda: not get_problem(intact_dam))
+        assert "suspended" in get_problem(stolen_dam)
+        # A replacement under the same name does not make the stolen certificate valid.
+        EdgeSite(cluster, tmp_path / "replacement", stolen_dam)
+        cluster.wait_until(lambda: "not registered" in get_problem(stolen_dam))
+
+
 def test_restore_begins_an_incarnation_that_a_late_disk_joins_only_on_command(scenario, tmp_path):
     directory, backup = tmp_path / "cluster", tmp_path / "backup"
     with start_cluster(directory, scenario.sensors, node_count=3) as cluster:
@@ -64,7 +107,7 @@ def test_restore_begins_an_incarnation_that_a_late_disk_joins_only_on_command(sc
         cluster.delete_disks(A, B)
         restore_nodes(cluster, backup, A)
         cluster.start_nodes(*NODES)
-        cluster.wait_until_healthy()
+        create_admin_token(cluster)
         restored = cluster.read_configuration(A)
         assert restored.incarnation > Incarnation() and restored.retention_days is None
         for secret in (revoked, valid):
@@ -114,9 +157,8 @@ def test_restore_without_a_node_waits_for_the_administrator(scenario, tmp_path):
         assert f"add --give-up {C}" in result.stderr and "2 link(s)" in result.stdout
         for names in (f"{B},{C}", "node-77"):
             run_command("cluster", "recover", directory, "--give-up", names, expected_status=2)
-        assert (
-            "new admin token" in run_command("cluster", "recover", directory, "--give-up", C).stdout
-        )
+        result = run_command("cluster", "recover", directory, "--give-up", C, "--keep-token")
+        assert "new admin token" in result.stdout
         cluster.wait_until_healthy()
         with pytest.raises(InvalidInputError, match="suspended"):
             send_query(cluster, revoked)

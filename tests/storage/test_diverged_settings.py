@@ -35,6 +35,8 @@ def test_empty_node_takes_the_newest_backup_in_any_order(node, tmp_path, is_rele
     for days, expected_days in (1, 1), (3, 3), (2, 3):
         assert node.restore_backup(tmp_path / str(days)) == []
         assert get_state(node) == (expected_days, DiskState.RESTORED)
+    assert node.files.read_kept_token_hash() == ""
+    node.restore_backup(tmp_path / "3", keeps_token=True)
     secret = load_client_settings(node.directory.parent).token
     assert node.files.read_kept_token_hash() == hash_token(secret)
 

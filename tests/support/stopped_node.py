@@ -101,5 +101,5 @@ class StoppedNode:
     def create_backup(self, directory, report_progress=lambda _: None):
         return create_backup(self.directory, directory, report_progress, verify=True).damage
 
-    def restore_backup(self, directory):
-        return restore_backup(directory, self.directory, lambda _: None).damage
+    def restore_backup(self, directory, **options):
+        return restore_backup(directory, self.directory, lambda _: None, **options).damage

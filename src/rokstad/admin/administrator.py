@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from rokstad.admin.creation import list_hosts
 from rokstad.admin.directory import LOOPBACK_HOST, ClusterDirectory, plan_nodes
+from rokstad.admin.recovery import replace_admin_token
 from rokstad.configuration import node_changes
 from rokstad.configuration.drain_delays import describe_drain_delay
 from rokstad.configuration.incarnations import Recovery
@@ -44,6 +45,7 @@ class Administrator:
     """A context manager that keeps the cluster directory in step with its changes."""
 
     def __init__(self, directory: Path, *, timeout_seconds: float = 15.0) -> None:
+        self.new_token_name: str | None = None
         self._directory = ClusterDirectory(directory)
         self._session = ClusterSession(directory, PeerKind.ADMIN, timeout_seconds=timeout_seconds)
         self._runner = asyncio.Runner()
@@ -60,8 +62,14 @@ class Administrator:
         return self._runner.run(self._session.fetch_configuration())
 
     def execute_command(self, command: AnyCommand, *, is_forced: bool = False) -> Configuration:
-        recovery = Recovery(self._directory.read_token_hash()) if is_forced else None
-        return self._runner.run(self._session.execute_command(command, recovery=recovery))
+        """If `is_forced` has suspended the token of client.toml, that gets `new_token_name`."""
+        recovery = Recovery() if is_forced else None
+        configuration = self._runner.run(self._session.execute_command(command, recovery=recovery))
+        token = configuration.tokens.get(self._directory.read_token_hash()) if is_forced else None
+        if token and token.is_suspended:
+            replacement = replace_admin_token(self._session, self._directory, configuration)
+            self.new_token_name = self._runner.run(replacement)
+        return configuration
 
     def resolve_end(self, request: EndRequest) -> int:
         """Return the second at which installations can end without preceding a stored reading."""

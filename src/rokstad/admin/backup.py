@@ -87,13 +87,24 @@ def create_backup(
 
 
 def restore_backup(
-    backup_directory: Path, node_directory: Path, report_progress: ProgressCallback
+    backup_directory: Path,
+    node_directory: Path,
+    report_progress: ProgressCallback,
+    *,
+    keeps_token: bool = False,
 ) -> MergeReport:
     """Add a backup's data to a stopped node, which keeps whatever it has that is newer.
 
-    A node that had no configuration, or that takes the backup's, is marked as restored.
+    A node that had no configuration, or that takes the backup's, is marked as restored. With
+    `keeps_token`, an incarnation that it begins does not suspend the token of client.toml.
     """
     settings = load_settings(node_directory)
+    cluster_directory = ClusterDirectory(settings.directory.parent)
+    token_hash = cluster_directory.read_token_hash() if keeps_token else ""
+    if keeps_token and not token_hash:
+        raise InvalidInputError(
+            f"--keep-token needs a token in {cluster_directory.path}/client.toml"
+        )
     node_store, radio_key = NodeConfigurationStore(settings), read_radio_key(settings.directory)
     node_damage: list[str] = []
     current = read_node_configuration(settings, node_damage)
@@ -146,7 +157,6 @@ def restore_backup(
             "after a restore without them; set them again"
         )
     if is_empty or configuration is not current:
-        token_hash = ClusterDirectory(settings.directory.parent).read_token_hash()
         node_store.save_disk_state(DiskState.RESTORED, token_hash)
         origin = node_store if configuration is current else backup.inventory_store
         node_store.copy_configuration(configuration, origin)

@@ -97,11 +97,25 @@ def plan_recovery(directory: Path, source: str = "") -> RecoveryPlan:
     return RecoveryPlan(source or max(sorted(copies), key=rank_copy), copies)
 
 
-def recover_cluster(directory: Path, plan: RecoveryPlan) -> tuple[Configuration, str | None]:
+def recover_cluster(
+    directory: Path, plan: RecoveryPlan, *, keeps_token: bool = False
+) -> tuple[Configuration, str | None]:
     """Execute `plan`. Return the result, and the name of any new token in client.toml."""
     cluster_directory = ClusterDirectory(directory)
     with cluster_directory.hold_lock():
-        return asyncio.run(_execute_plan(cluster_directory, plan))
+        token_hash = cluster_directory.read_token_hash() if keeps_token else ""
+        return asyncio.run(_execute_plan(cluster_directory, plan, token_hash))
+
+
+async def replace_admin_token(
+    session: ClusterSession, directory: ClusterDirectory, configuration: Configuration
+) -> str:
+    """Write a new admin token to client.toml, and return its name."""
+    secret = generate_token_secret()
+    token = Token(f"admin-{configuration.incarnation.number}", Role.ADMIN, int(time.time()))
+    await session.execute_command(CreateToken(hash_token(secret), token))
+    directory.write_addresses(configuration, secret)
+    return token.name
 
 
 def _open_session(directory: Path) -> "aclosing[ClusterSession]":
@@ -126,12 +140,12 @@ async def _describe_copies(directory: Path) -> dict[str, CopyDescription]:
 
 
 async def _execute_plan(
-    directory: ClusterDirectory, plan: RecoveryPlan
+    directory: ClusterDirectory, plan: RecoveryPlan, kept_token_hash: str
 ) -> tuple[Configuration, str | None]:
     serial_numbers = (
         each for name in plan.silent_nodes for each in directory.list_serial_numbers(name)
     )
-    recovery = Recovery(directory.read_token_hash(), (*plan.silent_nodes,), (*serial_numbers,))
+    recovery = Recovery(kept_token_hash, (*plan.silent_nodes,), (*serial_numbers,))
     async with _open_session(directory.path) as session:
         session.nodes = plan.base.nodes
         session.transport.set_nodes(session.nodes)
@@ -142,10 +156,6 @@ async def _execute_plan(
         directory.write_configurations(await session.fetch_configuration(), session.inventory_data)
         for name in plan.silent_nodes:
             directory.retire_node(name)
-        if recovery.kept_token_hash in first.tokens:
+        if (kept := first.tokens.get(kept_token_hash)) and not kept.is_suspended:
             return first, None
-        secret = generate_token_secret()
-        token = Token(f"admin-{first.incarnation.number}", Role.ADMIN, int(time.time()))
-        await session.execute_command(CreateToken(hash_token(secret), token))
-        directory.write_addresses(first, secret)
-        return first, token.name
+        return first, await replace_admin_token(session, directory, first)

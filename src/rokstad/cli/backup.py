@@ -8,7 +8,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from rokstad.cli.progress import create_progress
-from rokstad.cli.recovery import SUSPENSION_NOTICE, NodeDirectoryArgument, describe_last_change
+from rokstad.cli.recovery import (
+    SUSPENSION_NOTICE,
+    KeepTokenOption,
+    NodeDirectoryArgument,
+    describe_last_change,
+)
 from rokstad.errors import RokstadError
 
 if TYPE_CHECKING:
@@ -38,6 +43,7 @@ def back_up_node(
 def restore_node(
     backup_directory: Annotated[Path, typer.Argument(metavar="BACKUP")],
     node_directory: NodeDirectoryArgument,
+    keep_token: KeepTokenOption = False,
 ) -> None:
     """Add the data in BACKUP to a stopped node. The node's newer data is kept."""
     from rokstad.admin.backup import restore_backup
@@ -45,7 +51,8 @@ def restore_node(
     from rokstad.context.settings import load_settings
     from rokstad.node.control.configuration_store import NodeConfigurationStore
 
-    report = _run_merge(partial(restore_backup, backup_directory, node_directory), backup_directory)
+    restore = partial(restore_backup, backup_directory, node_directory, keeps_token=keep_token)
+    report = _run_merge(restore, backup_directory)
     files = NodeConfigurationStore(load_settings(node_directory))
     if files.read_disk_state() is DiskState.RESTORED:
         change_time = describe_last_change(files.load_configuration())
@@ -57,6 +64,8 @@ def restore_node(
             f"{', and any that are listed below' if report.damage else ''}.\n"
             f"  {SUSPENSION_NOTICE}"
         )
+        if not keep_token:
+            typer.echo("  First run `rokstad cluster create-admin-token DIR NAME --save`.")
     else:
         typer.echo("The node keeps its own settings.")
     _validate_report(report)

@@ -18,9 +18,13 @@ _COPY_INSTRUCTION = "Copy each directory's .pem files to its host. No process ne
 def create_admin_token(
     directory: DirectoryArgument,
     name: Annotated[str, typer.Argument(help="A new name, other than that of the lost token.")],
+    save: Annotated[
+        bool, typer.Option("--save", help="Write it to DIR/client.toml, instead of printing it.")
+    ] = False,
 ) -> None:
     """Create an admin token with the certificate in DIR/admin, and print its secret."""
     from rokstad.admin.administrator import Administrator
+    from rokstad.admin.directory import ClusterDirectory
     from rokstad.alarms.rules import Name
     from rokstad.configuration.model import Role, Token, generate_token_secret, hash_token
     from rokstad.configuration.token_commands import CreateToken
@@ -35,8 +39,11 @@ def create_admin_token(
     secret, author = generate_token_secret(), create_author("")
     token = Token(name, Role.ADMIN, author.recorded_at, author.user)
     with Administrator(directory) as administrator:
-        administrator.execute_command(CreateToken(hash_token(secret), token))
-    typer.echo(secret)
+        configuration = administrator.execute_command(CreateToken(hash_token(secret), token))
+    if save:
+        with (cluster_directory := ClusterDirectory(directory)).hold_lock():
+            cluster_directory.write_addresses(configuration, secret)
+    typer.echo(f"{directory / 'client.toml'} has the new admin token {name}." if save else secret)
 
 
 def renew_certificates(directory: DirectoryArgument) -> None:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,6 +16,7 @@ from rokstad.cli.cluster_options import (
     split_list,
 )
 from rokstad.cli.output import format_cell
+from rokstad.cli.recovery import print_suspension
 from rokstad.configuration.model import Configuration, NodeInfo
 
 if TYPE_CHECKING:
@@ -81,10 +83,9 @@ def drain_node(
     force: ForceOption = False,
 ) -> None:
     """Move a node's replicas and etcd member to other nodes, and wait until they have moved."""
-    from rokstad.admin.administrator import Administrator
     from rokstad.configuration.node_commands import CancelDrain
 
-    with Administrator(directory) as administrator:
+    with _open_administrator(directory) as administrator:
         if cancel:
             administrator.execute_command(CancelDrain(name), is_forced=force)
             typer.echo(f"{name} is active.")
@@ -92,6 +93,19 @@ def drain_node(
             _print_drain_progress(
                 administrator, name, administrator.drain_node(name, is_forced=force)
             )
+
+
+@contextmanager
+def _open_administrator(directory: Path) -> Iterator["Administrator"]:
+    """Finally print the suspension, if --force has begun an incarnation."""
+    from rokstad.admin.administrator import Administrator
+
+    with Administrator(directory) as administrator:
+        try:
+            yield administrator
+        finally:
+            if administrator.new_token_name:
+                print_suspension(directory, administrator.new_token_name)
 
 
 def _monitor_progress(
@@ -129,9 +143,7 @@ def remove_node(
     stopped: StoppedOption = False,
 ) -> None:
     """Drain a node, alive or dead, and then remove it."""
-    from rokstad.admin.administrator import Administrator
-
-    with Administrator(directory) as administrator:
+    with _open_administrator(directory) as administrator:
         _drain_and_remove(administrator, directory, name, is_forced=force, is_stopped=stopped)
     _print_consumer_instruction(directory)
 
@@ -143,11 +155,10 @@ def remove_zone(
     stopped: StoppedOption = False,
 ) -> None:
     """Give up a zone: rebuild its replicas in the other zones, and remove all its nodes."""
-    from rokstad.admin.administrator import Administrator
     from rokstad.configuration.node_changes import list_zone_nodes
     from rokstad.configuration.node_commands import DrainZone
 
-    with Administrator(directory) as administrator:
+    with _open_administrator(directory) as administrator:
         configuration = administrator.execute_command(DrainZone(zone, force), is_forced=force)
         for name in list_zone_nodes(configuration, zone):
             _drain_and_remove(administrator, directory, name, is_forced=force, is_stopped=stopped)
@@ -185,9 +196,7 @@ def replace_node(
     force: ForceOption = False,
 ) -> None:
     """Add a node in the same zone, wait until it runs, and remove the old one."""
-    from rokstad.admin.administrator import Administrator
-
-    with Administrator(directory) as administrator:
+    with _open_administrator(directory) as administrator:
         added = administrator.add_successor(name, host, base_port, is_forced=force)
         print_start_commands(directory, [added])
         for _ in _monitor_progress(administrator, name, administrator.poll_join(added.name)):

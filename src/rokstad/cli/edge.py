@@ -94,3 +94,18 @@ def revoke_edge(
     if not keep_keys:
         listing = ", ".join(map(format_cell, links))
         typer.echo(f"Provision the gateways and sensors of these links again: {listing}")
+
+
+def reinstate_edge(
+    directory: DirectoryArgument,
+    names: Annotated[list[str], typer.Argument(help="Edge collectors that had not been revoked.")],
+    reason: _ReasonOption = "",
+) -> None:
+    """Accept edge collectors again, after a restore or a forced recovery has suspended them."""
+    from rokstad.admin.administrator import Administrator
+    from rokstad.configuration.edges import ReinstateEdge
+
+    with Administrator(directory) as administrator:
+        for name in names:
+            administrator.execute_command(ReinstateEdge(name, create_author(reason)))
+            typer.echo(f"{format_cell(name)} is reinstated.")

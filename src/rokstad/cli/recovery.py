@@ -14,9 +14,15 @@ if TYPE_CHECKING:
 NodeDirectoryArgument = Annotated[
     Path, typer.Argument(metavar="NODE", help="A node's directory, such as DIR/node-00.")
 ]
+KeepTokenOption = Annotated[
+    bool,
+    typer.Option(
+        "--keep-token", help="Do not suspend the token of client.toml, which was never revoked."
+    ),
+]
 SUSPENSION_NOTICE = (
-    "All tokens but that of client.toml are suspended. For each that had not been revoked, run "
-    "`rokstad token reinstate NAME`."
+    "The earlier tokens and edge collectors are suspended. For each that had not been revoked, run "
+    "`rokstad token reinstate NAME` or `rokstad cluster reinstate-edge DIR NAME`."
 )
 
 _MAX_LISTED_LINKS = 10
@@ -36,6 +42,7 @@ def recover_cluster(
             "--from", metavar="NODE", help="Keep this node's settings.", show_default="the newest"
         ),
     ] = "",
+    keep_token: KeepTokenOption = False,
 ) -> None:
     """Continue on the nodes that answer, after the loss of a majority of the nodes or disks.
 
@@ -46,11 +53,9 @@ def recover_cluster(
     plan = recovery.plan_recovery(directory, source)
     _print_plan(plan)
     plan.validate_given_up([name for name in split_list(give_up) if name])
-    configuration, token_name = recovery.recover_cluster(directory, plan)
+    configuration, token_name = recovery.recover_cluster(directory, plan, keeps_token=keep_token)
     typer.echo(f"Incarnation {configuration.incarnation} runs on {', '.join(configuration.nodes)}.")
-    if token_name:
-        typer.echo(f"{directory / 'client.toml'} has the new admin token {token_name}.")
-    typer.echo(SUSPENSION_NOTICE)
+    print_suspension(directory, token_name)
     if configuration.replica_count < plan.base.replica_count:
         typer.echo(
             f"Each link has {configuration.replica_count} replica(s). Add nodes, and then run "
@@ -67,6 +72,13 @@ def rejoin_node(node_directory: NodeDirectoryArgument) -> None:
         "Start the node. It gives up its own settings once it reaches the cluster, which then "
         "copies the readings that only this disk has."
     )
+
+
+def print_suspension(directory: Path, new_token_name: str | None) -> None:
+    """Print what a new incarnation has suspended, and the remedy."""
+    if new_token_name:
+        typer.echo(f"{directory / 'client.toml'} has the new admin token {new_token_name}.")
+    typer.echo(SUSPENSION_NOTICE)
 
 
 def describe_last_change(configuration: "Configuration") -> str:

@@ -17,7 +17,7 @@ EDGES_KEY = "edges/1"
 # The log is part of the configuration, which every change sends to every node.
 _MAX_EVENT_COUNT = 1000
 
-EdgeAction = Literal["provisioned", "spool_abandoned", "returned", "revoked"]
+EdgeAction = Literal["provisioned", "spool_abandoned", "returned", "revoked", "reinstated"]
 
 
 class EdgeInfo(msgspec.Struct, frozen=True):
@@ -27,6 +27,8 @@ class EdgeInfo(msgspec.Struct, frozen=True):
     links: tuple[str, ...]
     # An operator has given up the spool, and the edge has not reported since.
     is_abandoned: bool = False
+    # A new incarnation may have undone its revocation. Owners refuse it, but await its spool.
+    is_suspended: bool = False
 
 
 class EdgeEvent(msgspec.Struct, frozen=True):
@@ -57,7 +59,7 @@ def read_edges(configuration: Configuration) -> EdgeRegister:
 
 
 class ProvisionEdge(Command, frozen=True):
-    """Adds an edge, or links to one. An existing edge keeps its credential."""
+    """Adds an edge, or links to one. An existing edge keeps its credential, unless suspended."""
 
     name: str
     credential: str
@@ -74,6 +76,8 @@ class ProvisionEdge(Command, frozen=True):
                 f"edge collector {self.name!r} has the key of link {min(removed)!r} and may hold "
                 "its readings; include that link, or run `rokstad cluster revoke-edge` first"
             )
+        if edge.is_suspended:
+            edge = replace(edge, credential=self.credential, is_suspended=False)
         event = EdgeEvent(self.name, "provisioned", self.author)
         return _change_edge(configuration, event, replace(edge, links=tuple(sorted({*self.links}))))
 
@@ -116,7 +120,25 @@ class RevokeEdge(Command, frozen=True):
         return _change_edge(configuration, EdgeEvent(self.name, "revoked", self.author), None)
 
 
-EdgeCommand = ProvisionEdge | AbandonSpool | RevokeEdge
+class ReinstateEdge(Command, frozen=True):
+    """Accepts the certificates of a suspended edge again."""
+
+    name: str
+    author: Author
+
+    def apply_to(self, configuration: Configuration) -> Configuration:
+        edge = replace(read_edges(configuration).get_edge(self.name), is_suspended=False)
+        return _change_edge(configuration, EdgeEvent(self.name, "reinstated", self.author), edge)
+
+
+EdgeCommand = ProvisionEdge | AbandonSpool | RevokeEdge | ReinstateEdge
+
+
+def suspend_edges(configuration: Configuration) -> Configuration:
+    """Refuse every edge's certificates until it is reinstated."""
+    register = read_edges(configuration)
+    edges = {name: replace(edge, is_suspended=True) for name, edge in register.edges.items()}
+    return _write_edges(configuration, replace(register, edges=edges)) if edges else configuration
 
 
 def record_return(configuration: Configuration, name: str, author: Author) -> Configuration:
@@ -137,6 +159,10 @@ def _change_edge(
 ) -> Configuration:
     register = read_edges(configuration)
     edges = {name: each for name, each in (register.edges | {event.name: edge}).items() if each}
-    register = EdgeRegister(edges, (*register.events, event)[-_MAX_EVENT_COUNT:])
+    events = (*register.events, event)[-_MAX_EVENT_COUNT:]
+    return _write_edges(configuration, EdgeRegister(edges, events))
+
+
+def _write_edges(configuration: Configuration, register: EdgeRegister) -> Configuration:
     documents = configuration.documents | {EDGES_KEY: msgspec.msgpack.encode(register)}
     return replace(configuration, documents=documents)

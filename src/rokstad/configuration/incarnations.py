@@ -11,6 +11,7 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
+from rokstad.configuration.edges import suspend_edges
 from rokstad.configuration.lineage import advance_generation
 from rokstad.configuration.local_copy import ConfigurationCopy, CopyUpdate, DiskState
 from rokstad.configuration.model import Configuration, Incarnation
@@ -39,7 +40,7 @@ _REPLICA_SET_VERSION_SHIFT = 10
 class Recovery(msgspec.Struct, frozen=True):
     """The operator's choices for a new incarnation."""
 
-    # The hash of the one token that is not suspended.
+    # The hash of a token that the operator knows to be unrevoked, and that is not suspended.
     kept_token_hash: str = ""
     # The nodes that are removed without a drain, and the serial numbers of their certificates.
     given_up_nodes: tuple[str, ...] = ()
@@ -113,14 +114,14 @@ def create_first_generation(
 ) -> Configuration:
     """Return the successor of `base` in `incarnation`.
 
-    A lost generation may have revoked any token, or changed any replica set. So the tokens are
-    suspended, and the sets get higher versions than a gateway can have seen.
+    A lost generation may have revoked any token or edge, or changed any replica set. So those
+    are suspended, and the sets get higher versions than a gateway can have seen.
     """
     if recovery.given_up_nodes:
         base = _give_up_nodes(base, recovery.given_up_nodes)
     version = incarnation.number << _REPLICA_SET_VERSION_SHIFT | 1
     first = replace(
-        base,
+        suspend_edges(base),
         placements={
             link: ReplicaSet(each.members, version=version)
             for link, each in base.placements.items()

@@ -24,6 +24,8 @@ def add_edges(
 def _create_view(
     name: str, edge: EdgeInfo, links: list[str], statuses: list[SpoolStatus]
 ) -> EdgeView:
+    if edge.is_suspended:
+        return EdgeView(name, links, "suspended")
     if not statuses:
         return EdgeView(name, links, "abandoned" if edge.is_abandoned else "unreachable")
     state: EdgeState = "collecting" if any(each.is_collecting for each in statuses) else "standby"
@@ -42,6 +44,11 @@ def _create_view(
 
 
 def _list_problems(view: EdgeView, statuses: list[SpoolStatus]) -> Iterator[str]:
+    if view.state == "suspended":
+        yield (
+            "is suspended, since the cluster was restored or recovered; run `rokstad cluster "
+            "reinstate-edge`, or if it had been revoked, `revoke-edge`"
+        )
     if view.state == "unreachable":
         yield "does not report; it may be collecting, or be down"
     if not all(each.has_current_key for each in statuses):

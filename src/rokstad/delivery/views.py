@@ -187,7 +187,7 @@ class NodeView:
     is_joining: bool = False
 
 
-EdgeState = Literal["standby", "collecting", "uploading", "unreachable", "abandoned"]
+EdgeState = Literal["standby", "collecting", "uploading", "unreachable", "abandoned", "suspended"]
 
 
 @dataclass(slots=True)

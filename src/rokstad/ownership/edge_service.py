@@ -92,6 +92,8 @@ class EdgeService:
         name = self.names.get(link)
         if name is None or self.register.edges[name].credential != get_credential(peer):
             return f"this edge collector is not registered for link {link[:80]!r}"
+        if self.register.edges[name].is_suspended:
+            return "this edge collector is suspended, since the cluster was restored or recovered"
         return None
 
     def write_records(
