@@ -11,7 +11,7 @@ import pytest
 
 from rokstad.errors import InvalidInputError
 from rokstad.importer.conversion import import_recordings
-from rokstad.importer.options import ImportOptions
+from rokstad.importer.options import ImportOptions, SpellingPolicy
 
 FIRST, SECOND = "2024-03-13 15:00", "2024-03-13 16:00"
 ONE_SERIES = [{FIRST: 1.5, SECOND: 2.5}]
@@ -465,3 +465,107 @@ def test_overflow_code_is_missing_in_single_precision(tmp_path):
     pq.write_table(table, tmp_path / "a.parquet")
     result = import_recordings([tmp_path / "a.parquet"], tmp_path / "out", ImportOptions())
     assert any("as a missing value in 1 cells" in note for note in result.notes)
+
+
+def format_table(header, rows, minutes=None):
+    times = (
+        datetime.fromisoformat(FIRST) + timedelta(minutes=i) for i in minutes or range(len(rows))
+    )
+    lines = (",".join(map(str, (time, *row))) for time, row in zip(times, rows, strict=True))
+    return "\n".join([f"time,{header}", *lines, ""])
+
+
+_RANDOM = np.random.default_rng(1)
+LOADS = {7: 410.5, 12: 250.5, 31: 640.5, 40: 300.5}
+
+
+@pytest.mark.parametrize(
+    ("anchors", "spread", "is_grouped"),
+    [
+        ([7, 12] * 2, 1, False),
+        ([7, 12, 31] * 3, 1, True),
+        ([7, 12, 31, 40] * 10, 0, False),
+        (np.concatenate([_RANDOM.permutation(list(LOADS)) for _ in range(3)]), 1, False),
+        (_RANDOM.choice(list(LOADS), 60, p=[0.4, 0.3, 0.2, 0.1]), 1, False),
+    ],
+)
+@pytest.mark.parametrize("options", [{}, {"value_column": "Load"}])
+def test_integers_that_behave_like_ids_need_an_option(
+    import_series, anchors, spread, is_grouped, options
+):
+    minutes = sorted(range(len(anchors)), key=lambda index: anchors[index] * is_grouped)
+    rows = [(anchors[i], 0.25 + spread * LOADS[anchors[i]] + i * i % 7) for i in minutes]
+    text = format_table("Anchor,Load", rows, minutes)
+    with pytest.raises(InvalidInputError, match="--sensor-column Anchor if it is, --include"):
+        import_series(text, **options)
+    series = import_series(text, sensor_columns=("Anchor",), interval=60, **options)
+    assert sorted(map(len, series)) == sorted(np.unique(anchors, return_counts=True)[1])
+    assert len(import_series(text, include=("Anchor",), **options)) == 2
+
+
+@pytest.mark.parametrize("row_count", [12, 40, 2000])
+@pytest.mark.parametrize("name", ["Counts", "Pump", "Humidity", "Rain", "Flicker", "Minute"])
+def test_integer_readings_need_no_option(import_series, name, row_count):
+    random, index = np.random.default_rng(row_count), np.arange(row_count)
+    integers = {
+        "Counts": random.integers(2040, 2048, row_count),
+        "Pump": index // 5 % 2,
+        "Humidity": 60 + random.integers(-2, 3, row_count).cumsum(),
+        "Rain": random.poisson(0.5, row_count),
+        "Flicker": random.integers(20, 22, row_count),
+        "Minute": index % 60,
+    }[name]
+    levels = 0.125 + (integers * 3 if name in ("Counts", "Pump") else random.random(row_count))
+    text = format_table(f"{name},Level", list(zip(integers, levels, strict=True)))
+    assert len(import_series(text)) == 2
+
+
+@pytest.mark.parametrize("spelling", ["pz-1", "PZ1", "PZ 1", "PZ_1.", "PZ\u20131"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "time,tag,value\n{},{name},{}\n",
+        "time,station,a\n{},{name},{}\n",
+        "time,{name}\n{},{}\n",
+        "Well: {name}\ntime,a\n{},{}\n",
+    ],
+)
+def test_two_spellings_of_an_id_need_an_option(import_series, template, spelling):
+    first = template.format(FIRST, 1.5, name="PZ-1")
+    texts = first, template.format(SECOND, 2.5, name=spelling)
+    with pytest.raises(InvalidInputError, match="--similar-ids join"):
+        import_series(*texts)
+    assert import_series(*texts, similar_ids=SpellingPolicy.JOIN) == ONE_SERIES
+    assert import_series(*texts, similar_ids=SpellingPolicy.SEPARATE) == TWO_SERIES
+    simultaneous = template.format(FIRST, 2.5, name=spelling)
+    assert import_series(first, simultaneous) == [{FIRST: 1.5}, {FIRST: 2.5}]
+
+
+@pytest.mark.parametrize(
+    "names", [("P1.1", "P11"), ("X+", "X-"), ("007", "7"), ("a (mS)", "a (ms)")]
+)
+def test_similar_ids_with_a_meaningful_difference_need_no_option(import_series, names):
+    texts = f"time,{names[0]}\n{FIRST},1.5\n", f"time,{names[1]}\n{SECOND},2.5\n"
+    assert import_series(*texts) == TWO_SERIES
+
+
+@pytest.mark.parametrize(
+    ("above", "last", "is_kept"),
+    [
+        ("412.5", "413.5", True),
+        ("10.25", "9.75", True),
+        ("412", "413", True),
+        ("412.5", "41", False),
+        ("412.25", "413.2", False),
+        ("412", "41", False),
+        ("1.5E-05", "2.5", False),
+    ],
+)
+def test_last_cell_of_a_campbell_table_is_kept_if_it_is_complete(
+    import_series, above, last, is_kept
+):
+    text = (
+        f'"TOA5","Crest"\n"TIMESTAMP","a"\n"TS","m"\n"","Smp"\n"{FIRST}",{above}\n"{SECOND}",{last}'
+    )
+    (series,) = import_series(text)
+    assert series.get(SECOND) == (float(last) if is_kept else None)

@@ -9,7 +9,7 @@ from typer import Option
 from rokstad.cli.progress import create_progress
 from rokstad.formats.delimited import DEFAULT_ENCODING, TextEncodingError
 from rokstad.formats.number_text import DecimalSeparator
-from rokstad.importer.options import ConflictPolicy, ImportOptions
+from rokstad.importer.options import ConflictPolicy, ImportOptions, SpellingPolicy
 
 
 def import_files(
@@ -63,6 +63,9 @@ def import_files(
     on_conflict: Annotated[
         ConflictPolicy, Option(help="Which of two values for one sensor and time to keep.")
     ] = ConflictPolicy.ERROR,
+    similar_ids: Annotated[
+        SpellingPolicy, Option(help="Whether ids such as PZ-1 and pz1 are one sensor.")
+    ] = SpellingPolicy.ERROR,
     encoding: Annotated[
         str, Option(help="Text encoding, such as cp1252 or utf-16.", show_default="UTF-8")
     ] = DEFAULT_ENCODING,
@@ -85,6 +88,7 @@ def import_files(
         skip_invalid_rows=skip_invalid_rows,
         pad_short_rows=pad_short_rows,
         on_conflict=on_conflict,
+        similar_ids=similar_ids,
         interval=interval,
         keep_interval=keep_interval,
         start=start,

@@ -72,7 +72,7 @@ def import_recordings(
     if options.sensors is not None:
         _validate_input(options.sensors, output_directory, settings)
     notes: list[str] = []
-    parts = group_by_sensor(series, notes)
+    parts = group_by_sensor(series, options.similar_ids, notes)
     sensors = _create_inventory(parts, options, notes)
     grid = plan_grid(series, len(sensors), options, notes)
     report_path = output_directory / IMPORT_REPORT_NAME

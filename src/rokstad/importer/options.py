@@ -23,6 +23,14 @@ class ConflictPolicy(StrEnum):
     LAST = "last"
 
 
+class SpellingPolicy(StrEnum):
+    """The treatment of sensor ids that differ only in case, spaces or punctuation."""
+
+    ERROR = "error"
+    JOIN = "join"
+    SEPARATE = "separate"
+
+
 @dataclass(frozen=True)
 class ImportOptions:
     """None means that the value is inferred from the files, or that there is no bound."""
@@ -41,6 +49,7 @@ class ImportOptions:
     skip_invalid_rows: bool = False
     pad_short_rows: bool = False
     on_conflict: ConflictPolicy = ConflictPolicy.ERROR
+    similar_ids: SpellingPolicy = SpellingPolicy.ERROR
     interval: float | None = None
     keep_interval: bool = False
     start: str | None = None

@@ -1,18 +1,27 @@
 """Which series belong to one sensor, and its id."""
 
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Callable
 from itertools import pairwise
 
+import numpy as np
+
 from rokstad.errors import InvalidInputError
 from rokstad.importer.mapping import format_options
+from rokstad.importer.options import SpellingPolicy
 from rokstad.importer.series import Series
 from rokstad.importer.table import format_names
-from rokstad.protocol.spellings import normalize_spelling
+
+_SEPARATOR_PATTERN = re.compile(r"[\s_.,:;/()#\u2010-\u2015-]+")
+# Between digits a separator has a meaning: PZ-1.1 is not PZ-11.
+_DIGIT_SEPARATOR_PATTERN = re.compile(rf"(?<=\d){_SEPARATOR_PATTERN.pattern}(?=\d)")
 
 
-def group_by_sensor(series: list[Series], notes: list[str]) -> dict[str, list[Series]]:
+def group_by_sensor(
+    series: list[Series], policy: SpellingPolicy, notes: list[str]
+) -> dict[str, list[Series]]:
     """Return each sensor's series. One name is one sensor, unless the files show otherwise."""
     has_several_stations = len({part.logger.station for part in series} - {""}) > 1
     groups = defaultdict(list)
@@ -21,14 +30,59 @@ def group_by_sensor(series: list[Series], notes: list[str]) -> dict[str, list[Se
         groups[prefix + part.sensor_id].append(part)
     sensors = _split_groups(groups, _list_distinct_labels, "labels", notes)
     sensors = _split_groups(sensors, lambda parts: [part.unit for part in parts], "units", notes)
+    sensors = _resolve_spellings(sensors, policy, notes)
     for sensor_id, parts in sensors.items():
         _validate_properties(sensor_id, parts)
-    spellings: dict[tuple[str, ...], str] = {}
-    for sensor_id in sensors:
-        key = tuple(map(normalize_spelling, re.split(r"[/(),]", sensor_id)))
-        if (other := spellings.setdefault(key, sensor_id)) != sensor_id:
-            notes.append(f"{other!r} and {sensor_id!r} look alike, but each is a sensor of its own")
     return sensors
+
+
+def _resolve_spellings(
+    sensors: dict[str, list[Series]], policy: SpellingPolicy, notes: list[str]
+) -> dict[str, list[Series]]:
+    """Apply `policy` to each id that may be another spelling of an earlier one."""
+    result: dict[str, list[Series]] = {}
+    spellings: dict[str, list[str]] = defaultdict(list)
+    for sensor_id, parts in sensors.items():
+        text = unicodedata.normalize("NFKC", sensor_id).casefold()
+        similar_ids = spellings[_SEPARATOR_PATTERN.sub("", _DIGIT_SEPARATOR_PATTERN.sub("|", text))]
+        other = next((each for each in similar_ids if not _are_distinct(result[each], parts)), None)
+        if other is None or policy is SpellingPolicy.SEPARATE:
+            if similar_ids:
+                notes.append(
+                    f"{similar_ids[0]!r} and {sensor_id!r} look alike, but are two sensors"
+                )
+            similar_ids.append(sensor_id)
+            result[sensor_id] = parts
+        elif policy is SpellingPolicy.JOIN:
+            notes.append(f"read {sensor_id!r} as {other!r}")
+            result[other] = [*result[other], *parts]
+        else:
+            raise InvalidInputError(
+                f"{parts[0].table.describe_row(parts[0].rows[0])}: {sensor_id!r} may be another "
+                f"spelling of {other!r}; pass --similar-ids join if it is, or else --similar-ids "
+                "separate"
+            )
+    return result
+
+
+def _are_distinct(first_parts: list[Series], second_parts: list[Series]) -> bool:
+    """Return whether the files show two sensors: by their units, or by two values at one time."""
+    parts = [*first_parts, *second_parts]
+    if all(part.table.is_export for part in parts) or len({part.unit for part in parts} - {""}) > 1:
+        return True
+    # Two columns of one table.
+    if {id(part.times) for part in first_parts} & {id(part.times) for part in second_parts}:
+        return True
+    (first_times, first_values), (second_times, second_values) = (
+        (
+            np.concatenate([part.times for part in each]),
+            np.concatenate([part.values for part in each]),
+        )
+        for each in (first_parts, second_parts)
+    )
+    _, first, second = np.intersect1d(first_times, second_times, return_indices=True)
+    first_values, second_values = first_values[first], second_values[second]
+    return bool(((first_values < second_values) | (first_values > second_values)).any())
 
 
 def _list_distinct_labels(parts: list[Series]) -> list[str]:

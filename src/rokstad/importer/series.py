@@ -19,6 +19,7 @@ from rokstad.importer.label_columns import (
     validate_groups,
 )
 from rokstad.importer.mapping import ColumnMapping, Role
+from rokstad.importer.numbered_sensors import mark_numbered_sensors
 from rokstad.importer.numbers import infer_decimal_separator, list_sentinels, parse_values
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.stated_zones import assign_zone_role
@@ -65,6 +66,8 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     table.notes.append(f"columns: {description}")
     sensor_ids = _unescape_ids(table, mapping.get_column(Role.SENSOR))
     values = _parse_columns(table, columns, valid_rows, options)
+    mark_numbered_sensors(mapping, values, groups.values(), time_column.candidates[:, 0], options)
+    mapping.validate_roles()
     names = _make_names_unique(table, columns)
     unit_column = mapping.get_column(Role.UNIT)
 

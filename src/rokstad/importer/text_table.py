@@ -172,14 +172,21 @@ class _TableBuilder:
     def _may_be_truncated(self, cell: str) -> bool:
         """Judge the last cell of a file that does not end with a line break.
 
-        A logger ends every line. Editors do not, so elsewhere the cell must also be shorter than
-        each of the numbers above it.
+        A logger ends every line, so its cell must have all the decimals of the numbers above it, or
+        else all their digits. Editors do not, so elsewhere it must be shorter than each of those.
         """
-        if not cell or self.header.logger.is_campbell:
-            return bool(cell)
+        if not cell:
+            return False
         self._flush_batch()
         cells = pa.chunked_array(self._chunks[-1], pa.string())[-SAMPLED_CELLS:].to_pylist()
-        return len(cell) < min(map(len, filter(NUMBER_PATTERN.fullmatch, cells)), default=0)
+        if not self.header.logger.is_campbell:
+            return len(cell) < min(map(len, filter(NUMBER_PATTERN.fullmatch, cells)), default=0)
+        numbers = list(filter(_READING_PATTERN.fullmatch, cells))
+        if not numbers or not all(map(NUMBER_PATTERN.fullmatch, [cell, *numbers])):
+            return True
+        if decimal_count := max(map(_count_decimals, numbers)):
+            return _count_decimals(cell) < decimal_count
+        return len(cell) < max(map(len, numbers))
 
 
 class _TextReader:
@@ -313,6 +320,10 @@ class _TextReader:
 def read_text_tables(path: Path, options: ImportOptions) -> list[Table]:
     """Return the columns below each distinct header of the file, as text."""
     return _TextReader(path, options).read_tables()
+
+
+def _count_decimals(number: str) -> int:
+    return len(number.replace(",", ".").partition(".")[2])
 
 
 def _split_preamble(rows: list[Row], column_count: int) -> tuple[list[Row], list[Row]]:

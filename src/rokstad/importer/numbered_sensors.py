@@ -1,0 +1,107 @@
+"""Evidence that a column of integers, as in `time,Anchor,Load`, numbers several sensors.
+
+The evidence only makes the column ambiguous. An option then gives its role.
+"""
+
+import re
+from collections.abc import Collection, Mapping
+
+import numpy as np
+
+from rokstad.arrays import FloatArray, IntArray
+from rokstad.formats.delimited import normalize_column_name
+from rokstad.importer.label_names import split_words
+from rokstad.importer.mapping import ColumnMapping, Role, format_options
+from rokstad.importer.numbers import has_only_integers
+from rokstad.importer.options import ImportOptions
+from rokstad.importer.table import Column
+
+# These columns repeat in cycles by themselves.
+_CALENDAR_NAME_PATTERN = re.compile(r"\b(second|minute|hour|(week)?day|doy|week|month|quarter)\b")
+# In a table with more columns of numbers, ids precede the readings.
+_MAX_NARROW_COLUMN_COUNT = 3
+# The rows of each series that are examined.
+_SAMPLED_ROW_COUNT = 10_000
+# With fewer rows that repeat an id, one kind of evidence can be chance.
+_MIN_REPEAT_COUNT = 20
+
+
+def mark_numbered_sensors(
+    mapping: ColumnMapping,
+    values: Mapping[Column, FloatArray],
+    groups: Collection[IntArray],
+    times: IntArray,
+    options: ImportOptions,
+) -> None:
+    """Mark the columns that behave like ids within one of `groups`, the rows of each series."""
+    table = mapping.table
+    if table.is_export or table.logger.is_campbell:
+        return
+    numeric = {*values, *mapping.list_columns(Role.UNSELECTED), *mapping.list_columns(Role.UNNAMED)}
+    columns = [column for column in table.columns if column in numeric]
+    stated = set(map(normalize_column_name, filter(None, (*options.include, options.value_column))))
+    for column in columns if len(columns) <= _MAX_NARROW_COLUMN_COUNT else columns[:1]:
+        others = [each for other, each in values.items() if other is not column]
+        if (
+            not others
+            or normalize_column_name(column.name) in stated
+            or _CALENDAR_NAME_PATTERN.search(split_words(column.name))
+            or not has_only_integers(table, column)
+        ):
+            continue
+        texts = table.convert_to_text(column).combine_chunks()
+        ids = texts.dictionary_encode().indices.to_numpy()
+        for group in groups:
+            rows = group[np.argsort(times[group], kind="stable")[:_SAMPLED_ROW_COUNT]]
+            numbers = values[column][rows] if column in values else None
+            if _behaves_like_ids(ids[rows], numbers, [each[rows] for each in others]):
+                keys = [each.name for each in mapping.list_columns(Role.SENSOR)]
+                problem = (
+                    "recurs like the id of one of several sensors; pass "
+                    f"{format_options('--sensor-column', *keys, column.name)} if it is, "
+                    f"{format_options('--include', column.name)} if it has readings, "
+                    f"or else {format_options('--exclude', column.name)}"
+                )
+                return mapping.mark_ambiguous(column, problem, rows[0])
+
+
+def _behaves_like_ids(ids: IntArray, numbers: FloatArray | None, others: list[FloatArray]) -> bool:
+    """The arrays are in time order. `numbers` has the values of `ids`, if they were parsed."""
+    id_count = len(np.unique(ids))
+    repeat_count = len(ids) - id_count
+    if id_count < 2 or repeat_count < max(2, id_count // 2):
+        return False
+    is_cyclic = _has_complete_rounds(ids, id_count)
+    jumping = [each for each in others if _jumps_between_ids(ids, each)]
+    if repeat_count < _MIN_REPEAT_COUNT:
+        return is_cyclic and bool(jumping)
+    # A value that is converted from a raw count also jumps with it.
+    return is_cyclic or any(numbers is None or not _is_monotonic(numbers, each) for each in jumping)
+
+
+def _has_complete_rounds(ids: IntArray, id_count: int) -> bool:
+    """Return whether about all ids occur, in any order, before one occurs again."""
+    lengths, seen = [], set[int]()
+    for each in ids.tolist():
+        if each in seen:
+            lengths.append(len(seen))
+            seen.clear()
+        seen.add(each)
+    return bool(np.mean(lengths) >= 0.9 * id_count)
+
+
+def _jumps_between_ids(ids: IntArray, values: FloatArray) -> bool:
+    """Return whether `values` step much further between rows than between those of one id."""
+    ids, values = ids[np.isfinite(values)], values[np.isfinite(values)]
+    order = np.argsort(ids, kind="stable")
+    own_steps = np.abs(np.diff(values[order]))[np.diff(ids[order]) == 0]
+    return len(own_steps) > 1 and bool(
+        np.median(np.abs(np.diff(values))) > 4 * np.median(own_steps)
+    )
+
+
+def _is_monotonic(numbers: FloatArray, values: FloatArray) -> bool:
+    """Return whether `values` nearly always step with `numbers`, or nearly always against them."""
+    is_finite = np.isfinite(numbers) & np.isfinite(values)
+    signs = np.sign(np.diff(numbers[is_finite])) * np.sign(np.diff(values[is_finite]))
+    return bool(abs(signs.sum()) >= 0.9 * np.count_nonzero(signs))
