@@ -14,8 +14,10 @@ import multiprocessing
 import os
 import runpy
 import sys
+import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -33,13 +35,12 @@ from rokstad.codec.quantizer import quantize_values
 from rokstad.edge.driver import EdgeDriver
 from rokstad.edge.process import SPOOL_FILE
 from rokstad.edge.spool import Priority, Spool
-from rokstad.errors import UnavailableError
 from rokstad.formats.scenario import Scenario, load_scenario
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity
 from rokstad.processes import start_process
 from rokstad.protocol.inventory import SensorInfo, group_by_link
 from rokstad.protocol.records import Block, SeriesStart
-from tests.support.cluster import run_command, start_cluster
+from tests.support.cluster import ProcessCluster, run_command, start_cluster, wait_until
 from tests.support.devices import find_udp_address
 
 _BACKHAUL_VARIABLE = "EDGE_BENCHMARK_BACKHAUL"
@@ -153,21 +154,34 @@ def read_cpu_seconds(process_id: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def list_reached_goals(client: Client, dam_count: int, end: int, goals: set[str]) -> list[str]:
-    reached = []
-    if "critical_seconds" in goals:
+def measure_goals(
+    cluster: ProcessCluster, dam_count: int, end: int, start_time: float
+) -> dict[str, float]:
+    """Poll each goal on its own thread, and return the seconds until it was first seen."""
+
+    def has_all_alarms(client: Client) -> bool:
         alarms = client.send_request("GET", "/api/v1/alarms").json()["alarms"]
-        if sum(each["condition"] == "high_high" for each in alarms) == dam_count:
-            reached.append("critical_seconds")
-    if "latest_seconds" in goals:
+        return sum(each["condition"] == "high_high" for each in alarms) == dam_count
+
+    def has_latest_values(client: Client) -> bool:
         times = client.get_latest()["timestamp"]
-        if not times.null_count and pc.min(times).as_py().timestamp() == end - 1:
-            reached.append("latest_seconds")
-    if not goals - {"uploaded_seconds"} and all(
-        edge.spool_bytes == 0 for edge in client.get_cluster().edges
-    ):
-        reached.append("uploaded_seconds")
-    return reached
+        return not times.null_count and bool(pc.min(times).as_py().timestamp() == end - 1)
+
+    def has_empty_spools(client: Client) -> bool:
+        return all(edge.spool_bytes == 0 for edge in client.get_cluster().edges)
+
+    def wait_for_goal(is_reached: Callable[[Client], bool]) -> float:
+        with cluster.create_client() as client:
+            wait_until(lambda: is_reached(client), 7200)
+        return round(time.time() - start_time, 1)
+
+    goals = {
+        "critical_seconds": has_all_alarms,
+        "latest_seconds": has_latest_values,
+        "uploaded_seconds": has_empty_spools,
+    }
+    with ThreadPoolExecutor(len(goals)) as executor:
+        return dict(zip(goals, executor.map(wait_for_goal, goals.values()), strict=True))
 
 
 def run_upload(options: argparse.Namespace) -> dict[str, Any]:
@@ -180,7 +194,6 @@ def run_upload(options: argparse.Namespace) -> dict[str, Any]:
     with (
         ProcessPoolExecutor(len(dams), multiprocessing.get_context("spawn")) as pool,
         start_cluster(options.directory / "cluster", sensors, node_count=options.nodes) as cluster,
-        cluster.create_client(retry_seconds=0) as client,
     ):
         cluster_option, sizes = f"--cluster={cluster.directory}", []
         run_command(
@@ -218,21 +231,10 @@ def run_upload(options: argparse.Namespace) -> dict[str, Any]:
             "spool_bytes": spool_bytes,
             "transfer_seconds": round(8 * spool_bytes / 1000 / options.kbit, 1),
         }
-        goals, kill_after = (
-            {"critical_seconds", "latest_seconds", "uploaded_seconds"},
-            options.kill_after,
-        )
-        while goals:
-            if kill_after is not None and time.time() - start_time >= kill_after:
-                cluster.kill_nodes(cluster.get_owner(sensors[0].link))
-                kill_after = None
-            try:
-                for goal in list_reached_goals(client, len(dams), start + second_count, goals):
-                    goals.remove(goal)
-                    result[goal] = round(time.time() - start_time, 1)
-            except UnavailableError:
-                pass
-            time.sleep(0.5)
+        if options.kill_after is not None:
+            owner = cluster.get_owner(sensors[0].link)
+            threading.Timer(options.kill_after, cluster.kill_nodes, [owner]).start()
+        result |= measure_goals(cluster, len(dams), start + second_count, start_time)
         result["streamed_seconds"] = round(max(each.result() for each in streams) - start_time, 1)
         result["node_cpu_seconds"] = round(
             sum(read_cpu_seconds(each.pid) for each in cluster.processes.values())
