@@ -30,6 +30,8 @@ from rokstad.simulation.runner import create_local_links
 from rokstad.simulation.simulate import build_link_configs
 
 OUTAGE_START = 1800
+# The run continues for this long after the last sample.
+_DRAIN_SECONDS = 200
 
 
 def reflect_rows(seconds: IntArray, row_count: int) -> IntArray:
@@ -72,7 +74,8 @@ def run_outage(
     with closing(DamSite(links, schedule, start, has_edge=True, settings=settings)) as site:
         assert site.edge
         elapsed = 0
-        while not all(field.is_finished for field in fields.values()):
+        # Over a slow backhaul the edge keeps the link, so no sensor is acknowledged.
+        while elapsed < second_count + _DRAIN_SECONDS:
             elapsed += 1
             arrivals = {link: field.run_second() for link, field in fields.items()}
             if elapsed == OUTAGE_START:
@@ -107,6 +110,9 @@ def run_outage(
                     is_live = block.end - start > outage_end or phase == "before"
                     if phase in delays and is_live and OUTAGE_START // 2 <= elapsed < second_count:
                         delays[phase].append(delay)
+        result["links_with_the_edge_at_the_end"] = sum(
+            host.gateways[link].uses_edge for link, host in site.gateways.items()
+        )
     result["bits_per_reading"] = {
         name: round(counts[f"{name}_bits"] / count, 3)
         for name in ("before", "outage", "upload", "after")

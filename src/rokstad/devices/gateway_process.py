@@ -122,10 +122,12 @@ class _UdpGateway(asyncio.DatagramProtocol):
             self._read_time()
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    def _transmit_beacon(self, _link: str, beacon: Packet) -> None:
-        if (now_us := self._read_time()) is not None:
-            for data, address in self._radio.address_beacon(beacon, now_us=now_us):
-                self._socket.sendto(data, address)
+    def _transmit_beacon(self, _link: str, beacon: Packet) -> bool:
+        if (now_us := self._read_time()) is None:
+            return True
+        for data, address in self._radio.address_beacon(beacon, now_us=now_us):
+            self._socket.sendto(data, address)
+        return beacon.time_us >= now_us
 
     async def _run_votes(self) -> None:
         while True:

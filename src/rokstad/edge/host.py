@@ -198,6 +198,8 @@ class EdgeHost:
             and self._can_collect(edge_link)
         ):
             return self._receive_ticks(link, request.batch)
+        if isinstance(request, gateway_messages.EdgeQuery) and request.has_late_owner:
+            edge_link.contact.discard_progress()
         return self._create_report(link, message.session)
 
     def _can_collect(self, edge_link: EdgeLink) -> bool:

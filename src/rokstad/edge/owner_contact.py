@@ -36,6 +36,10 @@ class OwnerContact:
         """Whether the owner gets ticks, possibly from a gateway that this edge does not know."""
         return self._clock.now - self._progress_time < _PROGRESS_TIMEOUT_SECONDS
 
+    def discard_progress(self) -> None:
+        """Note that the owner's ticks so far have put no beacon on air."""
+        self._progress_time = -math.inf
+
     def select_report_node(self, nodes: Sequence[str]) -> str | None:
         """Return the node to which a report is due."""
         if self._clock.now - self._update_time >= _CONTACT_TIMEOUT_SECONDS:

@@ -12,10 +12,14 @@ GATEWAY_CHANNEL = "edge/gateway"
 
 
 class EdgeQuery(msgspec.Struct, frozen=True, array_like=True, tag=100):
-    """Asks for an `EdgeReport`. `epoch` is the highest that the gateway has seen an owner hold."""
+    """Asks for an `EdgeReport`. `epoch` is the highest that the gateway has seen an owner hold.
+
+    `has_late_owner` says that the owner collects for this gateway, but its beacons are not on air.
+    """
 
     session: int
     epoch: Epoch
+    has_late_owner: bool = False
 
 
 class EdgeReport(msgspec.Struct, frozen=True, array_like=True, tag=101):

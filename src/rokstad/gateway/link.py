@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from rokstad.gateway.discovery import OwnerDiscovery
 from rokstad.gateway.edge_messages import EdgeQuery, EdgeReply, EdgeReport, EdgeRequest, EdgeTicks
 from rokstad.gateway.edge_selection import EdgeSelector
-from rokstad.protocol.link import Packet, RadioBudget
+from rokstad.protocol.link import MICROSECONDS, Packet, RadioBudget
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch
 from rokstad.replication import messages
@@ -163,6 +163,10 @@ class Gateway:
         self._edge.record_edge_reply()
         return self._apply_reply(reply) if self.uses_edge else []
 
+    def record_transmission(self, beacon: Packet, *, is_late: bool) -> None:
+        """Note whether a beacon that this gateway has returned was in time for the radio."""
+        self._edge.record_beacon(beacon.time_us // MICROSECONDS, is_late=is_late)
+
     def _apply_reply(self, reply: messages.TickReply) -> list[Packet]:
         while self._unanswered and self._unanswered[0].second <= reply.answered_second:
             self._answered.append(self._unanswered.popleft())
@@ -189,7 +193,8 @@ class Gateway:
         is_searching = not self.is_attached or waiting_seconds >= _QUERY_AFTER_SECONDS
         is_edge_query_due = False
         if self._send_to_edge and (is_edge_query_due := self._edge_timer.poll_expiry()):
-            self._send_to_edge(EdgeQuery(self._session, self._discovery.owned_epoch))
+            epoch = self._discovery.owned_epoch
+            self._send_to_edge(EdgeQuery(self._session, epoch, self._edge.has_late_owner))
         if (
             is_edge_query_due
             if self.uses_edge

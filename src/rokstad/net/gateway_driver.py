@@ -40,7 +40,10 @@ class GatewayDriver:
         edge_links: Collection[str] = (),
         send_to_edge: Callable[[bytes], object] = lambda _: None,
     ) -> None:
-        """Frames about `edge_links` go to `send_to_edge`, and replies to `receive_edge_frame`."""
+        """`transmit_beacon` returns False for a beacon whose time has passed.
+
+        Frames about `edge_links` go to `send_to_edge`, and replies to `receive_edge_frame`.
+        """
         self.name = f"{socket.gethostname():.64} (process {os.getpid()})"
         self.host = GatewayHost(
             budgets,
@@ -80,7 +83,8 @@ class GatewayDriver:
 
     def _transmit_beacons(self, beacons: Sequence[tuple[str, Packet]]) -> None:
         for link, beacon in beacons:
-            self._transmit_beacon(link, beacon)
+            is_late = self._transmit_beacon(link, beacon) is False
+            self.host.gateways[link].record_transmission(beacon, is_late=is_late)
         self.send_frames()
         self.reply_event.set()
 

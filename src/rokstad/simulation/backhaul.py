@@ -162,5 +162,7 @@ class DamSite:
 
     def _add_beacons(self, beacons: Sequence[tuple[str, Packet]]) -> None:
         for link, beacon in beacons:
-            if beacon.time_us >= (self._start + self._now) * MICROSECONDS:
+            is_late = beacon.time_us < (self._start + self._now) * MICROSECONDS
+            self.gateways[link].gateways[link].record_transmission(beacon, is_late=is_late)
+            if not is_late:
                 self._beacons[link].append(beacon)

@@ -169,5 +169,7 @@ class FieldDriver:
         elif used_edge and not gateway.uses_edge:
             self._report_event(f"The edge collector has handed {link} back.")
 
-    def _transmit_beacon(self, link: str, beacon: Packet) -> None:
-        self.late_beacon_count += not self._fields[link].transmit_beacon(beacon)
+    def _transmit_beacon(self, link: str, beacon: Packet) -> bool:
+        is_on_time = self._fields[link].transmit_beacon(beacon)
+        self.late_beacon_count += not is_on_time
+        return is_on_time
