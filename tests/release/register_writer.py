@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 from tests.delivery.test_register_commands import LINKS, RandomRun
 
 from rokstad.configuration.encoding import encode_compressed
@@ -31,11 +32,22 @@ def record_case(seed):
             if not register.chain[-2].is_start_provisional:
                 register.end_installation(register.chain[-1].valid_from - 3, is_provisional=True)
 
+    def collect_after_end():
+        """An owner with an earlier configuration collects a device whose end is final."""
+        for sensor in register.chain[:-1]:
+            series = register.harness.get_series(sensor)
+            if series.end_limit < run.now and series.first_sample is not None:
+                outdated = replace(sensor, valid_until=None, is_abandoned=False, changes=())
+                register.collect_samples(
+                    outdated, series.first_sample, series.end_limit, run.now, 30
+                )
+
     register.harness.commit_records = capture_records
     # Only a stream records final ends, so a run without one stores what release 0.2.0 did.
     steps = {
         run.apply_command: 5, run.collect_samples: 10, run.redate_installations: 4,
         register.read_stream: 4 * (seed % 3 > 0), run.abandon_backlogs: 1, advance_change: seed % 2,
+        collect_after_end: 2,
     }  # fmt: skip
     for step in run.rng.choices(list(steps), list(steps.values()), k=run.rng.randint(5, 30)):
         run.now += run.rng.choice([0, 0, 1, 8])

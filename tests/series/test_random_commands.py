@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.codec.quantizer import OVERWRITTEN
+from rokstad.configuration.sensor_changes import apply_seals
 from rokstad.configuration.sensor_commands import AddSensors
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import InvalidInputError
@@ -22,6 +23,7 @@ class RandomRun:
         self.model, self.horizon = SeriesModel(), MIN_SECOND
         # By link and address: the first sample, or None for no device.
         self._devices = {}
+        self._pending_seals = []
 
     def apply_command(self):
         register, rng, newest = self.register, self.rng, self.register.chain[-1]
@@ -64,7 +66,10 @@ class RandomRun:
             self.model.record_correction()
 
     def seal_one_link(self):
-        self.register.seal_installations([self.rng.choice(LINKS)])
+        """Commit the seals that the previous call has computed, and compute the next ones."""
+        register = self.register
+        register.set_configuration(apply_seals(register.configuration, self._pending_seals))
+        self._pending_seals = register.compute_seals([self.rng.choice(LINKS)])
 
     def abandon_backlogs(self):
         self.register.abandon_backlogs(self.now)
@@ -93,8 +98,8 @@ def run_commands(seed):
     run = RandomRun(seed)
     register = run.register
     steps = {
-        run.apply_command: 5, run.collect_samples: 9, run.seal_one_link: 3, run.read_stream: 5,
-        run.read_query: 2, run.abandon_backlogs: 1, run.include_readings: seed % 3,
+        run.apply_command: 5, run.collect_samples: 9, run.seal_one_link: 6, run.read_stream: 5,
+        run.read_query: seed % 2 * 2, run.abandon_backlogs: 1, run.include_readings: seed % 3,
         run.expire_readings: seed % 4 == 0,
     }  # fmt: skip
     with closing(register.harness.store):
