@@ -168,6 +168,8 @@ def test_restore_without_a_node_waits_for_the_administrator(scenario, tmp_path):
 def test_backup_of_a_trial_restore_does_not_take_over_a_running_cluster(scenario, tmp_path):
     directory, backup = tmp_path / "cluster", tmp_path / "backup"
     with start_cluster(directory, scenario.sensors, node_count=3) as cluster:
+        # The runbook's first, read-only `recover` can find that the silent nodes have returned.
+        run_command("cluster", "recover", directory, expected_status=2)
         run_command("cluster", "set", directory, "--retention-days=9000")
         cluster.wait_until(lambda: cluster.read_configuration(A).retention_days == 9000)
         cluster.kill_nodes(A)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from rokstad.admin.directory import ClusterDirectory
 from rokstad.configuration.incarnations import Recovery
+from rokstad.configuration.lineage import may_descend_from
 from rokstad.configuration.local_copy import DiskState
 from rokstad.configuration.model import (
     Configuration,
@@ -52,6 +53,16 @@ class RecoveryPlan:
             for name, each in self.copies.items()
             if each.status.disk_state is DiskState.MEMBER and not each.status.is_pristine
         }
+
+    @property
+    def is_intact(self) -> bool:
+        """Whether all nodes answered as members of one history."""
+        return not self.silent_nodes and all(
+            each.status.disk_state is DiskState.MEMBER
+            and each.configuration.incarnation == self.base.incarnation
+            and may_descend_from(self.base, each.configuration)
+            for each in self.copies.values()
+        )
 
     def list_incomplete_links(self) -> list[str]:
         """Return the links of which a majority of replicas is not intact."""

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from rokstad.cli.cluster_options import DirectoryArgument, split_list
+from rokstad.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from rokstad.admin.recovery import RecoveryPlan
@@ -51,6 +52,11 @@ def recover_cluster(
     from rokstad.admin import recovery
 
     plan = recovery.plan_recovery(directory, source)
+    if plan.is_intact and not source:
+        raise InvalidInputError(
+            "nothing was changed, since all nodes answer and have one history; to begin a new "
+            f"incarnation anyway, which suspends all tokens and edges, pass --from {plan.source}"
+        )
     _print_plan(plan)
     plan.validate_given_up([name for name in split_list(give_up) if name])
     configuration, token_name = recovery.recover_cluster(directory, plan, keeps_token=keep_token)

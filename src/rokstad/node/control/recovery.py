@@ -98,7 +98,8 @@ class RecoveryService:
             if not is_node and hello.incarnation > own:
                 return (
                     "is refused by a gateway or an edge that has followed a later incarnation; if "
-                    "that no longer runs anywhere, run `rokstad cluster recover`"
+                    "that no longer runs anywhere, run `rokstad cluster recover --from "
+                    f"{copy.name}`"
                 )
         return None
 
