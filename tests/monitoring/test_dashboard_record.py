@@ -276,7 +276,7 @@ def test_administrator_creates_and_revokes_a_limited_token(page, cluster):
 
 def test_admin_reinstates_a_token_after_a_recovery(cluster, page):
     run_command("token", "create", "visitor", "--cluster", cluster.directory)
-    run_command("cluster", "recover", cluster.directory)
+    run_command("cluster", "recover", cluster.directory, "--from=node-00", "--keep-token")
     cluster.wait_until_healthy()
     sign_in(page, cluster, "successor", "admin", route="#tokens")
     row = page.get_by_label("Issued tokens").get_by_role("row", name="visitor")

@@ -23,7 +23,8 @@ KeepTokenOption = Annotated[
 ]
 SUSPENSION_NOTICE = (
     "The earlier tokens and edge collectors are suspended. For each that had not been revoked, run "
-    "`rokstad token reinstate NAME` or `rokstad cluster reinstate-edge DIR NAME`."
+    "`rokstad token reinstate NAME`, or after repeating the changes of devices, `rokstad cluster "
+    "reinstate-edge DIR NAME`."
 )
 
 _MAX_LISTED_LINKS = 10
