@@ -104,6 +104,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 211: [Reading the configuration](211-configuration-reads.md)
 - 230: [What a token limited to one dam could see](230-limited-tokens.md)
 - 340: [A restore or a forced recovery begins an incarnation](340-incarnations.md)
+- 350: [Comparing replicas by digests](350-digests-by-period.md)
+- 351: [Repeating only what was lost](351-probes.md)
 
 ## Storage, backup and restore
 
