@@ -28,6 +28,14 @@ The revision counts only corrections and restores, so that two results of one re
 
 [N144](bugs/N144-lost-rows-revived-by-a-returning-node.md) rejected masking because it hid acknowledged readings for good. They are now reported, and can be included.
 
+## Overwritten seconds
+The first version left a `LostRange` as it was: a later block won. A test on real processes then changed `lost` rows within one revision in three ways: an edge that returns after `abandon-spool`, an imported disk, and a newer backup.
+
+| Option | Assessment |
+|---|---|
+| Exclude those readings, as in a sealed gap | Importing a disk would need an `include` per sensor. An imported `LostRange` would also hide delivered readings, and released stores would change rows. |
+| **Withhold them until the owner has recorded a revision** | Chosen. All three follow an operator's command, and the device is not in doubt. But the system, not that command, begins the revision, and a query that meets such seconds first fails with 503. |
+
 ## Released data
 `legacy_inventory.py` keeps every boundary, treats a redated end as sealed, and marks the other ends unsealed. The first seal uses a recorded final end. Only that module still parses the log, for an advanced start. `tests/release/test_released_registers.py` has 300 random registers that `5d861fb` itself wrote, with its rows and cursors.
 

@@ -137,7 +137,8 @@ def test_calendar_steps_follow_the_local_date(zone, first_day, unit, date_format
     harness, start = DeliveryHarness([create_sensor("a", "x", 0)]), parse_time("", first_day)
     seconds = range(start, start + 10 * 86_400, 1800)
     blocks = [create_block(0, second, [index]) for index, second in enumerate(seconds)]
-    harness.commit_records("x", SeriesStart(0, start), LostRange(0, start, seconds.stop), *blocks)
+    lost = [LostRange(0, second + 1, second + seconds.step) for second in seconds]
+    harness.commit_records("x", SeriesStart(0, start), *lost, *blocks)
     groups = defaultdict(list)
     for index, second in enumerate(seconds):
         local = convert_to_datetime(second).astimezone(ZoneInfo(zone))

@@ -2,6 +2,7 @@
 
 import pytest
 
+from rokstad.codec.quantizer import OVERWRITTEN
 from rokstad.configuration.model import Incarnation
 from rokstad.delivery.cursor import decode_cursor
 from rokstad.delivery.selection import Catalog
@@ -11,6 +12,8 @@ from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import ChangedRange
 from rokstad.errors import ConflictError, InvalidInputError, UnavailableError
 from rokstad.series.corrections import Inclusion, include_readings
+from rokstad.series.recoveries import apply_recoveries
+from tests.support.delivery import create_block
 from tests.support.register import AUTHOR, LINKS, SENSOR_ID, Register, get_values
 
 
@@ -139,3 +142,25 @@ def test_change_that_is_repeated_after_a_restore_continues_the_cursor():
     assert restored.changed[1:] == [create_range(10, None)]
     assert restored.configuration.register_revision == 1001
     assert restored.list_excluded(0) == [(10, 40)]
+
+
+def test_readings_of_overwritten_seconds_are_withheld_until_a_revision_has_them():
+    register = Register()
+    for start, end, symbol in (0, 5, 10), (5, 15, OVERWRITTEN), (15, 20, 10):
+        register.collect_samples(register.chain[0], 0, start, end, symbol)
+    assert [row[3] for row in register.read_stream()].count("lost") == 10
+    assert not register.harness.find_recoveries()
+    for revision, (start, end) in enumerate([(5, 8), (10, 12)], start=1):
+        register.harness.commit_records(LINKS[0], create_block(0, start, [1] * (end - start)))
+        with pytest.raises(UnavailableError, match="not yet sealed"):
+            register.read_query()
+        assert len(register.read_new_stream()) == start
+        recoveries = register.harness.find_recoveries()
+        register.set_configuration(apply_recoveries(register.configuration, recoveries, AUTHOR))
+        assert apply_recoveries(register.configuration, recoveries) is register.configuration
+        assert register.configuration.register_revision == revision
+        assert len(register.read_stream()) == 20
+        assert register.changed[-1] == create_range(5, end)
+    assert list(get_values(register.read_query())) == [*range(8), 10, 11, *range(15, 20)]
+    assert register.read_new_stream() == register.read_query()
+    assert [each.action for each in register.chain[0].changes] == ["recovered"]

@@ -12,9 +12,10 @@ from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.node import replica_waits
+from rokstad.node.recoveries import RecoveryService
 from rokstad.node.sealing import SealService
 from rokstad.ownership.events import OwnedLink, OwnershipStarted
-from rokstad.protocol.records import SeriesStart
+from rokstad.protocol.records import LostRange, SeriesStart
 from rokstad.storage.summary import SEALED_GENERATION_KEY, encode_generation
 from tests.node.test_data_plane_service import LINK, run_services, wait_until
 from tests.support.delivery import create_block, list_rows
@@ -45,7 +46,8 @@ async def run_delivery(contexts, data_plane):
     service = DeliveryService(context, data_plane)
     service.served.handle_event(OwnershipStarted(LINK, data_plane.owned_links[LINK]))
     sealer = SealService(context, data_plane, service.served)
-    tasks = [asyncio.create_task(each.run()) for each in (service, sealer)]
+    recoveries = RecoveryService(context, service.served)
+    tasks = [asyncio.create_task(each.run()) for each in (service, sealer, recoveries)]
     try:
         yield service
         assert not any(task.done() for task in tasks)
@@ -158,5 +160,18 @@ def test_generation_of_an_undone_seal_stops_streams_only_without_a_recovered_maj
                 else:
                     with pytest.raises(TimeoutError):
                         await read_values(service, 1, 2)
+
+    asyncio.run(run_test())
+
+
+def test_owner_begins_a_revision_for_readings_of_lost_seconds(tmp_path):
+    async def run_test():
+        async with run_services(tmp_path / "cluster") as (contexts, data_planes):
+            await data_planes[0].write_records(LINK, [SeriesStart(0, 0), LostRange(0, 0, 3)])
+            async with run_delivery(contexts, data_planes[0]) as service:
+                assert await read_values(service, 3) == ["lost"] * 3
+                await data_planes[0].write_records(LINK, [create_block(0, 0, [1, 1])])
+                assert await read_values(service, 3) == [1, 1, "lost"]
+                assert contexts[0].configuration.register_revision == 1
 
     asyncio.run(run_test())

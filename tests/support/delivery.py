@@ -100,6 +100,14 @@ class DeliveryHarness:
             configuration = Configuration(cluster_id="", nodes={}, replica_count=1, links=links)
             self.set_inventory(apply_seals(configuration, seals).links, self.catalog.revision)
 
+    def find_recoveries(self):
+        return [
+            recovery
+            for source in self.sources.values()
+            for _ in range(len(source.unchecked_addresses))
+            for recovery in source.check_next_address()
+        ]
+
     def set_inventory(self, links, revision=0):
         self.catalog = Catalog(links, self.catalog.generation + 1, revision)
         self.replace_owner()

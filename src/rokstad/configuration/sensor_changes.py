@@ -375,7 +375,7 @@ def _begin_installation(
     sensor = replace(
         sensor, valid_from=None, valid_until=None, installation_id=installation_id,
         is_abandoned=False, is_start_unsealed=False, is_end_unsealed=False, scheduled_start=None,
-        sealed_gaps=None, corrections=(), changes=(),
+        sealed_gaps=None, recovered_ranges=(), corrections=(), changes=(),
     )  # fmt: skip
     return align_chain([predecessor, sensor])[-1] if predecessor else sensor
 

@@ -82,7 +82,12 @@ class Page:
             request.spans.append((sensor.address, start, end))
             if sensor.address not in request.sensors:
                 request.sensors[sensor.address] = replace(
-                    sensor, description="", attributes=(), changes=(), sealed_gaps=None
+                    sensor,
+                    description="",
+                    attributes=(),
+                    changes=(),
+                    sealed_gaps=None,
+                    recovered_ranges=(),
                 )
             for flagged in self.options.annotations.find_flagged_ranges(sensor, start, end):
                 add_range(request.flagged.setdefault(sensor.address, []), *flagged)

@@ -114,10 +114,11 @@ class Catalog:
                 id_checksums.append(zlib.crc32(sensor.sensor_id.encode()))
                 dams.append(self._dam_codes.setdefault(sensor.dam, len(self._dam_codes)))
                 kinds.append(self._kind_codes.setdefault(sensor.kind, len(self._kind_codes)))
-                if has_bounds(sensor):
+                if sensor.corrections:
                     self.link_revisions[link] = max(
                         self.link_revisions[link], get_revision([sensor])
                     )
+                if has_bounds(sensor):
                     chain = self.chains.setdefault(sensor.sensor_id, [])
                     insort(chain, sensor, key=get_installed_range)
         self._id_checksums = np.array(id_checksums, "<u4")

@@ -22,6 +22,7 @@ from rokstad.protocol.records import (
     NewestReading,
     Record,
 )
+from rokstad.series.recoveries import Recovery
 from rokstad.series.register import (
     get_installed_range,
     get_revision,
@@ -72,11 +73,14 @@ class LinkSource:
         self._withheld_addresses = {
             each.address for each in sensors if each.is_start_unsealed or has_unsealed_gaps(each)
         }
+        # The addresses that may have readings in lost ranges, which no revision has yet.
+        self.unchecked_addresses: set[int] = set()
         self.scan_summary()
 
     def scan_summary(self) -> None:
         """Take a change of the summary for which there are no records, such as a repair."""
         self._undecoded_seconds.clear()
+        self.unchecked_addresses.update(self._summary.lost)
         for address, ranges in (*self._summary.covered.items(), *self._summary.lost.items()):
             if ranges and ranges[-1][1] > self._installation_starts.get(address, MIN_SECOND):
                 self._series_ends[address] = max(self._series_ends[address], ranges[-1][1])
@@ -95,7 +99,9 @@ class LinkSource:
             self._undecoded_seconds.pop(record.address, None)
             if record.end > series_ends[record.address]:
                 series_ends[record.address] = record.end
-            if isinstance(record, Block) and record.end - record.start <= _MAX_CACHED_SECONDS:
+            if (lost := self._summary.lost.get(record.address)) and record.start < lost[-1][1]:
+                self.unchecked_addresses.add(record.address)
+            elif isinstance(record, Block) and record.end - record.start <= _MAX_CACHED_SECONDS:
                 blocks = self._recent_blocks[record.address]
                 blocks.append(record)
                 del blocks[:-_CACHED_BLOCK_COUNT]
@@ -117,6 +123,13 @@ class LinkSource:
         ):
             self._generation = configuration.generation
         return generation <= self._generation
+
+    def check_next_address(self) -> list[Recovery]:
+        """Return the recovery of one of `unchecked_addresses`, if it has any."""
+        if (address := self.unchecked_addresses.pop()) >= len(self.sensors):
+            return []
+        series = self.get_series(address)
+        return [Recovery(series.sensor, ranges)] if (ranges := series.list_recoveries()) else []
 
     def has_unverified_prefix(self, address: int, start: int, end: int = MAX_SECOND) -> bool:
         """Return whether `[start, end)` has seconds before a first sample that a loss preceded.
@@ -143,8 +156,8 @@ class LinkSource:
     def get_newest_reading(self, address: int) -> NewestReading | None:
         """Return the last reading of the installation that arrived ahead of its block.
 
-        It can be after `valid_until`, if it was stored before the owner learned of that end and no
-        operator has corrected the end.
+        It can be after `valid_until`, if it was stored before the owner learned of that end and the
+        installation has no correction.
         """
         sensor, newest = self.sensors[address], self._summary.newest.get(address)
         start, end = get_installed_range(sensor)
@@ -252,6 +265,7 @@ class LinkSource:
         blocking = plan.undecoded
         if series.sensor.is_abandoned and not has_read_quorum:
             blocking = series.list_unsealed_gaps(plan.start, plan.end)
+        blocking = sorted([*blocking[:1], *series.list_recoveries(plan.start, plan.end)[:1]])
         if not blocking:
             return plan
         if blocking[0][0] > start:

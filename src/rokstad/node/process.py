@@ -19,6 +19,7 @@ from rokstad.node.etcd.binary import find_etcd
 from rokstad.node.installations import abandon_backlogs
 from rokstad.node.maintenance import MaintenanceService
 from rokstad.node.monitoring import create_monitoring
+from rokstad.node.recoveries import RecoveryService
 from rokstad.node.sealing import SealService
 from rokstad.node.store_identities import save_missing_identities
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -52,6 +53,7 @@ def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Serv
     return [
         data_plane,
         delivery,
+        RecoveryService(context, delivery.served),
         SealService(context, data_plane, delivery.served),
         MaintenanceService(context, data_plane),
         *monitoring,

@@ -28,6 +28,7 @@ def remove_editable_fields(sensors: Sequence[SensorInfo]) -> tuple[SensorInfo, .
         replace(
             each, unit="", description="", valid_min=None, valid_max=None, attributes=(),
             changes=(), is_start_unsealed=False, is_end_unsealed=False, sealed_gaps=None,
+            recovered_ranges=(), corrections=(),
         )
         for each in sensors
     )  # fmt: skip

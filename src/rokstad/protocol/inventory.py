@@ -36,7 +36,7 @@ INVENTORY_COLUMNS = (
 # Only releases before 0.3.0 logged "redated".
 ChangeAction = Literal[
     "added", "replaced", "moved", "reconfigured", "retired", "advanced", "sealed", "abandoned",
-    "corrected", "edited", "redated",
+    "corrected", "recovered", "edited", "redated",
 ]  # fmt: skip
 
 
@@ -69,7 +69,7 @@ class SealedGaps(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Correction(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """An operator's command has changed rows in `[start, end)`, which began `revision`."""
+    """A recorded change of the rows in `[start, end)`, which began `revision`."""
 
     revision: int
     start: int
@@ -114,6 +114,8 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     scheduled_start: int | None = None
     # None until the owner has sealed an abandonment.
     sealed_gaps: SealedGaps | None = None
+    # Overwritten seconds whose readings arrived all the same, and that a revision has taken in.
+    recovered_ranges: tuple[Range, ...] = ()
     corrections: tuple[Correction, ...] = ()
     changes: tuple[Change, ...] = ()
 

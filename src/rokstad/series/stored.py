@@ -88,15 +88,23 @@ class StoredSeries:
         return subtract_ranges(covered, self._sealed_gaps) if self._sealed_gaps else covered
 
     def is_sealed(self, start: int, end: int) -> bool:
-        """Return whether no pending seal can change a row in `[start, end)`."""
+        """Return whether no pending seal or revision can change a row in `[start, end)`."""
         sensor = self.sensor
         if self._is_device_query or end <= self.start:
             return True
-        if sensor.is_end_unsealed and end > self.end:
+        if (sensor.is_end_unsealed and end > self.end) or self.list_recoveries(start, end):
             return False
         if sensor.is_start_unsealed and (sensor.is_abandoned or self.get_stored_end() > self.start):
             return False
         return not (has_unsealed_gaps(sensor) and start < self.end)
+
+    def list_recoveries(self, start: int = MIN_SECOND, end: int = MAX_SECOND) -> list[Range]:
+        """Return the readings of `[start, end)` that were `lost`, and that no revision has yet."""
+        if not self._lost:
+            return []
+        lost = clip_ranges(self._lost, start, end)
+        stored = [part for each in lost for part in clip_ranges(self.covered, *each)]
+        return subtract_ranges(stored, self.sensor.recovered_ranges)
 
     def list_excluded(self) -> list[Range]:
         """Return the device's stored seconds that sealed boundaries leave outside the series."""
