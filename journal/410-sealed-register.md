@@ -64,7 +64,7 @@ So the simulation rarely produces a late block in a sealed gap, or a hidden seal
 Of the 18 reproduction scripts that change devices or addresses, 17 pass. `reassigned_backlog_acknowledged.py` expects the backlog in the series without a command. It is stored and listed as excluded, and the script passes after `include --start`.
 
 ## Size
-The aim was over 1,000 lines fewer, and the source is 300 shorter: 2,100 were deleted and 1,800 added. The estimate in 305 left out the routes, commands, client methods and advisory, and counted `backlog_guard.py`. That guard protects takeovers at one address, which seals do not touch.
+The aim was over 1,000 lines fewer, and the source is only 157 shorter: 2,107 were deleted and 1,950 added. The estimate in 305 left out the routes, commands, client methods and advisory, and counted `backlog_guard.py`. That guard protects takeovers at one address, which seals do not touch.
 
 ## Left for device streams
 - `series.register.get_source` maps an installation to one `(link, stream_id, start, end)`, and `StoredSeries` reads the summary through it. With several sources, `SpanPlan`, the arrays of `LinkSource` and the polls, which are indexed by address, must follow.
