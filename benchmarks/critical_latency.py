@@ -2,7 +2,7 @@
 
 After the first quarter of the run, the sensors have one spike each, in turn. In `overlapping` the
 spikes are at random times, so that their alerts collide. `together` steps all sensors at once,
-`backlog` has the spikes during the recovery from an outage, and `none` and `no-rules` have none.
+the `backlog` cases have the spikes during a recovery, and `none` and `no-rules` have none.
 
     python -m benchmarks.critical_latency
 """
@@ -25,6 +25,7 @@ CASES = dict.fromkeys(
     ("no-rules", "none", "operating", "overlapping", "together", "backlog"), "operating"
 ) | {
     "hardware": "hardware",
+    "hardware-backlog": "hardware-operating",
     "lossy": "lossy",
 }
 # Every sensor's HH. The fields stay far below it.
@@ -42,7 +43,7 @@ def write_case(case: str, seed: int, seconds: int, directory: Path) -> dict[str,
         return {}
     table = pq.read_table(directory / "readings.parquet")
     values, first, end = np.column_stack(table.columns[1:]), seconds // 4, seconds - 30
-    if case == "backlog":
+    if case.endswith("backlog"):
         event = generate_stress.format_event(type="radio_outage", start=first, duration=2 * first)
         path.write_text(path.read_text() + event)
         first, end = 3 * first + 30, 3 * first + first // 2
