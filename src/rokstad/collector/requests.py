@@ -22,8 +22,10 @@ from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 
 # A sensor whose next request starts more block lengths than this before the frontier is behind.
 _FRONTIER_BLOCKS = tuning.FRONTIER_BLOCKS + 2
-# However long a round takes, a newest reading is requested after this many block lengths.
-_MAX_NEWEST_BLOCKS = 8
+# However long a round takes, newest readings are requested as if it took this many block lengths.
+_MAX_ROUND_BLOCKS = 5
+# A backlog of fewer block lengths than this is short.
+_SHORT_BACKLOG_BLOCKS = 7
 # An urgent block has at least this many seconds.
 _MIN_URGENT_SECONDS = 4
 
@@ -136,10 +138,12 @@ class RequestFinder:
         has_turn &= all(each.need <= Need.BLOCK for each in requests)
         if not (has_turn and self.allows_trailer(row.address)):
             return 0
-        if self.get_max_length(row) <= (length := self.grid.block_length):
-            return 2 * length
-        round_seconds = min(self.sweep.round_seconds, _MAX_NEWEST_BLOCKS * length)
-        return round_seconds + tuning.TRAILER_GRACE_BLOCKS * length
+        length = self.grid.block_length
+        round_seconds = min(self.sweep.round_seconds, _MAX_ROUND_BLOCKS * length)
+        # Reports would prolong a short backlog by far more than they shorten the ages.
+        if self.second - self.frontier < _SHORT_BACKLOG_BLOCKS * length:
+            return tuning.SHORT_BACKLOG_TIMEOUT_ROUNDS * round_seconds
+        return tuning.TRAILER_TIMEOUT_ROUNDS * round_seconds
 
     def find_block_request(self, row: SensorRow, first: int) -> Request | None:
         """Return the request for the sensor's next seconds from `first` on, if they are due.

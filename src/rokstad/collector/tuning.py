@@ -52,8 +52,10 @@ SWEEP_LAG_GAIN = 2
 # The mean payload of a backlog's packets is at most this multiple of the geometric mean of a second
 # and a packet's fixed airtime.
 SWEEP_PAYLOAD_FACTOR = 0.9
-# A sensor is asked for its newest reading once its trailer is this many block lengths overdue.
-TRAILER_GRACE_BLOCKS = 0.4
+# A sensor is asked for its newest reading once its last trailer is this many rounds old.
+TRAILER_TIMEOUT_ROUNDS = 1.2
+# The same, while the backlog is short.
+SHORT_BACKLOG_TIMEOUT_ROUNDS = 1.8
 # Newest readings are requested so early that loss delays this share beyond twice `max_age`.
 NEWEST_LATE_PROBABILITY = 0.003
 # Filling a second adds at most this share to a packet.
