@@ -35,7 +35,7 @@ def build_token_command(name):
 
 
 def build_sensor_command(name):
-    return AddSensors((SensorInfo(name, "dam", f"link-{name}", "strain"),))
+    return AddSensors((SensorInfo(name, "dam", f"link-{name}", "strain"),), installation_id=1)
 
 
 def build_document_edit(key, data=b""):
