@@ -25,7 +25,8 @@ from tests.support.delivery import DeliveryHarness, create_block, create_sensor,
     )
 )
 def test_any_columns_round_trip(columns):
-    assert decode_columns(encode_columns(columns)).tolist() == columns.tolist()
+    decoded = decode_columns(encode_columns(columns), encode_columns(columns[:, :2]))
+    assert decoded.tolist() == np.hstack([columns, columns[:, :2]]).tolist()
 
 
 @pytest.mark.parametrize("second_count", [10, 9000])

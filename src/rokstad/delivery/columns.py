@@ -4,7 +4,8 @@ It is as small as `codec.packing`, but NumPy runs it without the GIL, and the cl
 without loading a compiled kernel.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
 
 import msgspec
 import numpy as np
@@ -24,25 +25,35 @@ class _Column(msgspec.Struct, array_like=True):
     outliers: memoryview
 
 
-_decoder = msgspec.msgpack.Decoder(list[_Column])
+# The number of rows, and the columns. One that is constant, as most counts are, is its value.
+_decoder = msgspec.msgpack.Decoder(tuple[int, list[_Column | int]])
 
 
-def encode_columns(columns: Iterable[IntArray]) -> bytes:
+def encode_columns(columns: Sequence[IntArray] | IntArray) -> bytes:
     """Return the encoding of one or more columns of equal length."""
-    return msgspec.msgpack.encode(list(map(_encode_column, columns)))
+    return msgspec.msgpack.encode((len(columns[0]), list(map(_encode_column, columns))))
 
 
-def decode_columns(data: bytes) -> IntArray:
-    """Return an array of shape [columns, rows]."""
-    encoded = _decoder.decode(data)
-    columns = np.empty((len(encoded), len(encoded[0].differences) // encoded[0].width), np.int64)
-    for column, each in zip(columns, encoded, strict=True):
-        column[:] = np.frombuffer(each.differences, f"<i{each.width}")
-        column[np.frombuffer(each.indices, "<i4")] = np.frombuffer(each.outliers, "<i8")
-    return columns.cumsum(axis=1, out=columns)
+def decode_columns(*parts: bytes) -> IntArray:
+    """Return the concatenated rows of encodings, as an array of shape [columns, rows]."""
+    row_counts, tables = zip(*map(_decoder.decode, parts), strict=True)
+    columns = np.empty((len(tables[0]), sum(row_counts)), np.int64)
+    for (start, end), table in zip(
+        pairwise(accumulate(row_counts, initial=0)), tables, strict=True
+    ):
+        for column, each in zip(columns[:, start:end], table, strict=True):
+            if isinstance(each, int):
+                column[:] = each
+                continue
+            column[:] = np.frombuffer(each.differences, f"<i{each.width}")
+            column[np.frombuffer(each.indices, "<i4")] = np.frombuffer(each.outliers, "<i8")
+            column.cumsum(out=column)
+    return columns
 
 
-def _encode_column(column: IntArray) -> _Column:
+def _encode_column(column: IntArray) -> _Column | int:
+    if column.size and column[0] == column[-1] and (column == column[0]).all():
+        return int(column[0])
     differences = np.empty(column.size, "<i8")
     differences[:1] = column[:1]
     np.subtract(column[1:], column[:-1], out=differences[1:])  # They wrap, and so does their sum.

@@ -69,8 +69,7 @@ def decode_intervals(
     replies: Sequence[bytes], error_bounds: Sequence[float], row_counts: Sequence[int]
 ) -> Intervals:
     """Return the concatenated rows of `replies`, given the bound and length of each span."""
-    parts = list(map(decode_columns, replies))
-    columns = parts[0] if len(parts) == 1 else np.concatenate(parts, axis=1)
+    columns = decode_columns(*replies)
     return Intervals(
         *reconstruct_statistics(columns, error_bounds, row_counts),
         columns[VALID_COUNT] + columns[INVALID_COUNT],

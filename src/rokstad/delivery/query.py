@@ -66,6 +66,7 @@ class Page:
     segments: list[Segment]
     grid: Grid | None
     options: RowOptions
+    row_count: int
 
     def build_requests(self) -> list[ReadRequest]:
         """Return a request per link, with the installations from which the spans were planned."""
@@ -140,8 +141,9 @@ class Page:
                 first_rows.append(row)
                 last_row_key = sensor.sensor_id, first_index + count - 1
                 last_row, last_sensor, units = row + count - 1, sensor, None
-        if len(spans_by_link) > 1 or sum(run[2] for run in runs) < intervals.mean.size:
-            order = expand_runs(np.array(first_rows), np.array([run[2] for run in runs]), 1)
+        ends = list(accumulate(run[2] for run in runs))
+        if [*first_rows, intervals.mean.size] != [0, *ends]:
+            order = expand_runs(np.array(first_rows), np.diff(ends, prepend=0), 1)
             intervals = intervals.select_rows(order)
         return build_interval_batch(runs, intervals, grid)
 
@@ -166,7 +168,7 @@ class QueryPlan:
     ) -> None:
         """`extents` has the result of `StoredSeries.find_extent`, by link and address."""
         self._sensors, self.revision = sensors, get_revision(sensors)
-        self._grid, self._row_grid = grid, grid or SECONDS
+        self.grid, self._row_grid = grid, grid or SECONDS
         self._options = options
         self.schema = options.schema if grid is None else INTERVAL_SCHEMA
         bounds = np.array(_join_extents(sensors, extents), np.int64).reshape(-1, 2)
@@ -227,16 +229,16 @@ class QueryPlan:
         """Yield the pages in result order."""
         page_rows = _PACKED_PAGE_ROWS if is_packed else _PAGE_ROWS
         segments: list[Segment] = []
-        weight = 0
+        row_count = 0
         for segment in self._iterate_segments(page_rows):
+            weight = row_count * self._row_weight + len(segments) * _SPAN_OVERHEAD_ROWS
             if weight >= page_rows and not self._share_read(segments[-1], segment):
-                yield Page(segments, self._grid, self._options)
-                segments, weight = [], 0
+                yield Page(segments, self.grid, self._options, row_count)
+                segments, row_count = [], 0
             segments.append(segment)
-            row_count = len(find_indices(self._row_grid, segment.start, segment.end))
-            weight += row_count * self._row_weight + _SPAN_OVERHEAD_ROWS
+            row_count += len(find_indices(self._row_grid, segment.start, segment.end))
         if segments:
-            yield Page(segments, self._grid, self._options)
+            yield Page(segments, self.grid, self._options, row_count)
 
     def _refuse_unknown_positions(self, series_starts: IntArray, last_sensor_id: str) -> None:
         """A series may have ended anywhere in its skipped rows, and have grown since."""
@@ -302,6 +304,9 @@ def _join_extents(
         for sensor in group:
             start, end = extents[sensor.link][sensor.address]
             bounds.append((sensor, max(start, get_installed_range(sensor)[0]), end))
+        if len(bounds) == 1:
+            joined.append(bounds[0][1:])
+            continue
         newest = max(
             (index for index, (_, start, end) in enumerate(bounds) if start < end), default=0
         )

@@ -33,8 +33,8 @@ from rokstad.storage.statistics import (
 from rokstad.storage.store import Store
 from rokstad.storage.tier_set import GROUP_ROWS, MAX_PERIOD_SECONDS, TIER_SECONDS, TierSet
 
-# The rows of a tier that one step decodes, which take 3 MB.
-_STEP_ROWS = 64_000
+# The rows of a tier that one step decodes, which take up to 10 MB.
+_STEP_ROWS = 200_000
 # The number of symbols that are read in the time of one row of a tier.
 _SYMBOLS_PER_ROW = 4
 

@@ -41,6 +41,8 @@ from rokstad.protocol.inventory import SensorInfo
 _HEARTBEAT_SECONDS = 1.1
 # Each has up to a megabyte, and can be read by another owner or replica.
 _PREFETCHED_PAGE_COUNT = 6
+# Aggregates take as long to build as to encode, so the next page is built meanwhile.
+_BUILT_PAGE_COUNT = 2
 # Some are left when the most reads are running, to build and encode the pages that have been read.
 _LARGE_QUERY_THREAD_COUNT = MAX_RUNNING_READS + 2
 # A consumer takes a long silence for a failure, so a slow query has empty batches in between.
@@ -222,26 +224,33 @@ class DeliveryService:
         schema = PACKED_SCHEMA if is_packed else plan.schema
         build_batch = Page.build_packed_batch if is_packed else Page.build_batch
         pages, workers = plan.iterate_pages(is_packed=is_packed), self.select_workers(plan)
-        pending: deque[tuple[Page, dict[str, asyncio.Task[bytes]]]] = deque()
+        reads: deque[tuple[Page, dict[str, asyncio.Task[bytes]]]] = deque()
+        # For the first of `reads`. A batch is ten times the size of its replies.
+        builds: deque[asyncio.Task[pa.RecordBatch]] = deque()
+
+        async def build_page(page: Page, tasks: dict[str, asyncio.Task[bytes]]) -> pa.RecordBatch:
+            replies = {link: await task for link, task in tasks.items()}
+            # Packing only wraps the replies.
+            row_count = 0 if is_packed else page.row_count
+            return await workers.run_sized(
+                build_batch, page, replies, sensor_count=len(page.segments), row_count=row_count
+            )
+
         try:
             while True:
-                while len(pending) < _PREFETCHED_PAGE_COUNT and (page := next(pages, None)):
-                    pending.append((page, self._request_page(page, is_large=plan.is_large)))
-                if not pending:
+                while len(reads) < _PREFETCHED_PAGE_COUNT and (page := next(pages, None)):
+                    reads.append((page, self._request_page(page, is_large=plan.is_large)))
+                if not reads:
                     return
-                page, tasks = pending[0]
-                replies = {}
-                for link, task in tasks.items():
-                    while not task.done():
-                        if not (await asyncio.wait([task], timeout=_QUERY_HEARTBEAT_SECONDS))[0]:
-                            yield pa.RecordBatch.from_pylist([], schema)
-                    replies[link] = task.result()
-                pending.popleft()
-                # A row takes at least one byte of a reply. Packing only wraps the replies.
-                row_count = len(page.segments) if is_packed else sum(map(len, replies.values()))
-                yield await workers.run_sized(build_batch, page, replies, row_count=row_count)
+                while len(builds) < min(len(reads), 1 if plan.grid is None else _BUILT_PAGE_COUNT):
+                    builds.append(asyncio.create_task(build_page(*reads[len(builds)])))
+                while not builds[0].done():
+                    if not (await asyncio.wait([builds[0]], timeout=_QUERY_HEARTBEAT_SECONDS))[0]:
+                        yield pa.RecordBatch.from_pylist([], schema)
+                calls.discard_tasks(reads.popleft()[1].values())
+                yield builds.popleft().result()
         finally:
-            calls.discard_tasks(task for _, tasks in pending for task in tasks.values())
+            calls.discard_tasks([*builds, *(task for _, tasks in reads for task in tasks.values())])
 
     @contextmanager
     def _count_stream(self) -> Iterator[None]:
