@@ -503,6 +503,31 @@ def test_integers_that_behave_like_ids_need_an_option(
     assert len(import_series(text, include=("Anchor",), **options)) == 2
 
 
+def test_depths_of_a_profile_need_an_option(import_series):
+    text = format_table("Depth,Temperature", [(2.5, 14.5), (7.5, 6.5), (2.5, 14.6), (7.5, 6.4)])
+    with pytest.raises(InvalidInputError, match="--sensor-column Depth"):
+        import_series(text)
+
+
+def test_a_file_for_each_numbered_sensor_needs_an_option(import_series):
+    texts = [
+        format_table("Anchor,Load", [(anchor, 1.5), (anchor, 2.5)], [anchor, anchor + 1])
+        for anchor in (7, 12)
+    ]
+    with pytest.raises(InvalidInputError, match="--sensor-column Anchor"):
+        import_series(*texts)
+    assert list(map(len, import_series(*texts, sensor_columns=("Anchor",)))) == [2, 2]
+    assert list(map(len, import_series(*texts, include=("Anchor",)))) == [4, 4]
+
+
+@pytest.mark.parametrize("name", ["a (KPA)", "a [kPa]"])
+def test_two_spellings_of_a_unit_need_an_option(import_series, name):
+    texts = f"time,a (kPa)\n{FIRST},1.5\n", f"time,{name}\n{SECOND},2.5\n"
+    with pytest.raises(InvalidInputError, match="--similar-ids"):
+        import_series(*texts)
+    assert import_series(*texts, similar_ids=SpellingPolicy.JOIN) == ONE_SERIES
+
+
 @pytest.mark.parametrize("row_count", [12, 40, 2000])
 @pytest.mark.parametrize("name", ["Counts", "Pump", "Humidity", "Rain", "Flicker", "Minute"])
 def test_integer_readings_need_no_option(import_series, name, row_count):
@@ -542,7 +567,7 @@ def test_two_spellings_of_an_id_need_an_option(import_series, template, spelling
 
 
 @pytest.mark.parametrize(
-    "names", [("P1.1", "P11"), ("X+", "X-"), ("007", "7"), ("a (mS)", "a (ms)")]
+    "names", [("P1.1", "P11"), ("X+", "X-"), ("007", "7"), ("a (m)", "a (cm)")]
 )
 def test_similar_ids_with_a_meaningful_difference_need_no_option(import_series, names):
     texts = f"time,{names[0]}\n{FIRST},1.5\n", f"time,{names[1]}\n{SECOND},2.5\n"

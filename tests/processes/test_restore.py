@@ -186,3 +186,23 @@ def test_backup_of_a_trial_restore_does_not_take_over_a_running_cluster(scenario
         cluster.start_nodes(A)
         cluster.wait_until_healthy()
         assert {cluster.read_configuration(name).incarnation for name in NODES} == {Incarnation()}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an incarnation tells consumers")
+def test_restore_of_all_replicas_of_a_link_begins_a_revision(scenario, tmp_path):
+    def read_revision():
+        with cluster.create_client() as client:
+            return next(client.stream_readings()).checkpoint.revision
+
+    directory, backup = tmp_path / "cluster", tmp_path / "backup"
+    with start_cluster(directory, scenario.sensors, node_count=3, replica_count=1) as cluster:
+        owner = cluster.get_owner(scenario.sensors[0].link)
+        run_command("backup", directory / owner, "--output", backup)
+        cluster.start_field(scenario.path, tmp_path / "field", "--speed=200").wait(120)
+        revision = read_revision()
+        cluster.kill_nodes(owner)
+        cluster.delete_disks(owner)
+        restore_nodes(cluster, backup, owner)
+        cluster.start_nodes(owner)
+        cluster.wait_until_healthy()
+        assert read_revision() > revision

@@ -1,10 +1,10 @@
-"""Evidence that a column of integers, as in `time,Anchor,Load`, numbers several sensors.
+"""Evidence that a column of numbers, as in `time,Anchor,Load`, identifies several sensors.
 
 The evidence only makes the column ambiguous. An option then gives its role.
 """
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -29,7 +29,7 @@ _MIN_REPEAT_COUNT = 20
 def mark_numbered_sensors(
     mapping: ColumnMapping,
     values: Mapping[Column, FloatArray],
-    groups: Collection[IntArray],
+    groups: Mapping[tuple[str, ...], IntArray],
     times: IntArray,
     options: ImportOptions,
 ) -> None:
@@ -46,15 +46,21 @@ def mark_numbered_sensors(
             not others
             or normalize_column_name(column.name) in stated
             or _CALENDAR_NAME_PATTERN.search(split_words(column.name))
-            or not has_only_integers(table, column)
         ):
             continue
         texts = table.convert_to_text(column).combine_chunks()
         ids = texts.dictionary_encode().indices.to_numpy()
-        for group in groups:
+        is_integer = has_only_integers(table, column)
+        for key, group in groups.items():
             rows = group[np.argsort(times[group], kind="stable")[:_SAMPLED_ROW_COUNT]]
             numbers = values[column][rows] if column in values else None
-            if _behaves_like_ids(ids[rows], numbers, [each[rows] for each in others]):
+            readings = [each[rows] for each in others]
+            is_constant = len(rows) > 1 and not np.ptp(ids[rows])
+            if is_constant and is_integer and column is columns[0]:
+                # Another file may have another id. An idle or dead instrument has 0 or no number.
+                if (text := texts[rows[0]].as_py()).lstrip("0").isdecimal():
+                    mapping.constants[key].append((column.name, text))
+            elif _behaves_like_ids(ids[rows], numbers, readings, is_integer=is_integer):
                 keys = [each.name for each in mapping.list_columns(Role.SENSOR)]
                 problem = (
                     "recurs like the id of one of several sensors; pass "
@@ -65,7 +71,9 @@ def mark_numbered_sensors(
                 return mapping.mark_ambiguous(column, problem, rows[0])
 
 
-def _behaves_like_ids(ids: IntArray, numbers: FloatArray | None, others: list[FloatArray]) -> bool:
+def _behaves_like_ids(
+    ids: IntArray, numbers: FloatArray | None, others: list[FloatArray], *, is_integer: bool
+) -> bool:
     """The arrays are in time order. `numbers` has the values of `ids`, if they were parsed."""
     id_count = len(np.unique(ids))
     repeat_count = len(ids) - id_count
@@ -73,7 +81,7 @@ def _behaves_like_ids(ids: IntArray, numbers: FloatArray | None, others: list[Fl
         return False
     is_cyclic = _has_complete_rounds(ids, id_count)
     jumping = [each for each in others if _jumps_between_ids(ids, each)]
-    if repeat_count < _MIN_REPEAT_COUNT:
+    if repeat_count < _MIN_REPEAT_COUNT or not is_integer:
         return is_cyclic and bool(jumping)
     # A value that is converted from a raw count also jumps with it.
     return is_cyclic or any(numbers is None or not _is_monotonic(numbers, each) for each in jumping)

@@ -14,7 +14,7 @@ from rokstad.importer.options import SpellingPolicy
 from rokstad.importer.series import Series
 from rokstad.importer.table import format_names
 
-_SEPARATOR_PATTERN = re.compile(r"[\s_.,:;/()#\u2010-\u2015-]+")
+_SEPARATOR_PATTERN = re.compile(r"[\s_.,:;/()\[\]#\u2010-\u2015-]+")
 # Between digits a separator has a meaning: PZ-1.1 is not PZ-11.
 _DIGIT_SEPARATOR_PATTERN = re.compile(rf"(?<=\d){_SEPARATOR_PATTERN.pattern}(?=\d)")
 
@@ -68,7 +68,10 @@ def _resolve_spellings(
 def _are_distinct(first_parts: list[Series], second_parts: list[Series]) -> bool:
     """Return whether the files show two sensors: by their units, or by two values at one time."""
     parts = [*first_parts, *second_parts]
-    if all(part.table.is_export for part in parts) or len({part.unit for part in parts} - {""}) > 1:
+    if (
+        all(part.table.is_export for part in parts)
+        or len({part.unit.casefold() for part in parts} - {""}) > 1
+    ):
         return True
     # Two columns of one table.
     if {id(part.times) for part in first_parts} & {id(part.times) for part in second_parts}:

@@ -66,7 +66,7 @@ def extract_series(table: Table, options: ImportOptions) -> list[Series]:
     table.notes.append(f"columns: {description}")
     sensor_ids = _unescape_ids(table, mapping.get_column(Role.SENSOR))
     values = _parse_columns(table, columns, valid_rows, options)
-    mark_numbered_sensors(mapping, values, groups.values(), time_column.candidates[:, 0], options)
+    mark_numbered_sensors(mapping, values, groups, time_column.candidates[:, 0], options)
     mapping.validate_roles()
     names = _make_names_unique(table, columns)
     unit_column = mapping.get_column(Role.UNIT)
