@@ -86,6 +86,20 @@ def test_alarm_count_is_unknown_while_a_link_is_unavailable(page, cluster):
     assert page.title() == "(?) Rokstad"
 
 
+@pytest.mark.parametrize(("active_count", "text"), [(0, "3 ended"), (1, "1 critical2 ended")])
+def test_card_shows_the_severity_of_active_alarms_only(page, cluster, active_count, text):
+    def list_alarms(route):
+        body = {"alarms": [], "counts": {}, "link_counts": {}, "unavailable_links": []}
+        body |= {"dam_counts": {"dam-x": {"critical": 3}}, "failing_channels": []}
+        route.fulfill(json=body | {"active_dam_counts": {"dam-x": {"critical": active_count}}})
+
+    page.route(re.compile(r"/alarms\?"), list_alarms)
+    sign_in(page, cluster, f"card-{active_count}")
+    badges = page.locator(".card", has_text="dam-x").locator(".badges")
+    expect(badges).to_have_text(text)
+    expect(badges.locator(".critical")).to_have_count(active_count)
+
+
 def test_draft_returns_only_to_its_own_alarm(page, cluster):
     replace_alarms(page, ["coarse", "leaving"])
     sign_in(page, cluster, "drafter", "operator", "#alarms")
