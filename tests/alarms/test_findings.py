@@ -1,6 +1,6 @@
 """Conditions that other parts of a node report."""
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.findings import Finding, continue_link_alarm
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.alarms.rules import DEFAULT_RULES, DriftRule
 from rokstad.alarms.views import create_alarm_view
@@ -38,3 +38,14 @@ def test_drift_rules_govern_link_change():
     harness.set_rules([])
     harness.monitor.apply_findings("link_change", findings, now=NOW)
     assert harness.get_events() == [("raised", "link_change"), ("cancelled", "link_change")]
+
+
+def test_link_alarm_continues_until_it_is_repeated():
+    harness, condition = MonitorHarness([]), "site_unavailable"
+    for second, is_repeated in ((10, False), (20, False), (30, True), (40, False)):
+        active = harness.state.table.find_active_alarm(LINK_ADDRESS, condition)
+        findings = continue_link_alarm(active, second, f"at {second}", is_repeated=is_repeated)
+        harness.monitor.apply_findings(condition, findings, now=NOW)
+    assert [each for each, _ in harness.get_events()] == ["raised", "cleared", "raised"]
+    [alarm] = harness.get_open_alarms()
+    assert (alarm.is_active, alarm.last_raise.second, alarm.message) == (True, 30, "at 40")

@@ -189,18 +189,21 @@ def test_refused_alarm_delays_no_other_and_arrives_in_order_after_a_failover(web
     assert len(webhook.get_events()) == 4
 
 
-def test_refusal_is_reported_until_the_webhook_accepts_a_request(webhook):
+def test_refusal_is_reported_until_the_webhook_accepts_that_event(webhook):
     async def send_alarms():
         async with notify_channel(link := AlarmedLink(0), webhook.channel):
             link.raise_alarms(WARNING_VALUE, 1)
             [refusal] = await wait_until(link.notifier.take_refusals)
             assert "channel hook has refused the event 'raised'" in refusal and "422" in refusal
+            link.raise_alarms(CRITICAL_VALUE, 1)
+            await wait_until(webhook.get_events)
+            assert not link.notifier.has_new_refusal
             assert link.notifier.take_refusals() == [refusal]
-            webhook.status = 200
+            webhook.get_status = lambda _: 200
             await wait_until(link.is_notified)
             assert link.notifier.take_refusals() == []
 
-    webhook.status = 422
+    webhook.get_status = lambda body: 422 if b'"s0"' in body else 200
     asyncio.run(send_alarms())
 
 

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable
 
 import msgspec
 
-from rokstad.alarms.model import BUILT_IN_RULE, Condition, Trigger
+from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Condition, Trigger
 from rokstad.alarms.rules import Severity
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import LinkTriggers, list_triggers
@@ -40,6 +40,19 @@ class Finding(msgspec.Struct, frozen=True, gc=False):
     start: int
     message: str
     end: int | None = None
+
+
+def continue_link_alarm(
+    active: Alarm | None, second: int, message: str, *, is_repeated: bool
+) -> list[Finding]:
+    """Continue a link's `active` alarm. Without one, or if `is_repeated`, raise it at `second`."""
+    if active is None:
+        return [Finding(LINK_ADDRESS, second, message)]
+    start = active.last_raise.second
+    if not is_repeated:
+        return [Finding(LINK_ADDRESS, start, message)]
+    second = max(second, start + 1)
+    return [Finding(LINK_ADDRESS, start, "", second), Finding(LINK_ADDRESS, second, message)]
 
 
 def apply_findings(

@@ -57,6 +57,11 @@ class LinkNotifier:
         """The names of the channels for which a notification has failed more than once."""
         return {channel.name for (channel, _), feed in self._feeds.items() if feed.is_failing}
 
+    @property
+    def has_new_refusal(self) -> bool:
+        """Whether a channel has refused a further alarm since the last `take_refusals`."""
+        return any(feed.new_refusal for feed in self._feeds.values())
+
     def take_refusals(self) -> list[str]:
         """Describe each channel that is refusing an event, or has done so since the last call."""
         return [text for feed in self._feeds.values() if (text := feed.take_refusal())]
@@ -140,8 +145,10 @@ class _Feed:
         self._queued_count, self._is_log_unavailable = 0, False
         # The reminders reflect the events before this sequence number.
         self._observed_sequence = self._log.committed_sequence
-        # The last refusal, and the outbox's `accepted_count` at that time.
-        self._refusal, self._refusal_count, self._is_refusal_new = "", 0, False
+        # The description of each queued event that was refused, by alarm id and whether it is a
+        # reminder.
+        self._refusals: dict[tuple[str, bool], str] = {}
+        self.new_refusal = ""
         self._tasks = [group.create_task(self._queue_events())]
         self._tasks[0].add_done_callback(lambda _: self.close())
         if self._channel.reminder_seconds and not destination[1]:
@@ -158,10 +165,8 @@ class _Feed:
         return self._is_log_unavailable or bool(keys and not keys.isdisjoint(self._list_keys()))
 
     def take_refusal(self) -> str:
-        is_new, self._is_refusal_new = self._is_refusal_new, False
-        if not is_new and self._outbox.accepted_count != self._refusal_count:
-            self._refusal = ""
-        return self._refusal
+        text, self.new_refusal = self.new_refusal, ""
+        return text or next(reversed(self._refusals.values()), "")
 
     def add_deferred_event(self, event: AlarmEvent) -> None:
         """Send an event that the channel's other recipients have got."""
@@ -255,6 +260,7 @@ class _Feed:
                 is_critical = get_urgency(event.type, alarm.trigger.severity) == "critical"
                 if not needs_reminder(alarm):
                     self._remove_reminder(alarm.id)
+                    self._refusals.pop((alarm.id, True), None)
                 elif is_stalled and is_critical and self._is_subscribed(event):
                     self._queue_reminder(AlarmEvent(0, "reminder", event.wall_time, alarm))
                 elif reminder := self._reminders.get(alarm.id):
@@ -293,6 +299,8 @@ class _Feed:
         alarm_id = event.alarm.id
         if self._is_closed or self._tasks[0].cancelling():
             return
+        if effect in (Effect.CONFIRMED, Effect.DROPPED):
+            self._refusals.pop((alarm_id, event.type == "reminder"), None)
         if effect is Effect.REFUSED:
             self._report_refusal(event, reply.reason)
         elif effect is Effect.BLOCKED:
@@ -318,12 +326,14 @@ class _Feed:
 
     def _report_refusal(self, event: AlarmEvent, reason: str) -> None:
         # The alarm would otherwise raise itself again without end.
-        if event.alarm.trigger.condition != "notification_refused":
-            self._refusal = (
+        if (alarm := event.alarm).trigger.condition != "notification_refused":
+            text = (
                 f"channel {self._channel.name} has refused the event {event.type!r} of alarm "
-                f"{event.alarm.id}: {reason}"
+                f"{alarm.id}: {reason}"
             )
-            self._refusal_count, self._is_refusal_new = self._outbox.accepted_count, True
+            if self._refusals.keys().isdisjoint([(alarm.id, False), (alarm.id, True)]):
+                self.new_refusal = text
+            self._refusals[alarm.id, event.type == "reminder"] = text
 
     def _is_subscribed(self, event: AlarmEvent) -> bool:
         sensors = self._source.get_sensors()

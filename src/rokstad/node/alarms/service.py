@@ -7,7 +7,7 @@ from functools import partial
 from itertools import compress, islice
 from typing import Any
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.findings import Finding, continue_link_alarm
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
 from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Condition, Shelf
@@ -97,9 +97,13 @@ class AlarmService:
         await workers[link].committer.commit_state()
 
     def _take_refusals(self, owned: OwnedLink) -> list[Finding]:
-        message = "; ".join(self.workers[owned.link].notifier.take_refusals())
-        second = self._delivery.served.links[owned.link].estimate_second()
-        return [Finding(LINK_ADDRESS, second, message)] if message else []
+        worker, second = self.workers[owned.link], self._estimate_second(owned)
+        is_new = worker.notifier.has_new_refusal
+        if not (message := "; ".join(worker.notifier.take_refusals())):
+            return []
+        active = worker.state.table.find_active_alarm(LINK_ADDRESS, "notification_refused")
+        is_repeated = is_new and bool(active and active.acknowledgement)
+        return continue_link_alarm(active, second, message, is_repeated=is_repeated)
 
     def _find_down_sites(self, owned: OwnedLink) -> list[Finding] | None:
         table = self.workers[owned.link].state.table

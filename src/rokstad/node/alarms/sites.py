@@ -3,8 +3,8 @@
 import time
 from collections.abc import Collection, Sequence
 
-from rokstad.alarms.findings import Finding
-from rokstad.alarms.model import LINK_ADDRESS, Alarm
+from rokstad.alarms.findings import Finding, continue_link_alarm
+from rokstad.alarms.model import Alarm
 from rokstad.configuration.model import Configuration
 from rokstad.context.node_context import NodeContext
 
@@ -33,14 +33,8 @@ class SiteMonitor:
         if not zones:
             return None if self._down_times else []
         message = f"{describe_zones(zones)} down: no node there is running or reachable"
-        if active is None:
-            return [Finding(LINK_ADDRESS, second, message)]
-        start = active.last_raise.second
-        if all(repr(zone) in active.message for zone in zones):
-            return [Finding(LINK_ADDRESS, start, message)]
-        # A further site is a further occurrence.
-        second = max(second, start + 1)
-        return [Finding(LINK_ADDRESS, start, "", second), Finding(LINK_ADDRESS, second, message)]
+        has_further_zone = bool(active and any(repr(zone) not in active.message for zone in zones))
+        return continue_link_alarm(active, second, message, is_repeated=has_further_zone)
 
     def _update_down_times(self) -> None:
         context, now = self._context, time.monotonic()
