@@ -10,7 +10,7 @@ from itertools import pairwise
 import pytest
 
 from rokstad.alarms.channels import WebhookChannel
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.alarms.rules import LimitRule
 from rokstad.notifications import dispatcher
@@ -158,15 +158,15 @@ def test_merge_replays_the_seconds_that_were_evaluated_without_the_rule(
         (9, True, [(9, True, 1, False)]),
     ],
 )
-def test_alarm_of_a_finding_is_restored(tmp_path, start, is_acknowledged, expected):
+def test_alarm_of_a_condition_is_restored(tmp_path, start, is_acknowledged, expected):
     async def run_scenario(first, second):
         await fork_owners(first, second)
-        first.sources["duplicate_device"] = lambda _: [Finding(0, 5, "two devices")]
+        first.sources["duplicate_device"] = lambda _: [AlarmCondition(0, 5, "two devices")]
         await first.run_step()
         if is_acknowledged:
             await acknowledge_alarms(first)
-        findings = [Finding(0, start, "two devices")] if start else []
-        second.sources["duplicate_device"] = lambda _: findings
+        alarm_conditions = [AlarmCondition(0, start, "two devices")] if start else []
+        second.sources["duplicate_device"] = lambda _: alarm_conditions
         await start_owner(second, 2)
         await merge_owners(first, second)
         await second.run_step()

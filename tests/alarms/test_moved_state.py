@@ -22,14 +22,14 @@ def transfer_newest_samples(old, new):
     new.fail_over()
     for harness in (old, new):
         harness.monitor.check_timeouts(MOVE_SECOND, now=NOW)
-    request = new.monitor.handovers.create_request(0, new.predecessors[0][0])
-    handover = old.monitor.handovers.export_series(request)
-    handover.newest_samples = old.monitor.handovers.compute_newest_samples(
+    request = new.monitor.transfers.create_request(0, new.predecessors[0][0])
+    transfer = old.monitor.transfers.export_series(request)
+    transfer.newest_samples = old.monitor.transfers.compute_newest_samples(
         0, old.blocks, request.window_seconds
     )
-    new.monitor.handovers.continue_series(0, handover, now=NOW)
+    new.monitor.transfers.continue_series(0, transfer, now=NOW)
     new.monitor.check_timeouts(MOVE_SECOND, now=NOW)
-    assert not new.monitor.handovers.needs_rule_update
+    assert not new.monitor.transfers.needs_rule_update
     new.commit_state()
     new.fail_over()
 
@@ -141,7 +141,7 @@ def test_unchanged_rate_window_of_the_new_link_ignores_the_change_before_the_mov
     for _ in range(2):
         transfer_newest_samples(old, new)
     assert new.get_events() == []
-    assert not new.monitor.handovers.create_request(0, new.predecessors[0][0]).window_seconds
+    assert not new.monitor.transfers.create_request(0, new.predecessors[0][0]).window_seconds
 
 
 @pytest.mark.parametrize("is_active", [False, True])
@@ -170,15 +170,15 @@ def create_shelved_links(old_rule=HIGH, new_rule=HIGH):
 
 
 def transfer_shelves(old, new):
-    if request := new.monitor.handovers.create_shelf_request(0):
-        handover = old.monitor.handovers.export_series(request)
-        new.monitor.handovers.continue_series(0, handover, now=NOW)
-    if new.monitor.handovers.needs_commit:
+    if request := new.monitor.transfers.create_shelf_request(0):
+        transfer = old.monitor.transfers.export_series(request)
+        new.monitor.transfers.continue_series(0, transfer, now=NOW)
+    if new.monitor.transfers.needs_commit:
         new.commit_state()
     new.fail_over()
 
 
-def test_shelf_applies_before_the_handover_and_follows_its_original():
+def test_shelf_applies_before_the_transfer_and_follows_its_original():
     old, new, alarm_id = create_shelved_links()
     assert not new.get_open_alarms()
     new.add_values(150, [20])
@@ -193,7 +193,7 @@ def test_shelf_applies_before_the_handover_and_follows_its_original():
     assert events == [("raised", True), ("shelved", False), ("unshelved", False)]
     old.acknowledge_alarms()
     transfer_shelves(old, new)
-    assert new.monitor.handovers.create_shelf_request(0) is None
+    assert new.monitor.transfers.create_shelf_request(0) is None
 
 
 def test_shelf_that_was_ended_under_the_new_id_does_not_return():

@@ -33,11 +33,11 @@ def transfer_series(old, new):
         harness.set_rules(harness.rules)
         harness.monitor.check_timeouts(MOVE_SECOND, now=NOW)
     for predecessor in new.predecessors[0]:
-        if request := new.monitor.handovers.create_request(0, predecessor):
-            handover = old.monitor.handovers.export_series(request)
-            handover.blocks = [each for each in old.blocks if each.address == request.address]
-            predecessor.add_blocks(handover.blocks, handover.ranges)
-            new.monitor.handovers.continue_series(0, handover, now=NOW)
+        if request := new.monitor.transfers.create_request(0, predecessor):
+            transfer = old.monitor.transfers.export_series(request)
+            transfer.blocks = [each for each in old.blocks if each.address == request.address]
+            predecessor.add_blocks(transfer.blocks, transfer.ranges)
+            new.monitor.transfers.continue_series(0, transfer, now=NOW)
 
 
 @pytest.mark.parametrize("is_late", [False, True])
@@ -193,9 +193,9 @@ def advance_link(harness, start, end):
 def transfer_silence(old, new):
     old.monitor.check_timeouts(old.sensors[0].valid_until, now=NOW)
     old.commit_state()
-    if request := new.monitor.handovers.create_request(0, new.predecessors[0][0]):
-        handover = old.monitor.handovers.export_series(request)
-        new.monitor.handovers.continue_series(0, handover, now=NOW)
+    if request := new.monitor.transfers.create_request(0, new.predecessors[0][0]):
+        transfer = old.monitor.transfers.export_series(request)
+        new.monitor.transfers.continue_series(0, transfer, now=NOW)
     new.commit_state()
     new.fail_over()
 
@@ -228,7 +228,7 @@ def test_no_data_timeout_continues_unless_the_old_link_was_silent(link_end, dead
     assert new.get_events() == [("raised", "no_data")]
 
 
-def test_late_handover_raises_no_data_for_no_sensor_that_has_returned():
+def test_late_transfer_raises_no_data_for_no_sensor_that_has_returned():
     old, new = create_silent_links(900)
     new.add_values(900, [0, np.nan])
     transfer_silence(old, new)

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.rule_effects import check_rule_change
 from rokstad.alarms.rules import DEFAULT_RULES, LimitRule, NoDataRule, RateOfChangeRule
 from rokstad.errors import InvalidFieldError
@@ -40,11 +40,11 @@ def test_sensor_stays_in_service_until_its_scheduled_retirement():
 def test_acknowledged_alarms_continue_across_a_replacement(second):
     harness = MonitorHarness([*DEFAULT_RULES, HIGH])
     run_link(harness, 0, 100, {0: 20})
-    harness.monitor.apply_findings("drift", [Finding(0, 50, "")], now=NOW)
+    harness.monitor.apply_conditions("drift", [AlarmCondition(0, 50, "")], now=NOW)
     harness.acknowledge_alarms()
     events = harness.get_events()
     harness.reinstall_sensor(0, second)
-    harness.monitor.apply_findings("drift", [Finding(1, 50, "")], now=NOW)
+    harness.monitor.apply_conditions("drift", [AlarmCondition(1, 50, "")], now=NOW)
     run_link(harness, 100, second, {0: 20})
     run_link(harness, second, 2000, {1: 9})
     assert harness.get_events() == events

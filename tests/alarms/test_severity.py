@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.channels import WebhookChannel
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Shelf
 from rokstad.alarms.rules import DeadLinkRule, DriftRule, LimitRule, NoDataRule, RateOfChangeRule
 from rokstad.notifications.digest import get_urgency
@@ -35,7 +35,7 @@ def test_one_dam_cannot_weaken_the_dead_link_alarm_of_another(timeout_seconds):
 def test_one_dam_cannot_delay_the_link_change_alarm_of_another():
     slow = DriftRule(name="a", dam="dam", severity="critical", persistence_seconds=5000)
     harness = create_shared_link([slow, DriftRule(name="b")])
-    harness.monitor.apply_findings("link_change", [Finding(LINK_ADDRESS, 0, "")], now=NOW)
+    harness.monitor.apply_conditions("link_change", [AlarmCondition(LINK_ADDRESS, 0, "")], now=NOW)
     assert [each.trigger.rule for each in harness.get_open_alarms()] == ["b"]
 
 
@@ -53,11 +53,11 @@ def test_rule_that_becomes_critical_is_notified_despite_a_shelf(rule):
     run_link(harness, 0, 800, {0: 0})
     run_link(harness, 800, 850, {0: 10})
     run_link(harness, 850, 1200, {})
-    harness.monitor.apply_findings("drift", [Finding(0, 800, "")], now=NOW)
+    harness.monitor.apply_conditions("drift", [AlarmCondition(0, 800, "")], now=NOW)
     (alarm,) = harness.get_open_alarms()
     harness.state.table.shelve_alarms([alarm.id], Shelf(Acknowledgement("kari", NOW), NOW + 60))
     harness.set_rules([replace(rule, severity="critical")])
-    harness.monitor.apply_findings("drift", [Finding(0, 800, "")], now=NOW)
+    harness.monitor.apply_conditions("drift", [AlarmCondition(0, 800, "")], now=NOW)
     assert [each for each, _ in harness.get_events()] == ["raised", "shelved", "limit_changed"]
     event = harness.state.log.get_committed_events()[-1]
     assert (event.alarm.trigger.severity, event.is_silent) == ("critical", False)
@@ -86,9 +86,11 @@ def test_invalid_value_that_becomes_critical_is_one_occurrence():
 def change_severity(old, new):
     """Return the harness and the events of an alarm that changes its severity, and then clears."""
     harness = MonitorHarness([DriftRule(name="a", severity=old)])
-    for severity, findings in ((old, 1), (new, 1), (new, 0)):
+    for severity, alarm_conditions in ((old, 1), (new, 1), (new, 0)):
         harness.set_rules([DriftRule(name="a", severity=severity)])
-        harness.monitor.apply_findings("drift", [Finding(0, 0, "")] * findings, now=NOW)
+        harness.monitor.apply_conditions(
+            "drift", [AlarmCondition(0, 0, "")] * alarm_conditions, now=NOW
+        )
     assert [each for each, _ in harness.get_events()] == ["raised", "limit_changed", "cleared"]
     return harness, harness.state.log.get_committed_events()
 
@@ -113,8 +115,8 @@ def test_critical_channel_omits_an_occurrence_under_a_lowered_rule(is_acknowledg
     harness = MonitorHarness([])
     for second, severity in ((0, "critical"), (100, "advisory")):
         harness.set_rules([DriftRule(name="a", severity=severity)])
-        for findings in ([Finding(0, second, "")], []):
-            harness.monitor.apply_findings("drift", findings, now=NOW)
+        for alarm_conditions in ([AlarmCondition(0, second, "")], []):
+            harness.monitor.apply_conditions("drift", alarm_conditions, now=NOW)
         if is_acknowledged:
             harness.acknowledge_alarms()
     harness.commit_state()
@@ -130,11 +132,11 @@ def test_critical_channel_gets_the_end_of_a_shelved_alarm_that_recurred_under_a_
     harness = MonitorHarness([])
     for second, severity in ((0, "critical"), (100, "advisory")):
         harness.set_rules([DriftRule(name="a", severity=severity)])
-        harness.monitor.apply_findings("drift", [Finding(0, second, "")], now=NOW)
+        harness.monitor.apply_conditions("drift", [AlarmCondition(0, second, "")], now=NOW)
         (alarm,) = harness.get_open_alarms()
         if severity == "critical":
             harness.state.table.shelve_alarms([alarm.id], SHELF)
-        harness.monitor.apply_findings("drift", [], now=NOW)
+        harness.monitor.apply_conditions("drift", [], now=NOW)
     harness.state.table.shelve_alarms([alarm.id], replace(SHELF, expiry_time=NOW))
     harness.commit_state()
     channel = WebhookChannel(name="hook", url="http://127.0.0.1/", min_severity="critical")

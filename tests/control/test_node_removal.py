@@ -93,14 +93,14 @@ def test_node_behind_a_rejecting_firewall_does_not_count_as_stopped():
 
 
 def test_remedy_of_the_replica_wait_alarm_is_accepted_with_as_many_nodes_as_replicas():
-    [finding] = find_replica_waits(SimpleNamespace(second=100, blocked_since=0))
+    [alarm_condition] = find_replica_waits(SimpleNamespace(second=100, blocked_since=0))
     configuration = build_configuration(3, 1)
     successors = build_nodes(range(3, 4), state="joining", predecessor="node-02")
     bases = {"remove-node": configuration, "replace-node": add_nodes(configuration, successors)}
     command = DrainNode("node-02", is_removal=True, abandons_disk=True)
     with pytest.raises(InvalidInputError):
         command.apply_to(bases["remove-node"])
-    names = re.findall(r"\b\w+-node\b", finding.message)
+    names = re.findall(r"\b\w+-node\b", alarm_condition.message)
     assert names
     for name in names:
         assert command.apply_to(bases[name]).abandoned_nodes == {"node-02"}

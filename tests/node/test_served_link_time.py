@@ -62,9 +62,9 @@ def test_slow_clock_clears_no_reported_backlog(is_reported, is_abandoned):
     served = SimpleNamespace(links={"a": ServedLink(owned, source, LatestSamples(source))})
     context = SimpleNamespace(configuration=SimpleNamespace(max_age=8), transport=Mock())
     service = InstallationService(context, SimpleNamespace(served=served))
-    findings = service.list_overdue_backlogs(owned, [sensor.valid_until] * is_reported)
+    alarm_conditions = service.list_overdue_backlogs(owned, [sensor.valid_until] * is_reported)
     expected = [sensor.valid_until] if is_reported and not is_abandoned else []
-    assert [finding.start for finding in findings] == expected
+    assert [alarm_condition.start for alarm_condition in alarm_conditions] == expected
 
 
 @pytest.mark.parametrize(("second", "expected"), [(None, 600), (1, 0)])

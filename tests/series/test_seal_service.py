@@ -109,9 +109,9 @@ def test_replica_wait_is_raised_while_a_stream_waits_at_a_change_of_device(
                 if running_count == 3:
                     expected = [1] * old_end + ["lost"] * (10 - old_end) + [2] * 10
                     assert await read_values(service, 20) == expected
-                    assert not waits.get_findings(owned)
+                    assert not waits.get_conditions(owned)
                 else:
-                    await wait_until(lambda: waits.get_findings(owned))
+                    await wait_until(lambda: waits.get_conditions(owned))
                     if old_end == 10:
                         assert await read_values(service, old_end) == [1] * old_end
                     with pytest.raises(TimeoutError):
@@ -119,7 +119,7 @@ def test_replica_wait_is_raised_while_a_stream_waits_at_a_change_of_device(
                     # The alarm clears with the recovery, although the link has no gateway.
                     assert owned.second is None
                     monkeypatch.setattr(replica_waits, "has_undecided_change", lambda *_: False)
-                    await wait_until(lambda: waits.get_findings(owned) == [])
+                    await wait_until(lambda: waits.get_conditions(owned) == [])
                 task.cancel()
 
     asyncio.run(run_test())
@@ -142,7 +142,7 @@ def test_stream_passes_a_new_end_while_a_replica_is_absent(tmp_path):
 def test_new_owner_ends_a_replica_wait_without_link_time():
     waits = replica_waits.ReplicaWaits(Mock(), Mock())
     waits._wait_starts[LINK] = None
-    assert waits.get_findings(OwnedLink(LINK, Mock(), Mock(), has_read_quorum=True)) == []
+    assert waits.get_conditions(OwnedLink(LINK, Mock(), Mock(), has_read_quorum=True)) == []
 
 
 @pytest.mark.parametrize("running_count", [3, 2])

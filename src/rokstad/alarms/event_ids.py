@@ -1,6 +1,6 @@
 """The repetition numbers that tell apart the ids of events with the same cause.
 
-A cause recurs if a rule is set again, or if a finding returns with its former start. That is
+A cause recurs if a rule is set again, or if a condition returns with its former start. That is
 possible only at the newest second of an event type and condition, or within one alarm. So only
 those causes are remembered after their events have left the log's pages.
 """

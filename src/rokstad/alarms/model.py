@@ -168,7 +168,7 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_cancelled: bool = False
     # The latest acknowledgement that backfill has withdrawn only because of a new peak.
     withdrawn_acknowledgement: Acknowledgement | None = None
-    # The text of a finding. Other alarms derive theirs from the trigger and the peak.
+    # The text of an alarm condition. Other alarms derive theirs from the trigger and the peak.
     message: str = ""
     # The wall-clock time of its newest "raised" event.
     raise_wall_time: float = 0.0

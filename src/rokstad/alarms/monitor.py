@@ -9,12 +9,12 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from rokstad.alarms.findings import Finding, apply_findings
-from rokstad.alarms.handovers import SeriesHandovers
+from rokstad.alarms.conditions import AlarmCondition, apply_conditions
 from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition
 from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.state_transfers import SeriesTransfers
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
@@ -32,7 +32,7 @@ _RECOVERY_SECONDS = 4
 
 
 class LinkMonitor:
-    """Updates `state` from blocks, findings and link time. `now` is wall-clock time."""
+    """Updates `state` from blocks, alarm conditions and link time. `now` is wall-clock time."""
 
     def __init__(
         self,
@@ -76,7 +76,7 @@ class LinkMonitor:
         update.apply_to_state(series_starts, second=second, now=now)
         self._update, self._stored = update, StoredRanges(series_starts, self._covered, self._lost)
         self._values = ValueEvaluator(update, self._stored)
-        self.handovers = SeriesHandovers(update, self._stored, self._values, self._max_age)
+        self.transfers = SeriesTransfers(update, self._stored, self._values, self._max_age)
         self._health.apply_update(update, second=second, now=now)
         self._change_seconds = list_boundaries(self._sensors)
         self._retired_addresses = {
@@ -162,7 +162,7 @@ class LinkMonitor:
                 if type(block) is NewestReading:
                     newest_readings.append(block)
                 part = values[start - origin : end - origin]
-                self.handovers.observe_values(address, part)
+                self.transfers.observe_values(address, part)
                 if end > previous_end and math.isnan(part[-1]):
                     progress.silent_since.setdefault(address, previous_end)
                 if (
@@ -182,15 +182,15 @@ class LinkMonitor:
         self._retain_newest_readings(newest_readings, blocks)
         self._update_service(max(blocks[-1].end, self._update.second), now)
 
-    def apply_findings(
-        self, condition: Condition, findings: Iterable[Finding], *, now: float
+    def apply_conditions(
+        self, condition: Condition, alarm_conditions: Iterable[AlarmCondition], *, now: float
     ) -> None:
-        """Make the alarms of `condition` equal to `findings`, which are all that the link has."""
-        apply_findings(
+        """Make the alarms of `condition` equal to `alarm_conditions`, the complete set."""
+        apply_conditions(
             self._state,
             self._triggers,
             condition,
-            findings,
+            alarm_conditions,
             now=now,
             retired_addresses=self._retired_addresses,
         )
@@ -301,7 +301,7 @@ class LinkMonitor:
 
     def _update_service(self, second: int, now: float) -> None:
         """Apply the rules again if other installations are in service at link time `second`."""
-        if self.is_change_due(second) or self.handovers.needs_rule_update:
+        if self.is_change_due(second) or self.transfers.needs_rule_update:
             self._progress.service_second = second
             update = RuleUpdate(self._state, self._sensors, self._update.rules)
             self.apply_update(update, series_starts=self._stored.series_starts, now=now)

@@ -36,7 +36,7 @@ class LinkMoves(NamedTuple):
     valid_until: int = MAX_SECOND
 
 
-class HandoverRequest(msgspec.Struct, frozen=True):
+class TransferRequest(msgspec.Struct, frozen=True):
     """Asks for the state of the installation `address`, which ends at second `end`."""
 
     address: int
@@ -69,10 +69,10 @@ class OpenRun(msgspec.Struct, frozen=True):
     alarm: Alarm | None = None
 
 
-class Handover(msgspec.Struct):
+class StateTransfer(msgspec.Struct):
     """The answer to `request`. `blocks` has all readings of `ranges`."""
 
-    request: HandoverRequest
+    request: TransferRequest
     runs: list[OpenRun]
     # The alarms of the series' readings, with those that ended before the move.
     alarms: list[Alarm]

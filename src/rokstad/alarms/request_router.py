@@ -9,7 +9,7 @@ import msgspec
 from rokstad.alarms.listing import merge_alarm_lists
 from rokstad.alarms.log_query import LogPart, LogQuery, merge_log_parts, parse_log_cursor
 from rokstad.alarms.model import AcknowledgementOutcome, AlarmEvent, ShelfOutcome, get_id_prefix
-from rokstad.alarms.moves import Handover, HandoverRequest, list_later_links
+from rokstad.alarms.moves import StateTransfer, TransferRequest, list_later_links
 from rokstad.alarms.rules import Rule, Severity
 from rokstad.alarms.views import AlarmList, AlarmView, EventList
 from rokstad.context.node_context import NodeContext
@@ -72,9 +72,9 @@ class RecordOutage(msgspec.Struct, tag=4):
 
 
 class ExportSeries(msgspec.Struct, tag=5):
-    """The result is a list with the `Handover` of each series that has left the link."""
+    """The result is a list with the `StateTransfer` of each series that has left the link."""
 
-    requests: list[HandoverRequest]
+    requests: list[TransferRequest]
 
 
 class RefreshShelves(msgspec.Struct, tag=6):
@@ -181,11 +181,13 @@ class AlarmRequestRouter:
         """Add `events`, which the channels have been sent, to the log of `link`."""
         await self._query_owners([link], RecordOutage(events), Response[None], False)
 
-    async def fetch_handovers(self, link: str, requests: list[HandoverRequest]) -> list[Handover]:
+    async def fetch_transfers(
+        self, link: str, requests: list[TransferRequest]
+    ) -> list[StateTransfer]:
         """Return the answers of the owner of `link` to those `requests` that it can answer."""
         operation = ExportSeries(requests)
-        parts, _ = await self._query_owners([link], operation, Response[list[Handover]], False)
-        return [handover for part in parts for handover in part]
+        parts, _ = await self._query_owners([link], operation, Response[list[StateTransfer]], False)
+        return [transfer for part in parts for transfer in part]
 
     async def _refresh_shelves(self, alarms: list[AlarmView], *, is_required: bool) -> None:
         """Pass a change of the shelves of `alarms` to the links to which their sensors moved.

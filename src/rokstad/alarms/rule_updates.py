@@ -92,7 +92,7 @@ class RuleUpdate:
         )
 
     def get_moved_samples(self, address: int) -> dict[int, Sample]:
-        """Return the `Handover.newest_samples` of a series that has no value since its move."""
+        """Return the `StateTransfer.newest_samples` of a series with no value since its move."""
         samples = self._progress.moved_samples.get(self.series[address][0].address)
         return samples if samples and self.find_value_second(address) is None else {}
 

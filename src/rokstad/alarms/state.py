@@ -50,8 +50,8 @@ class Progress(msgspec.Struct, array_like=True):
     resumed_at: int = 0
     # The addresses for which each threshold is in force, so that a new owner detects a change.
     threshold_addresses: dict[Threshold, list[int]] = {}
-    # The start of the newest finding that was applied, by condition and address.
-    finding_starts: dict[Condition, dict[int, int]] = {}
+    # The start of the newest alarm condition that was applied, by condition and address.
+    condition_starts: dict[Condition, dict[int, int]] = {}
     # The id of the last action that was taken from the configuration's queue.
     action_id: str = ""
     # For conditions with a persistence time: the extensible runs, by a series' newest address.
@@ -72,7 +72,7 @@ class Progress(msgspec.Struct, array_like=True):
     threshold_starts: dict[Threshold, int] = {}
     # The addresses that a move has begun, and whose series has its former silence or a value.
     known_silence_addresses: list[int] = []
-    # For an address that a move has begun: `Handover.newest_samples` of its complete handover.
+    # For an address that a move has begun: the `newest_samples` of its complete `StateTransfer`.
     moved_samples: dict[int, dict[int, Sample]] = {}
     # On a link that has never delivered: (second, `overdue_seconds`) of each clock's last check.
     overdue_checks: dict[bool, tuple[int, int]] = {}

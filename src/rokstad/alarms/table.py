@@ -412,7 +412,7 @@ class AlarmTable:
     def remove_closed_alarms(self, is_retained: Callable[[Alarm], bool]) -> None:
         """Forget the closed alarms for which `is_retained` is false.
 
-        They stay if another installation's backlog or a handover can need them.
+        They stay if another installation's backlog or a state transfer can need them.
         """
         self._index_alarms(
             [

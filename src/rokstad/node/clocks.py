@@ -5,7 +5,7 @@ import secrets
 from collections.abc import Sequence
 from statistics import median_high, median_low
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.context.node_context import NodeContext
 from rokstad.errors import UnavailableError
@@ -72,7 +72,7 @@ class ClockVoter:
             self._stalls.record_read(read_monotonic_us())
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
+    def get_conditions(self, owned: OwnedLink) -> list[AlarmCondition] | None:
         """Return the `clock_disagreement` of all the link's gateways, or None without a vote."""
         problems = self._select_recent_problems(owned.link)
         if not problems:
@@ -83,7 +83,7 @@ class ClockVoter:
             if text
         )[:MAX_PROBLEM_LENGTH]
         second = read_system_us() // MICROSECONDS if owned.second is None else owned.second
-        return [Finding(LINK_ADDRESS, second, problem)] if problem else []
+        return [AlarmCondition(LINK_ADDRESS, second, problem)] if problem else []
 
     def _select_recent_problems(self, link: str) -> dict[str, tuple[str, int]]:
         expiry_us = read_monotonic_us() - _OUTCOME_TIMEOUT_US

@@ -2,7 +2,7 @@
 
 from weakref import WeakKeyDictionary
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.context.node_context import NodeContext
 from rokstad.ownership.events import OwnedLink
 from rokstad.ownership.remote_collector import RemoteCollector
@@ -23,7 +23,7 @@ class DuplicateDevices:
         self._context = context
         self._start_seconds: WeakKeyDictionary[RemoteCollector, int] = WeakKeyDictionary()
 
-    def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
+    def get_conditions(self, owned: OwnedLink) -> list[AlarmCondition] | None:
         """Return the duplicates, or None while a new collector may not have heard them yet."""
         if owned.collector is None or owned.second is None:
             return None
@@ -32,4 +32,4 @@ class DuplicateDevices:
         detection_seconds = _DETECTION_FACTOR * self._context.configuration.max_age
         if not addresses and owned.second < start_second + detection_seconds:
             return None
-        return [Finding(address, owned.second, _MESSAGE) for address in addresses]
+        return [AlarmCondition(address, owned.second, _MESSAGE) for address in addresses]

@@ -5,7 +5,7 @@ import time
 from collections.abc import Mapping, Sequence
 from functools import partial
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.register import Author
 from rokstad.context.node_context import NodeContext
@@ -33,7 +33,7 @@ class InstallationService:
 
     def list_overdue_backlogs(
         self, owned: OwnedLink, reported_ends: Sequence[int]
-    ) -> list[Finding] | None:
+    ) -> list[AlarmCondition] | None:
         """Return the ended installations of a link whose last readings are overdue.
 
         `reported_ends` are those of the active alarms. They stay overdue until the first tick,
@@ -45,7 +45,7 @@ class InstallationService:
         due_second = served.estimate_second() - 2 * self._context.configuration.max_age
         if owned.second is None:
             due_second = max([due_second, *reported_ends])
-        findings = []
+        alarm_conditions = []
         for sensor in owned.sensors:
             if has_ended(sensor, due_second) and (
                 series := served.source.get_series(sensor.address)
@@ -56,10 +56,10 @@ class InstallationService:
                     "reassigned flash with `rokstad instrument include`, or give them up with "
                     "`rokstad instrument abandon-backlog`."
                 )
-                findings.append(Finding(sensor.address, series.end, message))
-        return findings
+                alarm_conditions.append(AlarmCondition(sensor.address, series.end, message))
+        return alarm_conditions
 
-    def list_excluded_readings(self, owned: OwnedLink) -> list[Finding] | None:
+    def list_excluded_readings(self, owned: OwnedLink) -> list[AlarmCondition] | None:
         """Return an event for each boundary beyond which a device has stored readings.
 
         Each is raised once, and stays open until an operator acknowledges it.
@@ -67,7 +67,7 @@ class InstallationService:
         served = self._delivery.served.links.get(owned.link)
         if served is None:
             return None
-        findings = []
+        alarm_conditions = []
         for sensor in filter(has_bounds, owned.sensors):
             series = served.source.get_series(sensor.address)
             if excluded := series.list_excluded():
@@ -78,8 +78,8 @@ class InstallationService:
                     "`rokstad instrument excluded` lists them, and `rokstad instrument include` "
                     "brings them in."
                 )
-                findings.append(Finding(sensor.address, boundary, message, boundary))
-        return findings
+                alarm_conditions.append(AlarmCondition(sensor.address, boundary, message, boundary))
+        return alarm_conditions
 
     async def _resolve_end(self, request: EndRequest) -> int:
         """Return the second at which the installations end, or raise `InvalidInputError`."""

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.configuration.model import Configuration
 from rokstad.context.node_context import NodeContext
@@ -54,18 +54,18 @@ class ReplicaWaits:
             self._reported_links &= self._wait_starts.keys()
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
 
-    def get_findings(self, owned: OwnedLink) -> list[Finding] | None:
-        """Return a finding if streams wait for an absent node, or None while that is uncertain."""
-        findings = find_replica_waits(owned)
-        if findings and owned.has_read_quorum and self._is_spool_awaited(owned.link):
-            findings = []
-        if findings or owned.link not in self._wait_starts:
-            return findings or None
+    def get_conditions(self, owned: OwnedLink) -> list[AlarmCondition] | None:
+        """Return an alarm condition if streams wait for an absent node, or None if uncertain."""
+        alarm_conditions = find_replica_waits(owned)
+        if alarm_conditions and owned.has_read_quorum and self._is_spool_awaited(owned.link):
+            alarm_conditions = []
+        if alarm_conditions or owned.link not in self._wait_starts:
+            return alarm_conditions or None
         if (start := self._wait_starts[owned.link]) is None:
-            # That wait ends without link time too, unlike the one of `findings`.
+            # That wait ends without link time too, unlike the one of `alarm_conditions`.
             is_over = owned.has_read_quorum or owned.link in self._reported_links
             self._reported_links.discard(owned.link)
-            return [] if is_over and owned.second is None else findings
+            return [] if is_over and owned.second is None else alarm_conditions
         if time.monotonic() - start[0] < _MIN_WAIT_SECONDS:
             return None
         self._reported_links.add(owned.link)
@@ -73,7 +73,7 @@ class ReplicaWaits:
             "Streams wait at a change of a device, since no majority of the link's replicas has "
             f"recovered. That can also need a node without a replica. {_REMEDY}"
         )
-        return [Finding(LINK_ADDRESS, start[1], message)]
+        return [AlarmCondition(LINK_ADDRESS, start[1], message)]
 
 
 def has_undecided_change(source: LinkSource, configuration: Configuration, second: int) -> bool:
@@ -85,8 +85,8 @@ def has_undecided_change(source: LinkSource, configuration: Configuration, secon
     )
 
 
-def find_replica_waits(owned: OwnedLink) -> list[Finding] | None:
-    """Return a finding if streams wait for an absent replica, or None while that is uncertain."""
+def find_replica_waits(owned: OwnedLink) -> list[AlarmCondition] | None:
+    """Return an alarm condition if streams wait for an absent replica, or None if uncertain."""
     if owned.second is None:
         return None
     if owned.blocked_since is None:
@@ -97,4 +97,4 @@ def find_replica_waits(owned: OwnedLink) -> list[Finding] | None:
         "Streams wait at readings that an absent replica may hold, and sensors keep a backlog for "
         f"72 hours. {_REMEDY}"
     )
-    return [Finding(LINK_ADDRESS, owned.blocked_since, message)]
+    return [AlarmCondition(LINK_ADDRESS, owned.blocked_since, message)]

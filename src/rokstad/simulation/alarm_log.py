@@ -6,7 +6,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from rokstad.alarms.findings import Finding
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.model import Condition
 from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.rule_updates import RuleUpdate
@@ -48,7 +48,7 @@ class LocalAlarms:
         self,
         second: int,
         records: Iterable[Record],
-        findings: Mapping[Condition, Iterable[Finding]],
+        alarm_conditions: Mapping[Condition, Iterable[AlarmCondition]],
     ) -> None:
         """Evaluate the `records` that became durable at link time `second`."""
         monitor = self._monitor
@@ -57,8 +57,8 @@ class LocalAlarms:
         monitor.evaluate_blocks(blocks, history, now=second)
         self._local.collector.set_urgent_starts(monitor.find_urgent_starts())
         monitor.check_timeouts(second, now=second)
-        for condition, current in findings.items():
-            monitor.apply_findings(condition, current, now=second)
+        for condition, current in alarm_conditions.items():
+            monitor.apply_conditions(condition, current, now=second)
 
     def build_table(self) -> pa.Table:
         """Return every event so far."""

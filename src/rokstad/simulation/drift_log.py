@@ -5,7 +5,7 @@ from itertools import chain
 from operator import attrgetter
 from typing import Any
 
-from rokstad.alarms.drift import list_drift_findings
+from rokstad.alarms.drift import list_drift_conditions
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.drift.monitor import DriftMonitor
 from rokstad.protocol.inventory import SensorInfo
@@ -13,10 +13,10 @@ from rokstad.protocol.records import Block, Record
 
 
 class DriftLog:
-    """Runs a monitor per link. `findings` has each link's present findings, by condition."""
+    """Runs a monitor per link. `alarm_conditions` has each link's present ones, by condition."""
 
     def __init__(self, links: Mapping[str, Sequence[SensorInfo]]) -> None:
-        self.findings = {link: list_drift_findings([]) for link in links}
+        self.alarm_conditions = {link: list_drift_conditions([]) for link in links}
         self._links = links
         self._monitors = {link: DriftMonitor(sensors) for link, sensors in links.items()}
         self._waiting: dict[str, list[Block]] = {}
@@ -38,7 +38,9 @@ class DriftLog:
             for block in blocks:
                 self._evaluate_records(link, second, [block])
             replayed = range(blocks[0].start, blocks[-1].end + 1)
-            self.findings[link] = list_drift_findings(self._monitors[link].departures, replayed)
+            self.alarm_conditions[link] = list_drift_conditions(
+                self._monitors[link].departures, replayed
+            )
 
     def _evaluate_records(self, link: str, second: int, records: Iterable[Record]) -> None:
         monitor = self._monitors[link]
@@ -47,7 +49,7 @@ class DriftLog:
         if monitor.departures is departures:
             return
         previous = self._list_addresses(link)
-        self.findings[link] = list_drift_findings(monitor.departures)
+        self.alarm_conditions[link] = list_drift_conditions(monitor.departures)
         for address in sorted(previous ^ self._list_addresses(link)):
             is_active = address not in previous
             if address == LINK_ADDRESS:
@@ -63,5 +65,5 @@ class DriftLog:
         return {"drift_reports": self._reports, "link_changes": self._link_changes}
 
     def _list_addresses(self, link: str) -> set[int]:
-        findings = chain.from_iterable(self.findings[link].values())
-        return {each.address for each in findings if each.end is None}
+        alarm_conditions = chain.from_iterable(self.alarm_conditions[link].values())
+        return {each.address for each in alarm_conditions if each.end is None}

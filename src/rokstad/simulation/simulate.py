@@ -130,7 +130,9 @@ def simulate_scenario(
                 writer.write_log(field.config, log)
                 summary.add_log(field.config, log)
                 if rules:
-                    alarms[link].add_records(field.second, step.records, drift.findings[link])
+                    alarms[link].add_records(
+                        field.second, step.records, drift.alarm_conditions[link]
+                    )
                 if log.acknowledgements and field.is_finished:
                     del fields[link]
                 else:

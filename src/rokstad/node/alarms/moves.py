@@ -6,22 +6,22 @@ from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 
-from rokstad.alarms.handovers import SeriesHandovers
-from rokstad.alarms.moves import Handover, HandoverRequest, LinkMoves, Predecessor, find_moves
+from rokstad.alarms.moves import LinkMoves, Predecessor, StateTransfer, TransferRequest, find_moves
 from rokstad.alarms.request_router import AlarmRequestRouter
 from rokstad.alarms.state import LinkAlarmState
+from rokstad.alarms.state_transfers import SeriesTransfers
 from rokstad.context.node_context import NodeContext
 from rokstad.errors import UnavailableError
 
-# The least time between two requests for the same handover.
+# The least time between two requests for the same state transfer.
 _POLL_SECONDS = 2.0
 
 # A request, and an answer, with the successor's address.
-_PendingRequest = tuple[int, Predecessor, HandoverRequest]
-_Answer = tuple[int, Predecessor, Handover]
+_PendingRequest = tuple[int, Predecessor, TransferRequest]
+_Answer = tuple[int, Predecessor, StateTransfer]
 
 
-class HandoverFetcher:
+class TransferFetcher:
     """Requests run in `group`, so that an unavailable link delays no alarm of another."""
 
     def __init__(
@@ -51,63 +51,63 @@ class HandoverFetcher:
         }
         return True
 
-    def poll_handovers(self, handovers: SeriesHandovers) -> bool:
+    def poll_transfers(self, transfers: SeriesTransfers) -> bool:
         """Apply the answers, request what is missing, and return whether readings have arrived."""
         received, self._received = self._received, []
-        for address, predecessor, handover in received:
-            predecessor.add_blocks(handover.blocks, handover.ranges)
-            handovers.continue_series(address, handover, now=time.time())
+        for address, predecessor, transfer in received:
+            predecessor.add_blocks(transfer.blocks, transfer.ranges)
+            transfers.continue_series(address, transfer, now=time.time())
         requests: dict[str, list[_PendingRequest]] = defaultdict(list)
         for address, predecessors in self._state.predecessors.items():
             for predecessor in predecessors:
-                if request := handovers.create_request(address, predecessor):
+                if request := transfers.create_request(address, predecessor):
                     requests[predecessor.sensor.link].append((address, predecessor, request))
         for link, pending in requests.items():
             if link not in self._tasks or self._tasks[link].done():
-                self._tasks[link] = self._group.create_task(self._fetch_handovers(link, pending))
-        return any(handover.ranges for _, _, handover in received)
+                self._tasks[link] = self._group.create_task(self._fetch_transfers(link, pending))
+        return any(transfer.ranges for _, _, transfer in received)
 
     async def refresh_shelves(
-        self, handovers: SeriesHandovers, sensor_ids: Collection[str]
+        self, transfers: SeriesTransfers, sensor_ids: Collection[str]
     ) -> None:
         """Fetch and apply the shelves of `sensor_ids` now, or raise `UnavailableError`."""
         async with self._refresh_lock:
             requests: dict[str, list[_PendingRequest]] = defaultdict(list)
             for address, (*_, last) in self._state.predecessors.items():
-                request = handovers.create_shelf_request(address)
+                request = transfers.create_shelf_request(address)
                 if request and last.sensor.sensor_id in sensor_ids:
                     requests[last.sensor.link].append((address, last, request))
             for link, pending in requests.items():
-                answers = await self._request_handovers(link, pending)
+                answers = await self._request_transfers(link, pending)
                 if len(answers) < len(pending):
                     raise UnavailableError(f"link {link!r} has not reported its shelves")
                 self._refresh_count += 1
                 _discard_shelves(self._received)
-                for address, _, handover in answers:
-                    handovers.continue_series(address, handover, now=time.time())
+                for address, _, transfer in answers:
+                    transfers.continue_series(address, transfer, now=time.time())
 
-    async def _fetch_handovers(self, link: str, pending: list[_PendingRequest]) -> None:
+    async def _fetch_transfers(self, link: str, pending: list[_PendingRequest]) -> None:
         refresh_count = self._refresh_count
         with suppress(UnavailableError):
-            answers = await self._request_handovers(link, pending)
+            answers = await self._request_transfers(link, pending)
             if refresh_count != self._refresh_count:
                 _discard_shelves(answers)
             self._received += answers
         await asyncio.sleep(_POLL_SECONDS)
 
-    async def _request_handovers(self, link: str, pending: list[_PendingRequest]) -> list[_Answer]:
+    async def _request_transfers(self, link: str, pending: list[_PendingRequest]) -> list[_Answer]:
         by_address: dict[int, list[_PendingRequest]] = defaultdict(list)
         for address, predecessor, request in pending:
             by_address[request.address].append((address, predecessor, request))
         requests = [request for _, _, request in pending]
         return [
-            (address, predecessor, handover)
-            for handover in await AlarmRequestRouter(self._context).fetch_handovers(link, requests)
-            for address, predecessor, request in by_address[handover.request.address]
-            if request == handover.request
+            (address, predecessor, transfer)
+            for transfer in await AlarmRequestRouter(self._context).fetch_transfers(link, requests)
+            for address, predecessor, request in by_address[transfer.request.address]
+            if request == transfer.request
         ]
 
 
 def _discard_shelves(answers: list[_Answer]) -> None:
-    for _, _, handover in answers:
-        handover.shelves = None
+    for _, _, transfer in answers:
+        transfer.shelves = None

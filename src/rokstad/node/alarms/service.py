@@ -7,7 +7,7 @@ from functools import partial
 from itertools import compress, islice
 from typing import Any
 
-from rokstad.alarms.findings import Finding, continue_link_alarm
+from rokstad.alarms.conditions import AlarmCondition, continue_link_alarm
 from rokstad.alarms.listing import list_alarms
 from rokstad.alarms.log_query import LogPart, LogQuery, LogScan
 from rokstad.alarms.model import LINK_ADDRESS, Acknowledgement, Condition, Shelf
@@ -72,9 +72,9 @@ class AlarmService:
         """Run the workers until cancelled."""
         await run_concurrently(self._evaluators.run(), self._watchdog.run())
 
-    def add_condition_source(self, condition: Condition, get_findings: ConditionSource) -> None:
-        """Poll `get_findings`, the only source of `condition`, for each owned link."""
-        if self._sources.setdefault(condition, get_findings) is not get_findings:
+    def add_condition_source(self, condition: Condition, get_conditions: ConditionSource) -> None:
+        """Poll `get_conditions`, the only source of `condition`, for each owned link."""
+        if self._sources.setdefault(condition, get_conditions) is not get_conditions:
             raise ValueError(f"condition {condition!r} already has a source")
 
     def list_active_starts(self, link: str, condition: Condition) -> list[int]:
@@ -96,7 +96,7 @@ class AlarmService:
         workers[link].state.log.append_action(action)
         await workers[link].committer.commit_state()
 
-    def _take_refusals(self, owned: OwnedLink) -> list[Finding]:
+    def _take_refusals(self, owned: OwnedLink) -> list[AlarmCondition]:
         worker, second = self.workers[owned.link], self._estimate_second(owned)
         is_new = worker.notifier.has_new_refusal
         if not (message := "; ".join(worker.notifier.take_refusals())):
@@ -105,10 +105,10 @@ class AlarmService:
         is_repeated = is_new and bool(active and active.acknowledgement)
         return continue_link_alarm(active, second, message, is_repeated=is_repeated)
 
-    def _find_down_sites(self, owned: OwnedLink) -> list[Finding] | None:
+    def _find_down_sites(self, owned: OwnedLink) -> list[AlarmCondition] | None:
         table = self.workers[owned.link].state.table
         active = table.find_active_alarm(LINK_ADDRESS, "site_unavailable")
-        return self._sites.get_findings(owned.link, self._estimate_second(owned), active)
+        return self._sites.get_conditions(owned.link, self._estimate_second(owned), active)
 
     def _wake_workers(self) -> None:
         for worker in self.workers.values():
@@ -125,10 +125,12 @@ class AlarmService:
     def _estimate_second(self, owned: OwnedLink) -> int:
         return self._delivery.served.links[owned.link].estimate_second()
 
-    def _list_failures(self, owned: OwnedLink) -> list[Finding]:
+    def _list_failures(self, owned: OwnedLink) -> list[AlarmCondition]:
         messages = filter(None, (check([owned.link]) for check in self._failure_checks))
         return [
-            Finding(LINK_ADDRESS, self._estimate_second(owned), f"{self._context.name} {message}")
+            AlarmCondition(
+                LINK_ADDRESS, self._estimate_second(owned), f"{self._context.name} {message}"
+            )
             for message in islice(messages, 1)
         ]
 
@@ -151,9 +153,9 @@ class AlarmService:
             result = await self._query_log(workers, operation)
         elif isinstance(operation, ExportSeries):
             result = [
-                handover
+                transfer
                 for worker in workers.values()
-                for handover in await worker.export_series(operation.requests)
+                for transfer in await worker.export_series(operation.requests)
             ]
         elif isinstance(operation, RefreshShelves):
             for worker in workers.values():

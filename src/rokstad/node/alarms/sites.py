@@ -3,7 +3,7 @@
 import time
 from collections.abc import Collection, Sequence
 
-from rokstad.alarms.findings import Finding, continue_link_alarm
+from rokstad.alarms.conditions import AlarmCondition, continue_link_alarm
 from rokstad.alarms.model import Alarm
 from rokstad.configuration.model import Configuration
 from rokstad.context.node_context import NodeContext
@@ -21,8 +21,10 @@ class SiteMonitor:
         self._down_times: dict[str, float] = {}
         context.add_listener(self._update_down_times)
 
-    def get_findings(self, link: str, second: int, active: Alarm | None) -> list[Finding] | None:
-        """Return the findings of `link` at link time `second`, or None while they are uncertain."""
+    def get_conditions(
+        self, link: str, second: int, active: Alarm | None
+    ) -> list[AlarmCondition] | None:
+        """Return the alarm conditions of `link` at link time `second`, or None if uncertain."""
         if link != next(iter(self._context.configuration.links)):
             return []
         self._update_down_times()

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import structlog
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
-from rokstad.alarms.findings import Finding, apply_findings
+from rokstad.alarms.conditions import AlarmCondition, apply_conditions
 from rokstad.alarms.model import (
     ActionEvent,
     Alarm,
@@ -18,7 +18,7 @@ from rokstad.alarms.model import (
     LogEntry,
 )
 from rokstad.alarms.monitor import LinkMonitor
-from rokstad.alarms.moves import Handover, HandoverRequest
+from rokstad.alarms.moves import StateTransfer, TransferRequest
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule, find_matched_scopes
 from rokstad.alarms.settings import AlarmSettingsHandle
@@ -32,7 +32,7 @@ from rokstad.node.alarms.commits import StateCommitter
 from rokstad.node.alarms.link_clock import LinkTimeEstimator
 from rokstad.node.alarms.log_reader import LogReader
 from rokstad.node.alarms.merger import BranchMerger
-from rokstad.node.alarms.moves import HandoverFetcher
+from rokstad.node.alarms.moves import TransferFetcher
 from rokstad.node.clocks import vote_link_time
 from rokstad.node.link_evaluation import DEFAULT_WAKEUP_COUNT, LinkEvaluator
 from rokstad.notifications.dispatcher_pool import DispatcherPool
@@ -44,13 +44,13 @@ from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.rates import Limits
 from rokstad.storage.coverage import MIN_SECOND
 
-# Returns all current findings of a condition on a link, or None while they are unknown.
-ConditionSource = Callable[[OwnedLink], Iterable[Finding] | None]
+# Returns all current instances of a condition on a link, or None while they are unknown.
+ConditionSource = Callable[[OwnedLink], Iterable[AlarmCondition] | None]
 
 # The period in which the observed silence of an overdue link is committed.
 _OVERDUE_COMMIT_SECONDS = 10
-# An answer has no further handover once it has this many seconds of readings.
-_MAX_HANDOVER_SECONDS = 200_000
+# An answer has no further state transfer once it has this many seconds of readings.
+_MAX_TRANSFER_SECONDS = 200_000
 
 _logger = structlog.get_logger()
 
@@ -65,7 +65,7 @@ class WorkerResources:
     dispatchers: DispatcherPool
     # Returns the link time, or an estimate of it.
     get_second: Callable[[OwnedLink], int]
-    list_failures: Callable[[OwnedLink], list[Finding]]
+    list_failures: Callable[[OwnedLink], list[AlarmCondition]]
     sources: Mapping[Condition, ConditionSource]
 
 
@@ -98,38 +98,38 @@ class LinkWorker(LinkEvaluator):
             return update.find_ending_alarms(alarms)
         return self._monitor.find_ending_alarms(update, alarms, now=time.time())
 
-    async def export_series(self, requests: Iterable[HandoverRequest]) -> list[Handover]:
+    async def export_series(self, requests: Iterable[TransferRequest]) -> list[StateTransfer]:
         """Return the state and the last readings of series that have moved to another link."""
-        handovers, second_count = list[Handover](), 0
+        transfers, second_count = list[StateTransfer](), 0
         for request in requests:
-            if self._monitor is None or second_count >= _MAX_HANDOVER_SECONDS:
+            if self._monitor is None or second_count >= _MAX_TRANSFER_SECONDS:
                 break
-            exporter = self._monitor.handovers
-            if handover := exporter.export_series(request):
+            exporter = self._monitor.transfers
+            if transfer := exporter.export_series(request):
                 address, window = request.address, request.window_seconds
-                if handover.is_complete or (window and handover.has_ended):
+                if transfer.is_complete or (window and transfer.has_ended):
                     # A damaged block must not keep the alarms from continuing.
                     with suppress(UnavailableError):
                         inputs = exporter.find_newest_ranges(address, window)
                         blocks = await self.feed.read_blocks(inputs)
                         samples = exporter.compute_newest_samples(address, blocks, window)
-                        handover.newest_samples = samples
-                ranges = [(request.address, *each) for each in handover.ranges]
-                handover.blocks, read = await self.feed.read_blocks(ranges), list[Range]()
-                for block in handover.blocks:
+                        transfer.newest_samples = samples
+                ranges = [(request.address, *each) for each in transfer.ranges]
+                transfer.blocks, read = await self.feed.read_blocks(ranges), list[Range]()
+                for block in transfer.blocks:
                     add_range(read, block.start, block.end)
                 # This node's store can lack blocks until repair has copied them.
                 unread = subtract_ranges(self.owned.summary.covered.get(request.address, ()), read)
-                handover.ranges = subtract_ranges(handover.ranges, unread)
+                transfer.ranges = subtract_ranges(transfer.ranges, unread)
                 second_count += sum(end - start for start, end in read)
-                handovers.append(handover)
-        return handovers
+                transfers.append(transfer)
+        return transfers
 
     async def refresh_shelves(self, sensor_ids: Collection[str]) -> None:
         """Commit the current shelves that the sensors have on the links from which they moved."""
         if self._monitor is None:
             raise UnavailableError(f"the alarms of link {self._link!r} are being loaded")
-        await self._fetcher.refresh_shelves(self._monitor.handovers, sensor_ids)
+        await self._fetcher.refresh_shelves(self._monitor.transfers, sensor_ids)
         await self.committer.commit_state()
 
     def list_recent_entries(self) -> list[LogEntry]:
@@ -169,7 +169,7 @@ class LinkWorker(LinkEvaluator):
         self._update_channels()
         self._monitor, self._acknowledgements = None, AcknowledgementSet()
         self._merger = BranchMerger(self._context.store, self.owned, self.feed, self.state)
-        self._fetcher = HandoverFetcher(self._context, self._link, self.state, group)
+        self._fetcher = TransferFetcher(self._context, self._link, self.state, group)
 
     def _discard_state(self) -> None:
         super()._discard_state()
@@ -214,15 +214,15 @@ class LinkWorker(LinkEvaluator):
             if self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS > period_count:
                 # Silent gateways take turns, and each turn ends the ownership.
                 self.committer.request_commit()
-            feed.is_behind |= self._fetcher.poll_handovers(monitor.handovers)
-            if monitor.handovers.needs_commit:
-                monitor.handovers.needs_commit = False
+            feed.is_behind |= self._fetcher.poll_transfers(monitor.transfers)
+            if monitor.transfers.needs_commit:
+                monitor.transfers.needs_commit = False
                 self.committer.request_commit()
         if owned.collector:
             owned.collector.set_urgent_starts(monitor.find_urgent_starts())
-        for condition, get_findings in self._resources.sources.items():
-            if (findings := get_findings(owned)) is not None:
-                monitor.apply_findings(condition, findings, now=time.time())
+        for condition, get_conditions in self._resources.sources.items():
+            if (alarm_conditions := get_conditions(owned)) is not None:
+                monitor.apply_conditions(condition, alarm_conditions, now=time.time())
         if is_behind:
             await self._merge_acknowledgements()
         if is_caught_up:
@@ -240,7 +240,7 @@ class LinkWorker(LinkEvaluator):
 
     async def _commit_results(self) -> None:
         failures = self._resources.list_failures(self.owned)
-        apply_findings(self.state, {}, "evaluation_failure", failures, now=time.time())
+        apply_conditions(self.state, {}, "evaluation_failure", failures, now=time.time())
         self.state.table.expire_shelves(now=time.time())
         self._copy_actions(self.state)
         await self.committer.commit_if_due()

@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.drift import DRIFT_CONDITIONS
-from rokstad.alarms.findings import Finding
 from rokstad.alarms.model import Condition
 from rokstad.context.forwarded_requests import authorize_change
 from rokstad.context.node_context import NodeContext
@@ -46,7 +46,7 @@ class DriftService:
         self._evaluators = LinkEvaluators(context, data_plane, create_worker)
         alarms.watch_evaluators("drift", self._evaluators)
         for condition in DRIFT_CONDITIONS:
-            alarms.add_condition_source(condition, partial(self._get_findings, condition))
+            alarms.add_condition_source(condition, partial(self._get_conditions, condition))
         calls.DEPARTURES.register_handler(context.transport, self._answer_departures)
         calls.REFERENCES.register_handler(context.transport, self._answer_references)
         calls.ACCEPT.register_handler(context.transport, self._accept_departures)
@@ -55,9 +55,11 @@ class DriftService:
         """Run the workers until cancelled."""
         await self._evaluators.run()
 
-    def _get_findings(self, condition: Condition, owned: OwnedLink) -> list[Finding] | None:
+    def _get_conditions(
+        self, condition: Condition, owned: OwnedLink
+    ) -> list[AlarmCondition] | None:
         worker = self._evaluators.workers.get(owned.link)
-        return worker.findings[condition] if worker and worker.is_loaded else None
+        return worker.alarm_conditions[condition] if worker and worker.is_loaded else None
 
     async def _answer_departures(self, request: GatherRequest) -> dict[str, list[DepartureView]]:
         replies = {}

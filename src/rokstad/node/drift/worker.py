@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Collection
 
-from rokstad.alarms.drift import list_acceptance_actions, list_drift_findings
+from rokstad.alarms.drift import list_acceptance_actions, list_drift_conditions
 from rokstad.configuration.sensor_changes import index_installations
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLink
@@ -40,8 +40,8 @@ _REPORT_TIMEOUT_SECONDS = 30.0
 class DriftWorker(LinkEvaluator):
     """Feeds the monitor and replicates its departures. `monitor` is None until it has learned.
 
-    `departures`, `findings` and `drifting_since` are as of the last commit, so nobody sees a
-    verdict that a failover could revert.
+    `departures`, `alarm_conditions` and `drifting_since` are as of the last commit, so nobody sees
+    a verdict that a failover could revert.
     """
 
     def __init__(
@@ -193,8 +193,10 @@ class DriftWorker(LinkEvaluator):
             key: each for key, each in listed.items() if each.end and each.end in self._replayed
         }
         self.departures = departures
-        self.findings = list_drift_findings(listed.values(), self._replayed)
-        starts = {each.address: each.start for each in self.findings["drift"] if each.end is None}
+        self.alarm_conditions = list_drift_conditions(listed.values(), self._replayed)
+        starts = {
+            each.address: each.start for each in self.alarm_conditions["drift"] if each.end is None
+        }
         self.drifting_since = {
             sensor.address: starts[departed.address]
             for series in group_series(self._sensors)

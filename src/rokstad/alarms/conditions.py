@@ -30,7 +30,7 @@ _BUILT_IN_SEVERITIES: dict[Condition, Severity] = {
 }
 
 
-class Finding(msgspec.Struct, frozen=True, gc=False):
+class AlarmCondition(msgspec.Struct, frozen=True, gc=False):
     """A condition that holds at `address`, or `LINK_ADDRESS`, from the link time `start`.
 
     `end` is None while it lasts. `message` is one line for operators, and may change meanwhile.
@@ -44,42 +44,49 @@ class Finding(msgspec.Struct, frozen=True, gc=False):
 
 def continue_link_alarm(
     active: Alarm | None, second: int, message: str, *, is_repeated: bool
-) -> list[Finding]:
+) -> list[AlarmCondition]:
     """Continue a link's `active` alarm. Without one, or if `is_repeated`, raise it at `second`."""
     if active is None:
-        return [Finding(LINK_ADDRESS, second, message)]
+        return [AlarmCondition(LINK_ADDRESS, second, message)]
     start = active.last_raise.second
     if not is_repeated:
-        return [Finding(LINK_ADDRESS, start, message)]
+        return [AlarmCondition(LINK_ADDRESS, start, message)]
     second = max(second, start + 1)
-    return [Finding(LINK_ADDRESS, start, "", second), Finding(LINK_ADDRESS, second, message)]
+    return [
+        AlarmCondition(LINK_ADDRESS, start, "", second),
+        AlarmCondition(LINK_ADDRESS, second, message),
+    ]
 
 
-def apply_findings(
+def apply_conditions(
     state: LinkAlarmState,
     triggers: LinkTriggers,
     condition: Condition,
-    findings: Iterable[Finding],
+    alarm_conditions: Iterable[AlarmCondition],
     *,
     now: float,
     retired_addresses: Collection[int] = (),
 ) -> None:
-    """Raise the new `findings`, and clear `condition` where none of them lasts.
+    """Raise the new `alarm_conditions`, and clear `condition` where none of them lasts.
 
     An alarm of `retired_addresses` is cancelled instead of cleared.
     """
     table, newest_end = state.table, state.progress.newest_end or 0
-    starts = state.progress.finding_starts.setdefault(condition, {})
+    starts = state.progress.condition_starts.setdefault(condition, {})
     ended = {address for address, each in table.active_conditions.items() if condition in each}
-    for finding in sorted(findings, key=lambda finding: finding.start):
-        address = table.get_key(finding.address, condition)[0]
-        start, end = finding.start, finding.end
+    for alarm_condition in sorted(
+        alarm_conditions, key=lambda alarm_condition: alarm_condition.start
+    ):
+        address = table.get_key(alarm_condition.address, condition)[0]
+        start, end = alarm_condition.start, alarm_condition.end
         if not (in_force := _list_triggers(triggers, address, condition)):
             continue
         duration = max((newest_end if end is None else end) - start, 0)
         is_new = end is None or start > starts.get(address, start - 1)
         if is_new and (due := [each for each in in_force if duration >= each.persistence_seconds]):
-            table.raise_most_severe(address, due, in_force, start, now=now, message=finding.message)
+            table.raise_most_severe(
+                address, due, in_force, start, now=now, message=alarm_condition.message
+            )
             starts[address] = start
         if end is None:
             ended.discard(address)

@@ -1,4 +1,4 @@
-"""Both sides of the handover of a moved series. `now` is wall-clock time."""
+"""Both sides of the state transfer of a moved series. `now` is wall-clock time."""
 
 from collections.abc import Iterable, Iterator
 
@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from rokstad.alarms.history import BlockHistory, get_pairing_tolerance, list_input_ranges
 from rokstad.alarms.model import Alarm, AlarmEvent, Condition, Sample, Trigger
 from rokstad.alarms.moves import (
-    Handover,
-    HandoverRequest,
     OpenRun,
     Predecessor,
     Silence,
+    StateTransfer,
+    TransferRequest,
     awaits_seal,
 )
 from rokstad.alarms.persistence import Run
@@ -42,7 +42,7 @@ _CLEAR_OFFSETS = {each: _COMPLETE_OFFSET + 1 + index for index, each in enumerat
 _PROVISIONAL_OFFSET = max(_CLEAR_OFFSETS.values()) + 1
 
 
-class SeriesHandovers:
+class SeriesTransfers:
     """Exports the series that leave one link, and continues those that join it."""
 
     def __init__(
@@ -63,7 +63,7 @@ class SeriesHandovers:
         if self._needs_silence(first) and not np.isnan(values).all():
             self._progress.known_silence_addresses.append(first.address)
 
-    def create_shelf_request(self, address: int) -> HandoverRequest | None:
+    def create_shelf_request(self, address: int) -> TransferRequest | None:
         """Return a request for only the shelves of the moved `address`, if they can change.
 
         They are followed from before the move, so that they apply to the first reading after it.
@@ -71,11 +71,11 @@ class SeriesHandovers:
         if not self._needs_shelves(self._update.sensors[address]):
             return None
         old = self._state.predecessors[address][-1].sensor
-        return HandoverRequest(
+        return TransferRequest(
             old.address, get_installed_range(old)[1], None, [], needs_shelves=True
         )
 
-    def create_request(self, address: int, predecessor: Predecessor) -> HandoverRequest | None:
+    def create_request(self, address: int, predecessor: Predecessor) -> TransferRequest | None:
         """Return what the moved installation `address` still needs from `predecessor`."""
         sensor = self._update.sensors[address]
         is_last = predecessor is self._state.predecessors[address][-1]
@@ -97,12 +97,12 @@ class SeriesHandovers:
         if not (missing or needs_silence or window) and start is None:
             return shelf_request
         old_address, needs_shelves = predecessor.sensor.address, shelf_request is not None
-        return HandoverRequest(
+        return TransferRequest(
             old_address, installed[1], start, missing, needs_silence, needs_shelves, window
         )
 
-    def export_series(self, request: HandoverRequest) -> Handover | None:
-        """Return the handover without its readings, or None if it would have nothing yet."""
+    def export_series(self, request: TransferRequest) -> StateTransfer | None:
+        """Return the state transfer without its readings, or None if it would have nothing yet."""
         address, update = request.address, self._update
         if (
             address >= len(update.sensors)
@@ -114,7 +114,7 @@ class SeriesHandovers:
         if not has_ended(update.sensors[address], update.second) or (
             needs_final_end and address in self._state.waiting_addresses
         ):
-            partial = Handover(request, [], [], False, [], shelves=shelves, has_ended=False)
+            partial = StateTransfer(request, [], [], False, [], shelves=shelves, has_ended=False)
             return partial if shelves else None
         series, empty, known = update.series[address], list[Range](), list[Range]()
         for each in series:
@@ -127,16 +127,16 @@ class SeriesHandovers:
         missing = request.missing_ranges
         ranges = subtract_ranges(missing, subtract_ranges(missing, known))
         silence = self._find_silence(address, request.end) if request.needs_silence else None
-        handover = Handover(request, [], [], False, ranges, silence=silence, shelves=shelves)
+        transfer = StateTransfer(request, [], [], False, ranges, silence=silence, shelves=shelves)
         if request.start is None:
-            return handover
+            return transfer
         runs = list(self._find_open_runs(address, request.end, empty))
         start = min([request.start, *(r.run.samples[0].second - 1 for r in runs if r.run.samples)])
         alarms = [a for each in _CONDITIONS for a in self._state.table.list_alarms(address, each)]
         is_complete = not find_gaps(known, start, request.end)
         triggers = self._list_newest_triggers(address)
         return replace(
-            handover, runs=runs, alarms=alarms, is_complete=is_complete, newest_triggers=triggers
+            transfer, runs=runs, alarms=alarms, is_complete=is_complete, newest_triggers=triggers
         )
 
     def find_newest_ranges(self, address: int, window: int = 0) -> list[SensorRange]:
@@ -150,7 +150,7 @@ class SeriesHandovers:
     def compute_newest_samples(
         self, address: int, blocks: Iterable[SymbolRecord], window: int = 0
     ) -> dict[int, Sample]:
-        """Return the `Handover.newest_samples` of `address`, for `window` or its own window."""
+        """Return the `newest_samples` of `address`, for `window` or its own window."""
         if (second := self._update.find_value_second(address)) is None:
             return self._update.get_moved_samples(address)
         address = self._update.find_reporting_address(address)
@@ -165,31 +165,31 @@ class SeriesHandovers:
             if 0 < window == each or not np.isnan(sample.value or 0.0)
         }
 
-    def continue_series(self, address: int, handover: Handover, *, now: float) -> None:
-        """Apply `handover` to installation `address`. A repetition has no effect."""
-        if handover.shelves:
+    def continue_series(self, address: int, transfer: StateTransfer, *, now: float) -> None:
+        """Apply `transfer` to installation `address`. A repetition has no effect."""
+        if transfer.shelves:
             table = self._state.table
-            self.needs_commit |= table.follow_shelves(address, handover.shelves, now=now)
-        if not handover.has_ended:
+            self.needs_commit |= table.follow_shelves(address, transfer.shelves, now=now)
+        if not transfer.has_ended:
             return
-        if window := handover.request.window_seconds:
-            self._add_newest_change(address, window, handover.newest_samples.get(window))
-        sensor, end = self._update.sensors[address], handover.request.end
-        if handover.silence and self._needs_silence(sensor):
-            self._continue_silence(address, handover.silence, now)
+        if window := transfer.request.window_seconds:
+            self._add_newest_change(address, window, transfer.newest_samples.get(window))
+        sensor, end = self._update.sensors[address], transfer.request.end
+        if transfer.silence and self._needs_silence(sensor):
+            self._continue_silence(address, transfer.silence, now)
         if (
-            handover.request.start is None
+            transfer.request.start is None
             or end != get_installed_range(sensor)[0]
             or not self._is_pending(sensor)
         ):
             return
         self._add_runs(address, end - _MOVE_OFFSET, [], now)
-        runs = handover.runs
+        runs = transfer.runs
         if self._is_evaluated(address, end - _PROVISIONAL_OFFSET):
-            runs = self._correct_provisional_runs(address, handover, now)
-        if handover.is_complete:
-            self._progress.moved_samples[address] = handover.newest_samples
-            runs = [*self._create_newest_runs(address, handover), *runs]
+            runs = self._correct_provisional_runs(address, transfer, now)
+        if transfer.is_complete:
+            self._progress.moved_samples[address] = transfer.newest_samples
+            runs = [*self._create_newest_runs(address, transfer), *runs]
             self._add_runs(address, end - _COMPLETE_OFFSET, runs, now)
         elif raised := [each for each in runs if each.alarm]:
             self._add_runs(address, end - _PROVISIONAL_OFFSET, raised, now)
@@ -244,14 +244,14 @@ class SeriesHandovers:
                 in_force.remove(address)
                 self.needs_rule_update = True
 
-    def _create_newest_runs(self, address: int, handover: Handover) -> Iterator[OpenRun]:
-        """Yield the runs of the newest value, for limits set between the move and its handover.
+    def _create_newest_runs(self, address: int, transfer: StateTransfer) -> Iterator[OpenRun]:
+        """Yield the runs of the newest value, for limits set between the move and its transfer.
 
         Another limit of this link applies to that value only to continue an active alarm.
         """
-        samples, end = self._update.get_moved_samples(address), handover.request.end
-        applicable = [*self._list_newest_triggers(address), *handover.newest_triggers]
-        active_conditions = {each.trigger.condition for each in handover.runs if each.alarm}
+        samples, end = self._update.get_moved_samples(address), transfer.request.end
+        applicable = [*self._list_newest_triggers(address), *transfer.newest_triggers]
+        active_conditions = {each.trigger.condition for each in transfer.runs if each.alarm}
         for trigger in list_value_triggers(self._update.triggers[address]):
             sample = samples.get(trigger.window_seconds)
             if (
@@ -264,7 +264,7 @@ class SeriesHandovers:
                 yield OpenRun(trigger, Run(end, end, (sample, sample, sample), True))
 
     def _is_pending(self, sensor: SensorInfo) -> bool:
-        """Return whether `sensor` has moved here, and lacks the complete handover of its runs."""
+        """Return whether `sensor` has moved here, and lacks the complete transfer of its runs."""
         start = get_installed_range(sensor)[0]
         return (
             sensor.address in self._state.predecessors
@@ -372,28 +372,28 @@ class SeriesHandovers:
         }
 
     def _correct_provisional_runs(
-        self, address: int, handover: Handover, now: float
+        self, address: int, transfer: StateTransfer, now: float
     ) -> list[OpenRun]:
         """Apply what the backlog has shown of the provisional runs, and return the other runs."""
-        end, table = handover.request.end, self._state.table
-        runs = {each.trigger.condition: each for each in handover.runs}
+        end, table = transfer.request.end, self._state.table
+        runs = {each.trigger.condition: each for each in transfer.runs}
         continued = self._find_continued_alarms(address, end)
         for condition, offset in _CLEAR_OFFSETS.items():
             clear_seconds: dict[Condition, int] = {}
             if alarm := continued.get(condition):
-                if (second := _find_clear_second(handover, alarm)) is not None:
+                if (second := _find_clear_second(transfer, alarm)) is not None:
                     clear_seconds[condition] = second
                     if alarm.occurrence_count == 1 and self._is_evaluated(address, end - offset):
                         table.correct_end(alarm, second, now=now)
                 else:
                     runs.pop(condition, None)
-            is_decided = clear_seconds or handover.is_complete
+            is_decided = clear_seconds or transfer.is_complete
             if is_decided and not self._is_evaluated(address, end - offset):
                 self._values.continue_runs(
                     address, end - offset, (), now=now, clear_seconds=clear_seconds
                 )
         continued = self._find_continued_alarms(address, end)
-        for old in handover.alarms:
+        for old in transfer.alarms:
             alarm = continued.get(old.trigger.condition)
             if alarm and old.last_raise.second <= alarm.started_at < (old.cleared_at or end):
                 table.correct_start(alarm, old.last_raise, _get_last_peak(old), now=now)
@@ -419,12 +419,12 @@ def _get_last_peak(alarm: Alarm) -> Sample:
     return alarm.peak if alarm.peak.second >= alarm.last_raise.second else alarm.last_raise
 
 
-def _find_clear_second(handover: Handover, continued: Alarm) -> int | None:
+def _find_clear_second(transfer: StateTransfer, continued: Alarm) -> int | None:
     """Return the second by which the first occurrence of `continued` had ended on the old link."""
-    condition, end = continued.trigger.condition, handover.request.end
-    alarms = [each for each in handover.alarms if each.trigger.condition == condition]
-    # The alarm stays active until the complete handover raises the next occurrence.
-    if not handover.is_complete and any((each.cleared_at or end) >= end for each in alarms):
+    condition, end = continued.trigger.condition, transfer.request.end
+    alarms = [each for each in transfer.alarms if each.trigger.condition == condition]
+    # The alarm stays active until the complete state transfer raises the next occurrence.
+    if not transfer.is_complete and any((each.cleared_at or end) >= end for each in alarms):
         return None
     # An alarm has only the end of its last occurrence, and that one's start bounds the others.
     seconds = (
