@@ -26,12 +26,21 @@ Two notifiers with a real HTTP server in one process, on a busy machine. One run
 
 The flood is slower because an event's view is built twice: once for its size, and once for its request. Keeping the views would take several times the memory of the events during an outage.
 
-LATENCY
+`python -m benchmarks.alarm_latency --sensors 900`, two alternating runs each on the busy machine:
+
+| Critical alarm at the webhook | `5d861fb` | Now |
+|---|---|---|
+| After its evaluation: median; maximum | 0.02 s; 0.05 and 0.08 s | 0.02 s; 0.07 s twice |
+| After its sample: median | 1.08 and 1.15 s | 1.06 and 1.08 s |
+| After its sample: p99 | 22 and 31 s | 10 and 19 s |
+
+That p99 misses the 5 s of the manual in both versions. It arises before the evaluation, and its cause was not looked for.
 
 ## Wrong guesses
 - Merging retries only after the success of a queue that had failed alone left 1,331 requests after an outage with timeouts, since most queues had been split but never tried alone. Merging after every success made 30 refusals among 60 take 40 s. Requests now grow by an eighth of the streak of delivered events: under 150 requests, and under 30 s.
 - A full queue first dropped refused events whenever it was full, also of healthy events in flight. It now does so only if all are failing.
 - `TimerHandle.when` does not exist for an immediate call on uvloop. Only the tests on node processes showed that.
+- `notification_refused` first cleared when the channel accepted any request, which was that alarm's own event. An independent test on node processes found it.
 - The estimate of 1,000 lines less was wrong: the source is 360 lines shorter, with the sites, and the tests 440.
 
 ## The seeded cluster
@@ -46,5 +55,5 @@ It has no operators, no changes of rules and no email.
 ## What remains
 - Events that share a request with one that times out are late by 10 s for each split. Separate requests for each critical alarm would end that, and make 60,000 requests in an earthquake.
 - A webhook's refused event holds back the non-critical later events of its alarm until it is accepted. No command discards one, except deleting the channel.
-- A new owner reports a standing refusal again.
+- A new owner clears `notification_refused`, and raises it again at its own first refusal.
 - At the upgrade, a spilled refused event that is older than the log's pages gets no copy of its alarm's newest event after it.

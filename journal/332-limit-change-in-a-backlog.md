@@ -11,7 +11,7 @@ A change dropped the persistence runs, and each boundary that it could not confi
 |---|---|---|
 | A change that gives every reading the same state alters an alarm | 536 of 1,280 | 0 of 6,400 |
 | One excursion past both limits counts twice, loosened | 437 of 1,200 | 28 of 1,200 |
-| The same, tightened | 442 of 1,200 | 71 of 1,200 or fewer |
+| The same, tightened | 442 of 1,200 | 56 of 1,200 |
 
 What remains of the last two rows is a change while the newest reading is between the limits. It cancels or raises the alarm, as it does without a backlog; 12,000 runs had no other case.
 

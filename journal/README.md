@@ -142,6 +142,10 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 201: [A persistence time during a backlog](201-persistence-in-a-backlog.md)
 - 202: [The alarm log in ordinary replication](202-alarm-log-records.md)
 - 212: [Refused notifications, slow mail servers and late links](212-refused-notifications.md)
+- 330: [One outbox per channel and alarm](330-outbox.md)
+- 331: [A site's loss is one alarm](331-site-loss-is-one-alarm.md)
+- 332: [A limit that changes during a backlog](332-limit-change-in-a-backlog.md)
+- 333: [The MQTT feed of slow sensors](333-mqtt-slow-sensors.md)
 
 ## Import, scenarios and planning
 
